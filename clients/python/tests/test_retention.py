@@ -17,6 +17,7 @@ from vatrena import (
     Client,
     FormatError,
     NotSentError,
+    Outcome,
     OutcomeUnknownError,
     PaymentDetails,
     SecretKey,
@@ -108,3 +109,21 @@ def test_a_failed_read_of_the_markers_is_no_unknown_outcome(binary: str, tmp_pat
         send_payment(1)
     with run_devnet(binary, tmp_path, 1), pytest.raises(AccessDeniedError):
         send_payment(30)
+
+
+def test_a_use_with_a_later_date_proves_no_rejection(binary: str, tmp_path: Path) -> None:
+    details, today = PaymentDetails(0, reference="REF-1"), datetime.now(UTC).date()
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=5",)),
+        Client(tmp_path / "genesis.toml") as client,
+    ):
+
+        def send_payment(amount: str, business_date: date) -> Settlement:
+            return pay_bob(
+                client, tmp_path, amount=amount, details=details, business_date=business_date
+            )
+
+        assert send_payment("1", today).is_settled
+        assert send_payment("2", today).outcome is Outcome.ID_USED
+        with pytest.raises(OutcomeUnknownError):
+            send_payment("2", today - timedelta(days=1))

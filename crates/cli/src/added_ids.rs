@@ -188,6 +188,26 @@ impl Session {
         is_confirmed: bool,
         key: &SigningKey,
     ) -> Result<bool> {
+        match (self.submit_added_id(repetition, id, original_id, is_confirmed, key)).await? {
+            Resolution::Executed(_) => Ok(true),
+            Resolution::Repeated(first) | Resolution::SequenceUsed(first) => {
+                Ok(repetition.may_be_version(&first.transaction, first.proof.outcome))
+            }
+            Resolution::IdUsed => Ok(false),
+            Resolution::Expired(reason) => bail!("{reason}"),
+            Resolution::NotSent(cause) | Resolution::Unknown(cause) => bail!("{cause}"),
+        }
+    }
+
+    /// Submits the reservation of `id` for the transfer of `repetition`, which names `original_id`.
+    pub async fn submit_added_id(
+        &self,
+        repetition: Instruction<'_>,
+        id: &PaymentId,
+        original_id: &PaymentId,
+        is_confirmed: bool,
+        key: &SigningKey,
+    ) -> Result<Resolution> {
         let own = repetition.details.context("the payment has no ids")?;
         let mut details = PaymentDetails {
             member: own.member,
@@ -211,14 +231,6 @@ impl Session {
                 false => UNCONFIRMED_ID_KIND,
             },
         };
-        match self.submit_instruction(reservation, 0, key).await? {
-            Resolution::Executed(_) => Ok(true),
-            Resolution::Repeated(first) | Resolution::SequenceUsed(first) => {
-                Ok(repetition.may_be_version(&first.transaction, first.proof.outcome))
-            }
-            Resolution::IdUsed => Ok(false),
-            Resolution::Expired(reason) => bail!("{reason}"),
-            Resolution::NotSent(cause) | Resolution::Unknown(cause) => bail!("{cause}"),
-        }
+        self.submit_instruction(reservation, 0, key).await
     }
 }

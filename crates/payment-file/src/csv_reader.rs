@@ -24,6 +24,7 @@ use crate::row::{
 use crate::{PaymentFile, ReadOptions};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const IGNORED_CELLS_DOMAIN: &str = "vatrena/5/payment-file/ignored-cells";
 
 /// The header must be within this many lines of the start of the file.
 const MAX_HEADER_LINE: usize = 50;
@@ -48,6 +49,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
     let mut reader = create_reader(body.as_bytes().take(0), layout.delimiter);
     let mut line_counter = LineCounter::new(text);
     let (mut record, mut list, mut end) = (StringRecord::new(), RowList::default(), 0);
+    let mut ignored_cells_sum = 0;
     loop {
         let start = body.len() - body[end..].trim_start_matches('\n').len();
         let line = line_counter.get_line(body_offset + start);
@@ -64,6 +66,8 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
                 rows: list.rows,
                 messages: Vec::new(),
                 title_digest,
+                ignored_cells_digest: (ignored_cells_sum != 0)
+                    .then(|| Digest::hash_value(IGNORED_CELLS_DOMAIN, &ignored_cells_sum)),
                 ignores_title: options.ignores_title,
                 has_reference_column: layout.has_reference_column(),
             });
@@ -78,6 +82,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
         if (refusals.check_result(ReasonCode::InvalidFormat, shape)).is_some() {
             layout.check_unknown_columns(&record, line)?;
             transfer = layout.parse_transfer(&record, &mut refusals);
+            ignored_cells_sum = layout.add_ignored_cells(ignored_cells_sum, &record);
         }
         list.push_row(Row {
             line,
@@ -146,6 +151,19 @@ impl<'a> Layout<'a> {
         };
         (layout.check_columns()).map_err(|error| anyhow!("line {line}: {error}"))?;
         Ok(Some(layout))
+    }
+
+    /// Adds the hash of each ignored cell of `record` to `sum`, which so depends on no order.
+    fn add_ignored_cells(&self, sum: u128, record: &StringRecord) -> u128 {
+        let cells = self.iter_cells(record);
+        let cells =
+            cells.filter(|&(column, _, text)| column == Column::Ignored && !text.is_empty());
+        cells.fold(sum, |sum, (.., text)| {
+            let Digest(digest) = Digest::hash_value(IGNORED_CELLS_DOMAIN, &normalize_text(text));
+            sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|index| {
+                digest[index]
+            })))
+        })
     }
 
     fn has_reference_column(&self) -> bool {

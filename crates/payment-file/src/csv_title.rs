@@ -45,6 +45,12 @@ const PLAIN_WORDS: &str = "a an the and for of on at as to from in with are is a
     exported created prepared printed approved final outgoing bulk credit sepa wire order instruction \
     account accounting finance treasury hr sales net gross title data detail internal confidential csv xlsx utc gmt \
     betrag beträge währung datum stand erstellt am vom für und de du des en et pour montant";
+/// Words with which a month states when the payments are due, and not the period that they are for.
+const DUE_WORDS: &str = "due pay payable value execution requested date datum on in am en";
+/// A month without a year is in the past if it is at most this many months before the current one.
+const MAX_PAST_MONTHS: i8 = 5;
+const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday mon tue wed thu thur fri sat sun \
+    weekend week noon midnight eom eod easter christmas";
 /// Words that are no names, wherever they stand.
 const UNIT_STEMS: &str = "cent penn pence minor dollar pound franc frank peso rupee kron rouble ruble dinar \
     dirham lira rappen hundred hundert thousand tausend tsd mill billion mio mrd lakh crore next tomorrow";
@@ -109,7 +115,9 @@ impl Title {
                 count
             } else if let Some(count) = tokens.match_number(index) {
                 count
-            } else if is_plain_word(word) || tokens.is_name(index) {
+            } else if (is_plain_word(word) || tokens.is_name(index))
+                && !tokens.may_be_future_month(index, options.today)
+            {
                 1
             } else {
                 return Err(format!(
@@ -150,6 +158,19 @@ fn is_plain_word(word: &str) -> bool {
 
 fn is_number(text: &str) -> bool {
     text.starts_with(|first: char| first.is_ascii_digit())
+}
+
+/// Returns whether `text` is a date without separators, such as `15022027` or `270215`, in some order.
+fn may_be_compact_date(text: &str) -> bool {
+    let formats: &[&str] = match text.len() {
+        6 => &["%d%m%y", "%m%d%y", "%y%m%d", "%Y%m", "%m%Y"],
+        8 => &["%d%m%Y", "%m%d%Y"],
+        _ => &[],
+    };
+    formats.iter().any(|format| {
+        jiff::fmt::strtime::parse(format, text)
+            .is_ok_and(|time| time.year().is_some_and(|year| (2001..2100).contains(&year)))
+    })
 }
 
 fn parse_year(text: &str) -> Option<i16> {
@@ -275,17 +296,29 @@ impl<'a> Tokens<'a> {
             && text[..text.len() - 2].ends_with(['.', ','])
             && (text.len() > "31.12".len()
                 && !text.starts_with("20")
-                && count <= 3
+                && (count == 2 || count == 3 && self.get_text(start + 1).len() == 3)
                 && !has_word("in of", previous)
                 || has_word("total sum", previous));
         let is_labeled = has_word(NUMBER_LABELS, previous)
             && count <= 2
+            && !may_be_compact_date(word)
             && parse_month(next).is_none()
             && (count == 1 || word.len() > 2 && parse_year(word).is_none());
         let may_be_day =
             parse_month(previous).is_some() && word.parse().is_ok_and(|day: u8| day <= 31);
-        let is_count = count == 1 && has_word(COUNTED_WORDS, next) && !may_be_day;
+        let may_be_unit =
+            word.ends_with("000") && index > 0 && self.match_currency(index - 1).is_some()
+                || word.starts_with('0');
+        let is_count = count == 1 && has_word(COUNTED_WORDS, next) && !may_be_day && !may_be_unit;
         (start == index && (is_sum || is_labeled || is_count)).then_some(count)
+    }
+
+    /// Returns whether the token at `index` is a month without a year that may be a due date after `today`.
+    fn may_be_future_month(&self, index: usize, today: Date) -> bool {
+        parse_month(self.get_text(index))
+            .is_some_and(|month| (today.month() - month).rem_euclid(12) > MAX_PAST_MONTHS)
+            && ((self.tokens.iter()).any(|(_, word)| has_word(DUE_WORDS, word))
+                || has_word("by", self.get_text(index.wrapping_sub(1))))
     }
 
     /// Returns whether the token at `index` is one of a few capitalized words that name a document's owner.
@@ -304,6 +337,7 @@ impl<'a> Tokens<'a> {
             word.starts_with(char::is_uppercase)
                 && word.chars().count() >= MIN_NAME_LETTERS
                 && !has_code
+                && !has_word(WEEKDAYS, word)
                 && !has_word(CURRENCY_UNIT_NAMES, word)
                 && !UNIT_STEMS
                     .split(' ')

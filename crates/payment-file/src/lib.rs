@@ -72,6 +72,8 @@ pub struct PaymentFile {
     pub messages: Vec<Message>,
     /// The digest of the text above a CSV header, which tells the files of two periods apart.
     pub title_digest: Option<Digest>,
+    /// The digest of the cells of the ignored CSV columns, in any order. `None` if they are all empty.
+    pub ignored_cells_digest: Option<Digest>,
     /// Whether the title is ignored, so that an earlier run of the file may have recorded none.
     pub ignores_title: bool,
     /// Whether the ids are in a column named `reference`.
@@ -88,6 +90,7 @@ impl PaymentFile {
                 rows,
                 messages,
                 title_digest: None,
+                ignored_cells_digest: None,
                 ignores_title: false,
                 has_reference_column: false,
             }

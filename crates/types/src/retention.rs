@@ -133,6 +133,13 @@ impl IdRetention {
             && dates.is_none_or(|(date, other_date)| other_date <= self.add_period(date))
     }
 
+    /// Returns whether an earlier use of an id of `newest` may cover `business_date` too. Lookups do not
+    /// return that use. It cannot cover the date of `newest`, which would not have executed.
+    pub fn may_hide_use(self, newest: &Transaction, business_date: Option<Day>) -> bool {
+        let dates = business_date.zip(newest.get_business_date());
+        !self.is_unlimited() && dates.is_some_and(|(date, newest_date)| date < newest_date)
+    }
+
     /// Returns the last day on which the outcome of a payment with the business date `date` must be known.
     #[inline]
     fn add_period(self, date: Day) -> Day {

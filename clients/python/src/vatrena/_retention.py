@@ -2,8 +2,8 @@
 
 from datetime import date, timedelta
 
-from .receipt import SettlementReceipt
-from .transaction import EPOCH, Transaction
+from .receipt import Outcome, SettlementReceipt
+from .transaction import EPOCH, ReserveId, Transaction
 
 _MILLISECONDS_PER_DAY = 86_400_000
 _MAX_DAY_NUMBER = 2**16 - 1
@@ -65,7 +65,13 @@ def is_receipt_final(
     own_date, other_date = submitted.business_date, receipt.transaction.business_date
     if retention_days is None or own_date is None:
         return True
-    period = timedelta(days=retention_days) + _GRACE
+    own, other = submitted.body, receipt.transaction.body
+    is_same_transfer = (own.payer, own.operation) == (other.payer, other.operation)
+    is_paid = is_same_transfer and receipt.proof.outcome is Outcome.SETTLED
+    # A use with a later date may hide an earlier one, which may be this payment.
+    period = timedelta()
+    if is_paid or own.operation == ReserveId():
+        period = timedelta(days=retention_days) + _GRACE
     day = convert_to_day(receipt.proof.header.timestamp_ms)
     other_date = other_date or day
     return covers_date(retention_days, receipt, own_date) and other_date <= own_date + period

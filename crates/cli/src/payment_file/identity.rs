@@ -18,7 +18,9 @@ use vatrena_types::{
 };
 
 use super::lookups::find_use;
-use super::payment::{Duplication, Entry, Payment, SOURCE_ATTRIBUTE, Status, TITLE_PREFIX};
+use super::payment::{
+    Duplication, Entry, IGNORED_CELLS_PREFIX, Payment, SOURCE_ATTRIBUTE, Status, TITLE_PREFIX,
+};
 use super::plan::Plan;
 use crate::added_ids::AddedIds;
 use crate::output::format_timestamp;
@@ -170,8 +172,15 @@ impl<'a> Scheme<'a> {
             Some(batch_id) => derive_batch_reference(batch_id).to_string(),
             None => format!("file-{}", abbreviate_digest(hash_rows(entries))),
         };
+        // A batch id names the file, and a growing one gains cells.
+        let ignored_cells = (file.ignored_cells_digest.filter(|_| batch_id.is_none()))
+            .map(|digest| format!("{IGNORED_CELLS_PREFIX}{}", abbreviate_digest(digest)))
+            .unwrap_or_default();
         for payment in iter_payments(entries) {
-            add_source(&mut payment.details, format!("{untitled_source}{title}"));
+            add_source(
+                &mut payment.details,
+                format!("{untitled_source}{title}{ignored_cells}"),
+            );
             // Without a batch id, only the title tells this file from an equal one of another month.
             payment.accepts_any_title = file.ignores_title && batch_id.is_some();
         }

@@ -237,10 +237,7 @@ impl TransferReservation<'_> {
         // A marker is reserved only while another transfer has the id, but it may outlast that use.
         let may_have_marker =
             used.is_some() || !session.genesis.parameters.id_retention_days.is_unlimited();
-        used = used.filter(|used| {
-            instruction.may_be_version(&used.receipt.transaction, used.receipt.proof.outcome)
-                && has_other_original(used)
-        });
+        used = used.filter(|used| used.may_be_version(instruction) && has_other_original(used));
         if used.is_none() && may_have_marker {
             used = (find_use(session, &payment.details, marker).await?).filter(|used| {
                 // A successor reservation has the same reference, and `follow_holders` decides by it.
@@ -332,8 +329,7 @@ impl TransferReservation<'_> {
                     let Some(used) = find_use(session, &payment.details, id.clone()).await? else {
                         break;
                     };
-                    let receipt = &used.receipt;
-                    if instruction.may_be_version(&receipt.transaction, receipt.proof.outcome) {
+                    if used.may_be_version(instruction) {
                         let subject = "an equal payment has its InstrId, and may be this one";
                         let genesis = &session.genesis;
                         return Ok(Some(create_withheld_status(

@@ -16,13 +16,23 @@ use super::payment::{
 use super::plan::MAX_READS_IN_FLIGHT;
 use crate::added_ids::AddedIds;
 use crate::output::print_diagnostic;
-use crate::session::Session;
+use crate::session::{Instruction, Session};
 
 /// The transaction that has consumed an id.
 pub struct IdUse {
     pub receipt: SettlementReceipt,
     /// Whether the network still knows it, but would execute a payment with that id and the row's date.
     pub is_lapsed: bool,
+    /// Whether it has a later date than the row, and so may hide an earlier use that covers the row's date.
+    pub may_hide_use: bool,
+}
+
+impl IdUse {
+    /// Returns whether a version of `instruction` may have used the id.
+    pub fn may_be_version(&self, instruction: Instruction) -> bool {
+        self.may_hide_use
+            || instruction.may_be_version(&self.receipt.transaction, self.receipt.proof.outcome)
+    }
 }
 
 /// Returns the use of `id` at the member of `details`, even if it does not cover their business date.
@@ -41,8 +51,15 @@ pub async fn find_use(
         newest = Some(settled.receipt);
     }
     let receipt = session.find_settlement(claim, details).await?;
-    let is_lapsed = receipt.is_none();
-    Ok((receipt.or(newest)).map(|receipt| IdUse { receipt, is_lapsed }))
+    let (is_lapsed, date) = (receipt.is_none(), session.get_business_date(details));
+    let retention = session.genesis.parameters.id_retention_days;
+    let may_hide_use =
+        (newest.iter()).any(|newest| retention.may_hide_use(&newest.transaction, date));
+    Ok((receipt.or(newest)).map(|receipt| IdUse {
+        receipt,
+        is_lapsed,
+        may_hide_use,
+    }))
 }
 
 /// Looks up the ids of `entries`, and sets the status of those that are used.
@@ -190,6 +207,11 @@ pub async fn look_up_payment(
 /// Returns the status of `payment`, given the use of one of its ids. A lapsed use is never its outcome.
 fn classify_use(genesis: &Genesis, payment: &Payment, used: &IdUse) -> Status {
     let status = payment.classify_outcome(genesis, &FirstOutcome::from_receipt(&used.receipt));
+    if used.may_hide_use && !status.may_be_paid() {
+        let subject = "a transaction with a later date has one of its ids, and may hide its payment \
+            from lookups (see `vatrena statement`)";
+        return create_withheld_status(genesis, payment, used, subject);
+    }
     if !used.is_lapsed || !status.may_be_paid() {
         return status;
     }

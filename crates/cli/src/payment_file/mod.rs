@@ -17,6 +17,7 @@ mod report;
 mod scopes;
 mod send;
 mod upgrade;
+mod uuid_references;
 mod withholding;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -151,6 +152,7 @@ pub async fn pay_rows(
         "the file names banks, which cannot be checked until the network has a directory of \
          routing ids (vatrena member approve); nothing was sent"
     );
+    uuid_references::reserve_uuid_references(session, &mut plan, is_dry_run).await?;
     instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options).await?;
     if !is_dry_run {
         if matches!(scheme, Scheme::Batch(_)) {

@@ -23,6 +23,7 @@ use crate::session::Session;
 const INSTRUCTION_ID_MARKER: PayerMarker = PayerMarker {
     reference_kind: "payer-instrid",
     remittance: b"a payer of transactions with an InstrId",
+    day: None,
 };
 
 /// Iterates over the `InstrId` of each row, without end.

@@ -21,6 +21,8 @@ use crate::session::Instruction;
 pub const SOURCE_ATTRIBUTE: &str = "source";
 /// What precedes the digest of a title in a source, and in the subject of a batch id.
 pub const TITLE_PREFIX: &str = " title-";
+/// What precedes the digest of the ignored cells, which ends a source.
+pub const IGNORED_CELLS_PREFIX: &str = " cells-";
 const MAX_DESCRIPTION_CHARS: usize = 200;
 
 /// One row of a file.
@@ -299,7 +301,7 @@ impl Payment {
     fn has_unrecorded_title(&self, other: &PaymentDetails) -> bool {
         let [own, other] =
             [&*self.details, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
-        own != other && own.map(strip_title) == other
+        own.is_some_and(|own| own.contains(TITLE_PREFIX)) && own.map(strip_title) == other
     }
 
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
@@ -309,7 +311,9 @@ impl Payment {
         let own = &*self.details;
         let [own_source, other_source] =
             [own, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
+        // Versions before 0.5.0 did not record the ignored cells.
         let has_same_source = own_source == other_source
+            || own_source.map(strip_ignored_cells) == other_source
             || self.accepts_any_title
                 && own_source.map(strip_title) == other_source.map(strip_title);
         let [own_date, other_date] =
@@ -336,6 +340,10 @@ impl Payment {
         let content = encode(&(self.details.reference.as_ref()?, scope));
         Some(PaymentId::Reference(derive_reference("txid", &content)))
     }
+}
+
+fn strip_ignored_cells(source: &str) -> &str {
+    (source.split_once(IGNORED_CELLS_PREFIX)).map_or(source, |(file, _)| file)
 }
 
 fn strip_title(source: &str) -> &str {

@@ -27,17 +27,21 @@ use crate::session::{Instruction, Resolution, Session};
 pub struct PayerMarker {
     pub reference_kind: &'static str,
     pub remittance: &'static [u8],
+    /// Set for a marker that is reserved anew on each day.
+    pub day: Option<Day>,
 }
 
 const BATCH_MARKER: PayerMarker = PayerMarker {
     reference_kind: "payer",
     remittance: b"a payer of rows without ids",
+    day: None,
 };
 
 /// The payer's feed had no row without ids when a run read it.
 const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
     reference_kind: "payer-checked",
     remittance: b"a payer for which no earlier version paid rows without ids",
+    day: None,
 };
 /// No version before 0.4.0, which began to mark payers, can use a network with this genesis version.
 const MARKED_PAYERS_GENESIS_VERSION: u32 = 4;
@@ -45,7 +49,42 @@ const MARKED_PAYERS_GENESIS_VERSION: u32 = 4;
 const MAX_FEEDS_IN_FLIGHT: usize = 8;
 
 fn derive_marker(marker: PayerMarker, payer: AccountId) -> Reference {
-    derive_reference(marker.reference_kind, &encode(&payer))
+    let content = match marker.day {
+        Some(day) => encode(&(payer, day)),
+        None => encode(&payer),
+    };
+    derive_reference(marker.reference_kind, &content)
+}
+
+fn get_today() -> Day {
+    Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs())
+}
+
+/// Returns the markers of the batches whose ids may be used for the date of an unsent row.
+///
+/// With a retention of R days, the ledger renews [`BATCH_MARKER`] only once it has lapsed, so lookups find it
+/// for just R + 1 days after the last batch. The ids of a batch cover a past date for longer.
+fn list_batch_markers(session: &Session, entries: &[Entry]) -> Vec<PayerMarker> {
+    let mut markers = vec![BATCH_MARKER];
+    let payments =
+        (entries.iter().filter(|entry| entry.is_unsent())).flat_map(|entry| &entry.payment);
+    let dates = payments.filter_map(|payment| session.get_business_date(&payment.details));
+    if let Some((day_count, date)) = session
+        .genesis
+        .parameters
+        .id_retention_days
+        .0
+        .zip(dates.min())
+    {
+        let today = get_today();
+        // A row with a sequence may have any date, and a batch may be dated one day ahead.
+        let dates = date.0.max(today.0.saturating_sub(day_count))..=today.0;
+        markers.extend(dates.map(|date| PayerMarker {
+            day: Some(Day(date.saturating_sub(day_count + 2))),
+            ..BATCH_MARKER
+        }));
+    }
+    markers
 }
 
 fn list_unsent_payers(entries: &[Entry]) -> HashMap<AccountId, ValidatorIndex> {
@@ -56,13 +95,21 @@ fn list_unsent_payers(entries: &[Entry]) -> HashMap<AccountId, ValidatorIndex> {
 
 /// Records on the ledger, once for each payer of the unsent rows, that it pays rows without ids.
 pub async fn mark_batch_payers(session: &Session, plan: &Plan) -> Result<()> {
-    mark_payers(
-        session,
-        plan,
-        list_unsent_payers(&plan.entries),
-        BATCH_MARKER,
-    )
-    .await
+    let payers = list_unsent_payers(&plan.entries);
+    if !session.genesis.parameters.id_retention_days.is_unlimited() {
+        let day = Some(get_today());
+        mark_payers(
+            session,
+            plan,
+            payers.clone(),
+            PayerMarker {
+                day,
+                ..BATCH_MARKER
+            },
+        )
+        .await?;
+    }
+    mark_payers(session, plan, payers, BATCH_MARKER).await
 }
 
 /// Reserves `marker` for each of `payers`, at its member.
@@ -73,11 +120,10 @@ pub async fn mark_payers(
     marker: PayerMarker,
 ) -> Result<()> {
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
-    let today = Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs());
     let mark_payer = async |(payer, member)| {
         let details = PaymentDetails {
             member,
-            business_date: forgets_ids.then(|| session.business_date.unwrap_or(today)),
+            business_date: forgets_ids.then(get_today),
             reference: Some(derive_marker(marker, payer)),
             ..PaymentDetails::default()
         };
@@ -108,7 +154,6 @@ pub async fn find_marked_payers(
 ) -> Result<HashSet<AccountId>, ReadError> {
     let find_marker = async |(payer, member)| {
         let id = PaymentId::Reference(derive_marker(marker, payer));
-        // Without a business date, the marker is found for as long as any batch id that relied on it.
         let settled = session
             .look_up_claim(Claim::Payment { member, id }, None)
             .await?;
@@ -183,10 +228,13 @@ pub async fn withhold_batch_payers(
     options: RunOptions<'_>,
 ) -> Result<()> {
     let mut payers = list_unsent_payers(&plan.entries);
-    let mut marked_payers = find_marked_payers(session, payers.clone(), BATCH_MARKER).await?;
+    let mut marked_payers = HashSet::new();
+    for marker in list_batch_markers(session, &plan.entries) {
+        marked_payers.extend(find_marked_payers(session, payers.clone(), marker).await?);
+        payers.retain(|payer, _| !marked_payers.contains(payer));
+    }
     if session.genesis.version < MARKED_PAYERS_GENESIS_VERSION && !options.is_unpaid_before_upgrade
     {
-        payers.retain(|payer, _| !marked_payers.contains(payer));
         marked_payers
             .extend(find_unmarked_batch_payers(session, plan, payers, options.is_dry_run).await?);
     }

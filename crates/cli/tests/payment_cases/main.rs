@@ -5,6 +5,7 @@ mod added_ids;
 mod harness;
 mod identity;
 mod instruction_ids;
+mod lapsed_ids;
 mod legacy_claims;
 mod other_members;
 mod reports;
@@ -13,6 +14,7 @@ mod retention;
 mod swapped_ids;
 mod titles;
 mod upgrade;
+mod uuid_references;
 
 use std::path::Path;
 

@@ -68,3 +68,24 @@ fn a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it() {
         network.assert_credits(&[("emma", 1)]);
     }
 }
+
+#[test]
+fn an_ignored_column_tells_the_files_of_two_months_apart() {
+    let mut network = Network::start();
+    let pay_rows = |rows: &str| {
+        network.pay_text(
+            &format!("no,payment_id,payer,payee,amount,comment\n{rows}"),
+            "",
+        )
+    };
+    let january = "1,A,acme,emma,1,January\n2,B,acme,emma,2,January";
+    for rows in [january, "1,B,acme,emma,2,January\n2,A,acme,emma,1,January"] {
+        pay_rows(rows).assert_exit(0);
+    }
+    (pay_rows(&january.replace("January", "February")).assert_exit(3)).assert_contains("0 settled");
+    // Earlier versions recorded no ignored cells, as this one does for a file without any.
+    for rows in [",C,acme,emma,4,", "1,C,acme,emma,4,January"] {
+        pay_rows(rows).assert_exit(0);
+    }
+    network.assert_credits(&[("emma", 7)]);
+}

@@ -1,6 +1,6 @@
 //! On a network that forgets ids, some answers say nothing about the submitted payment.
 
-use vatrena_types::{IdRetention, Transaction};
+use vatrena_types::{IdRetention, Operation, Outcome, SettlementReceipt, Transaction};
 
 use crate::{Settled, SubmitError};
 
@@ -13,18 +13,31 @@ pub(super) fn explain_inconclusive_result(
     latest_ms: u64,
 ) -> Option<String> {
     let date_error = retention.check_transaction(submitted, latest_ms).err();
+    let (body, date) = (submitted.get_body(), submitted.get_business_date());
+    // An earlier use of the id, which a later one hides, may be this payment.
+    let may_hide_payment = |receipt: &SettlementReceipt| {
+        let other = receipt.transaction.get_body();
+        let is_paid = receipt.proof.outcome == Outcome::Settled
+            && (other.payer, other.operation) == (body.payer, body.operation);
+        body.operation != Operation::ReserveId
+            && !is_paid
+            && retention.may_hide_use(&receipt.transaction, date)
+    };
     let is_conclusive = match result {
         Ok(settled) => {
             !settled.is_other_transaction
-                || retention.is_conflict_final(&settled.receipt, submitted.get_business_date())
+                || retention.is_conflict_final(&settled.receipt, date)
+                    && !may_hide_payment(&settled.receipt)
         }
         Err(SubmitError::NoEffect { .. } | SubmitError::IdUsed) => date_error.is_none(),
         Err(_) => true,
     };
     (!is_conclusive).then(|| match date_error {
         Some(error) => error.to_string(),
-        None => "the receipt is of a payment with its id whose business date is too distant to decide it"
-            .to_owned(),
+        None => {
+            "the receipt is of a payment with its id whose business date is too late to decide it"
+                .to_owned()
+        }
     })
 }
 

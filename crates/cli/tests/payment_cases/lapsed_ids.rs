@@ -1,0 +1,100 @@
+//! Ids and markers that are used again, or renewed, on a network that forgets ids.
+
+use vatrena_types::Day;
+
+use crate::Network;
+use crate::resending::create_message;
+use crate::retention::RETENTION_DAYS;
+
+impl Network {
+    /// Returns the status of one transaction of `payer` with `date`, in a message of that day.
+    fn send_dated_transaction(&self, payer: &str, ids: &str, amount: u64, date: Day) -> String {
+        let message = create_message(&[(ids, amount)])
+            .replace("2024-01-08", &date.to_string())
+            .replace(">acme<", &format!(">{payer}<"));
+        self.pay_text(&message, "");
+        self.read_report_fields("TxSts").concat()
+    }
+}
+
+#[test]
+fn a_renewal_by_another_payer_does_not_hide_a_paid_instruction_id() {
+    let mut network = Network::start_with_retention();
+    let send_version = |network: &Network, payer: &str, id: u8, version: u8| {
+        let ids = format!("<InstrId>I-{id}</InstrId><TxId>{payer}-{id}-{version}</TxId>");
+        network.send_dated_transaction(payer, &ids, 1, network.devnet.get_today())
+    };
+    for (payer, id) in [("acme", 1), ("acme2", 1), ("acme", 2), ("acme2", 2)] {
+        assert_eq!(send_version(&network, payer, id, 1), "ACSC");
+    }
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    for (payer, id) in [("acme", 1), ("acme2", 1), ("acme2", 2), ("acme", 2)] {
+        assert_eq!(send_version(&network, payer, id, 2), "PDNG");
+    }
+    network.assert_credits(&[("emma", 4)]);
+}
+
+#[test]
+fn a_later_use_of_an_id_makes_no_backdated_resending_new_or_rejected() {
+    let mut network = Network::start_with_retention();
+    let first_day = network.devnet.get_today();
+    let send_payment = |network: &Network, date: Day| {
+        let arguments = "pay --from acme --to emma --amount 4 --reference T-3 --business-date";
+        network.devnet.run_command(&format!("{arguments} {date}"))
+    };
+    for (ids, amount) in [
+        ("<InstrId>I-1</InstrId><TxId>T-1</TxId>", 1),
+        ("<TxId>T-2</TxId>", 2),
+    ] {
+        assert_eq!(
+            network.send_dated_transaction("acme", ids, amount, first_day),
+            "ACSC"
+        );
+    }
+    send_payment(&network, first_day).assert_exit(0);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    for number in 1..=3 {
+        network.assert_current_message(&[(&format!("<TxId>T-{number}</TxId>"), 100)], &["ACSC"]);
+    }
+    let date = first_day.add_days(RETENTION_DAYS + 1);
+    for (ids, amount) in [
+        ("<InstrId>I-1</InstrId><TxId>T-9</TxId>", 1),
+        ("<TxId>T-2</TxId>", 2),
+    ] {
+        assert_eq!(
+            network.send_dated_transaction("acme", ids, amount, date),
+            "PDNG"
+        );
+    }
+    send_payment(&network, date).assert_exit(4);
+    network.assert_credits(&[("emma", 307)]);
+}
+
+#[test]
+fn a_batch_withholds_its_version_with_ids_after_an_earlier_marker_is_forgotten() {
+    let mut network = Network::start_with_retention();
+    let pay_rows = |network: &Network, rows: &str, age_days: u16, options: &str| {
+        let date = Day(network.devnet.get_today().0 - age_days);
+        network.pay_text(rows, &format!("--business-date {date} {options}"))
+    };
+    pay_rows(
+        &network,
+        "payer,payee,amount\nacme,emma,1",
+        0,
+        "--batch-id earlier",
+    )
+    .assert_exit(0);
+    // The last day on which the first marker is not renewed.
+    network.devnet.advance_days(RETENTION_DAYS + 1);
+    pay_rows(
+        &network,
+        "payer,payee,amount\nacme,emma,2",
+        0,
+        "--batch-id payroll",
+    )
+    .assert_exit(0);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    let rows = "payer,payee,amount,payment_id\nacme,emma,2,ID-1";
+    pay_rows(&network, rows, 1, "").assert_exit(3);
+    network.assert_credits(&[("emma", 3)]);
+}

@@ -1,0 +1,15 @@
+# With retention, the reuse of an id hid its earlier payment
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** Another transfer had reused a lapsed `TxId`. The first transfer was resent under a past date that its ids still covered. It was rejected as `id_used`, or paid again if only its `InstrId` was kept.
+
+**Cause.** Two uses can cover one date, and lookups return the newer. The clients took it for the only one.
+
+**Fix.** An earlier use cannot cover the date of the newer, which would not have executed. So a receipt is the only use for its own date and later ones. For an earlier date it proves no rejection: `pay-file` withholds the row, and the libraries report an unknown outcome.
+
+**Limit.** A credential that cannot read the newer use does not learn its date, and gets `id_used`.
+
+**Tests.** `a_later_use_of_an_id_makes_no_backdated_resending_new_or_rejected` in `crates/cli/tests/payment_cases`, and `test_a_use_with_a_later_date_proves_no_rejection`.
+
+**Cost.** With retention, a payment whose id another transfer has used under a later date is unknown or withheld, even if it is new.
