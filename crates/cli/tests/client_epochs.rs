@@ -274,8 +274,12 @@ fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
     for rows in ["dora,alice,3\nerik,alice,4", "erik,alice,4\ndora,alice,3"] {
         pay_rows(&format!("payer,payee,amount\n{rows}"), "--batch-id second").assert_exit(0);
     }
+    let config = issue_credential(&devnet, "gateway", "submit");
+    for _ in 0..2 {
+        run_uninformed(&devnet, &config, "pay-file rows.csv --batch-id third").assert_exit(0);
+    }
     assert_eq!(
         ["dora", "erik"].map(|name| devnet.read_balance(name)),
-        ["96.00"; 2]
+        ["93.00", "92.00"]
     );
 }

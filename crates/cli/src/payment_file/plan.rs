@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use vatrena_client::Scope;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_types::{
@@ -287,9 +286,10 @@ async fn assume_payer(
     currency: Option<CurrencyCode>,
 ) -> Result<Option<Payer>> {
     let grant = session.get_reader().get_group().get_grant();
-    if let Some(grant) = grant.filter(|grant| grant.has_scope(Scope::ReadOwn))
+    if let Some(grant) = grant
         && let Some((account, key)) = session.assume_signer(name, grant, currency).await?
         && let Role::Customer { member, .. } = account.role
+        && !session.genesis.is_active_member(member)
     {
         session
             .unreadable_payers

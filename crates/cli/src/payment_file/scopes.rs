@@ -30,7 +30,8 @@ impl Session {
     /// Returns whether the credential, unless it is revoked, covers every id of `member`.
     fn covers_member(&self, member: ValidatorIndex) -> bool {
         (self.get_reader().get_group().get_grant()).is_none_or(|grant| {
-            grant.member == self.genesis.validators[member].name || grant.has_scope(Scope::ReadAll)
+            grant.member == self.genesis.validators[member].name && grant.has_scope(Scope::ReadOwn)
+                || grant.has_scope(Scope::ReadAll)
         })
     }
 

@@ -243,3 +243,24 @@ fn a_file_that_version_0_2_0_paid_without_ids_is_not_paid_again_with_ids_and_wit
     network.pay_text(rows, "--batch-id new").assert_exit(0);
     network.assert_credits(&[("emma", 98), ("finn", 200), ("zoe", 2)]);
 }
+
+/// Open bug: see `journal/bug-pending-attempt-reported-rjct.md`.
+#[test]
+#[should_panic(expected = "a transaction that was reported as RJCT has settled")]
+fn a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid() {
+    let network = Network::start();
+    let message = create_message(&[("<TxId>T-1</TxId><Unsupported>1</Unsupported>", 1)]);
+    network.pay_text(&message, "");
+    let statuses = network.read_report_fields("TxSts");
+    // The ledger cannot tell this from an earlier attempt that was delayed.
+    network.settle_transaction(
+        create_payment(1),
+        &create_details("T-1".parse().ok(), &[]),
+        "",
+    );
+    assert_ne!(
+        statuses,
+        ["RJCT"],
+        "a transaction that was reported as RJCT has settled"
+    );
+}
