@@ -92,6 +92,25 @@ def test_page_ends_at_the_requested_size(devnet: Path) -> None:
     assert len(page.entries) == 1
 
 
+def test_reader_that_is_behind_stays_at_a_node_only_while_its_pages_are_large(devnet: Path) -> None:
+    call_method, page_sizes, connections = Connection.call_method, list[int](), list[Connection]()
+
+    def limit_page(connection: Connection, method: str, request: Any, *arguments: Any) -> Any:
+        if method == "GetFeed":
+            request.max_bytes = page_sizes[-1]
+            connections.append(connection)
+        return call_method(connection, method, request, *arguments)
+
+    with Client(devnet / "genesis.toml") as client, pytest.MonkeyPatch.context() as monkeypatch:
+        send_payments(client, devnet, [1] * 600)
+        monkeypatch.setattr(Connection, "call_method", limit_page)
+        for page_bytes, is_staying in [(32_000, True), (1, False)]:
+            page_sizes.append(page_bytes)
+            pages = client.read_feed(account="bob")
+            assert [next(pages).is_at_head for _ in range(2)] == [False, False]
+            assert (connections[-1] is connections[-2]) == is_staying
+
+
 def test_altered_page_is_refused(devnet: Path) -> None:
     def swap_transaction(page: ledger_pb2.GetFeedResponse) -> None:
         page.entries[2].transaction = page.entries[1].transaction

@@ -26,6 +26,10 @@ use crate::{
 const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// Hedges share the reader's link with the calls before them, so each asks for a smaller page, down to this.
 const MIN_PAGE_BYTES: u32 = 8 << 10;
+/// A node's rate for reads grows only while it is used. So a reader that is behind stays at one node for
+/// this long, if each page has entries of [`LARGE_PAGE_BYTES`].
+const CATCH_UP_DURATION: Duration = Duration::from_secs(20);
+const LARGE_PAGE_BYTES: usize = 16 << 10;
 /// Other tasks run after this many entries have been verified.
 const VERIFICATION_GROUP_COUNT: usize = 128;
 
@@ -82,6 +86,8 @@ pub struct FeedReader {
     purpose: Purpose<'static>,
     /// The size of a page that the link is expected to deliver before a hedge.
     max_page_bytes: u32,
+    /// Since when the present node has served no current page.
+    behind_since: Option<Instant>,
 }
 
 impl Client {
@@ -94,6 +100,7 @@ impl Client {
             cursor,
             purpose: Purpose::FirstPage,
             max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
+            behind_since: None,
         }
     }
 }
@@ -134,34 +141,51 @@ impl FeedReader {
         let freshness = client.get_freshness(request.get_minimum_height().0);
         let (started_at, max_page_bytes) = (Instant::now(), self.max_page_bytes);
         let ask_node = |validator_index, rpc_client: RpcClient| async move {
+            let max_bytes = reduce_page_bytes(max_page_bytes, started_at.elapsed());
             let request = GetFeedRequest {
-                max_bytes: reduce_page_bytes(max_page_bytes, started_at.elapsed()),
+                max_bytes,
                 ..request.clone()
             };
             let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
             let response = rpc_client.get_feed(request).await?.into_inner();
+            let entry_sizes =
+                (response.entries.iter()).map(|entry| entry.transaction.len() + entry.proof.len());
+            let is_large = entry_sizes.sum::<usize>() >= LARGE_PAGE_BYTES;
             let page = verify_page(context, subject, start, response, validator_index).await?;
             let assertion = page.get_last_assertion();
             freshness.check_block(assertion.height, assertion.timestamp_ms)?;
-            Ok(Answer::Proven(page))
+            Ok(Answer::Proven((page, max_bytes, is_large)))
         };
         let page = client.ask_nodes(deadline, PAGE_HEDGE_DELAY, self.purpose, ask_node);
-        let page = page.await;
-        self.max_page_bytes = match started_at.elapsed() {
-            elapsed if elapsed < PAGE_HEDGE_DELAY / 2 => {
-                (2 * max_page_bytes).min(MAX_FEED_PAGE_BYTES as u32)
-            }
-            elapsed => reduce_page_bytes(max_page_bytes, elapsed),
+        let answer = page.await.inspect_err(|_| {
+            self.max_page_bytes = reduce_page_bytes(max_page_bytes, started_at.elapsed());
+        })?;
+        let (page, max_bytes, is_large) =
+            answer.into_option().expect("the call reports no absence");
+        // Latency alone delays every call alike, so only a smaller page that arrives first shows a slow link.
+        self.max_page_bytes = match max_bytes < max_page_bytes {
+            true => max_bytes,
+            false => (2 * max_bytes).min(MAX_FEED_PAGE_BYTES as u32),
         };
-        let page = (page?.into_option()).expect("the call reports no absence");
         client.raise_high_water_mark(page.get_last_assertion().height);
         self.cursor = page.next_cursor;
-        // A node could hold a reader back with short or old pages, so only a current one keeps it.
+        // A node could hold a reader back with short or old pages, so it keeps one only for a bounded time.
         let age_ms = get_unix_time_ms().saturating_sub(page.get_last_assertion().timestamp_ms);
         let is_current = page.is_at_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY;
         let (group, previous_node) = (client.get_group(), page.validator_index);
+        let behind_since = self.behind_since.unwrap_or(started_at);
+        let is_catching_up =
+            !page.is_at_head() && is_large && behind_since.elapsed() < CATCH_UP_DURATION;
+        self.behind_since = is_catching_up.then_some(behind_since);
         let avoided_nodes = match self.purpose {
             _ if is_current || group.iter_nodes().len() == 1 => ValidatorSet::default(),
+            Purpose::NextPage {
+                mut avoided_nodes, ..
+            } if is_catching_up => {
+                avoided_nodes.remove(ValidatorIndex(previous_node));
+                avoided_nodes
+            }
+            _ if is_catching_up => ValidatorSet::default(),
             Purpose::NextPage { avoided_nodes, .. } => {
                 avoid_node(avoided_nodes, previous_node, group.get_witness_count())
             }

@@ -126,6 +126,10 @@ _REUSE_MARGIN_S = 3_600
 _PAST_DEADLINE = datetime.fromtimestamp(0, UTC)
 # A feed stays at its validator only while the pages reach a block of at most this age.
 _MAX_PAGE_AGE_MS = 2_000
+# A node's rate for reads grows only while it is used. So a reader that is behind stays at one node
+# for this long, if each page has entries of `_LARGE_PAGE_BYTES`.
+_CATCH_UP_DURATION_S = 20
+_LARGE_PAGE_BYTES = 16 << 10
 _FORGOTTEN_ID_MESSAGE = "another payment has the id, and the network may have forgotten this one"
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
@@ -941,11 +945,19 @@ class Client:
             subject = AccountSubject(normalize_account(account))
         else:
             raise FormatError("expected either member or account")
+        selected_at_s = time.monotonic()
         while True:
             page = self._read_page(subject, cursor or FeedCursor(), waits=follow)
             # A validator could hold the reader back with short or old pages.
-            if not page.is_at_head or time.time() * 1000 > page.timestamp_ms + _MAX_PAGE_AGE_MS:
-                self._queue.rotate(-1)
+            is_catching_up = (
+                not page.is_at_head
+                and page.count_entry_bytes() >= _LARGE_PAGE_BYTES
+                and time.monotonic() < selected_at_s + _CATCH_UP_DURATION_S
+            )
+            if not is_catching_up:
+                selected_at_s = time.monotonic()
+                if not page.is_at_head or time.time() * 1000 > page.timestamp_ms + _MAX_PAGE_AGE_MS:
+                    self._queue.rotate(-1)
             yield page
             if page.is_at_head and not follow:
                 return

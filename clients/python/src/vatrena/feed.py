@@ -46,6 +46,9 @@ class FeedEntry:
     def transaction(self) -> Transaction:
         return Transaction.decode_bytes(self._encoded_transaction)
 
+    def count_bytes(self) -> int:
+        return len(self._encoded_proof) + len(self._encoded_transaction)
+
     @property
     def outcome(self) -> Outcome:
         return Outcome(self._encoded_proof[0])
@@ -79,6 +82,10 @@ class FeedPage:
     is_at_head: bool
     """Whether the page reaches the end of a current block, the one with `timestamp_ms`."""
     timestamp_ms: int
+
+    def count_entry_bytes(self) -> int:
+        """Return the encoded size of the entries, without their certificates."""
+        return sum(entry.count_bytes() for entry in self.entries)
 
     def iterate_settled_payments(self) -> Iterator[tuple[FeedEntry, Pay]]:
         """Yield the entries that are payments and have moved money, each with its operation."""

@@ -8,13 +8,16 @@ use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
 };
-use vatrena_client::{Client, ClientGroup, ClientOptions, NodeError};
+use vatrena_client::{Client, ClientGroup, ClientOptions, FeedPage, NodeError};
 use vatrena_types::{FeedCursor, FeedSubject, ValidatorIndex, testing::parse_account};
 
 use crate::{
-    mock::{ACCOUNT_NAME, MockNetwork},
+    mock::{ACCOUNT_NAME, Behavior, MockNetwork},
     reads::{assert_large_log, start_with_large_blocks},
 };
+
+/// It exceeds the delay of a hedge.
+const PAGE_LATENCY: Duration = Duration::from_secs(3);
 
 /// Forwards the connections of `listener` to `address`. The responses of all proxies share `link`.
 async fn run_proxy(listener: TcpListener, address: String, link: Arc<Mutex<u32>>) {
@@ -68,17 +71,46 @@ async fn feed_reader_advances_on_a_slow_link() {
     for bytes_per_s in [400_000, 100_000] {
         let mock = start_with_large_blocks(&[]).await;
         let client = connect_slowly(&mock, bytes_per_s, ClientOptions::default().timeout).await;
-        let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
-        let (mut reader, mut entry_count) = (client.read_feed(subject, FeedCursor::default()), 0);
-        loop {
-            let page = reader.read_page().await.unwrap();
-            entry_count += page.entries.len();
-            if page.is_at_head() {
-                break;
-            }
-        }
-        assert_eq!(entry_count, mock.ledger.lock().list_feed_entries().len());
+        read_pages(&mock, &client).await;
     }
+}
+
+/// Reads the feed of the mock's account up to its head, and checks the number of entries.
+async fn read_pages(mock: &MockNetwork, client: &Client) -> Vec<FeedPage> {
+    let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
+    let (mut reader, mut pages) = (client.read_feed(subject, FeedCursor::default()), Vec::new());
+    while !pages.last().is_some_and(FeedPage::is_at_head) {
+        pages.push(reader.read_page().await.unwrap());
+    }
+    let entry_count: usize = pages.iter().map(|page| page.entries.len()).sum();
+    assert_eq!(entry_count, mock.ledger.lock().list_feed_entries().len());
+    pages
+}
+
+/// A node's rate for reads grows only while it is used.
+#[tokio::test(start_paused = true)]
+async fn feed_reader_that_is_behind_stays_at_each_node_for_a_bounded_time() {
+    let behavior = Behavior::ServeSingleEntries(Duration::from_secs(1));
+    let mock = start_with_large_blocks(&[behavior; 20]).await;
+    let pages = read_pages(&mock, &mock.create_client()).await;
+    let runs = pages.chunk_by(|left, right| left.validator_index == right.validator_index);
+    let run_lengths = Vec::from_iter(runs.map(<[_]>::len));
+    let longest = run_lengths.iter().max().unwrap();
+    assert!((10..=22).contains(longest), "{run_lengths:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn latency_alone_does_not_shrink_the_pages_of_a_feed() {
+    let mock = start_with_large_blocks(&[Behavior::ServeSingleEntries(PAGE_LATENCY); 20]).await;
+    let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
+    let mut reader = mock
+        .create_client()
+        .read_feed(subject, FeedCursor::default());
+    for _ in 0..4 {
+        reader.read_page().await.unwrap();
+    }
+    (0..20).for_each(|index| mock.set_behavior(index, Behavior::DelayPages(PAGE_LATENCY)));
+    assert!(reader.read_page().await.unwrap().is_at_head());
 }
 
 #[tokio::test(start_paused = true)]

@@ -65,6 +65,10 @@ pub enum Behavior {
     ServeFirstBlock,
     /// Proves the current height, and then serves the account of the first block.
     ServeFirstBalance,
+    /// Serves one entry of a feed per page, after this time.
+    ServeSingleEntries(Duration),
+    /// Serves each page of a feed after this time.
+    DelayPages(Duration),
     /// Answers reads truthfully as of the first block, like a validator that has been cut off since.
     CutOff,
     /// Answers with the settlement of the sequence, and orders nothing.

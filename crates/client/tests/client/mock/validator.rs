@@ -339,7 +339,16 @@ impl Ledger for MockValidator {
         &self,
         request: Request<GetFeedRequest>,
     ) -> Result<Response<GetFeedResponse>, Status> {
-        let (request, ledger) = (request.into_inner(), self.ledger.lock());
+        let mut request = request.into_inner();
+        match self.get_behavior() {
+            Behavior::ServeSingleEntries(delay) => {
+                request.max_bytes = 1;
+                sleep(delay).await;
+            }
+            Behavior::DelayPages(delay) => sleep(delay).await,
+            _ => {}
+        }
+        let ledger = self.ledger.lock();
         let (start, height) = (
             request.start.unwrap().into(),
             Height(ledger.blocks.len() as u64),
