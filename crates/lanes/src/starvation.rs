@@ -2,61 +2,98 @@
 //!
 //! The others may be Byzantine and feign lag, or honest and starve because the Byzantine reporters
 //! withhold their batches. No holder can tell. So the rate is high until the others wait for old
-//! batches, and then falls to what the reporters beyond f, which alone are certain to serve, can spread.
+//! batches, and then falls to what the correct validators that do not starve can serve to them.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use vatrena_types::{BatchId, BlockHeader};
+use vatrena_types::{BatchId, Committee, PeerIndex};
 
 /// The share of the paced rate while nobody starves.
 pub(crate) const DISPUTED_LINK_SHARE: f64 = 0.6;
-/// What each honest reporter spreads at least, among any number of lagging validators.
+/// What each of the one or two correct validators of a quorum spreads, however many starve.
 const HOLDER_LINK_SHARE: f64 = 0.1;
-/// What it serves in all, which is more for each if only few validators lag.
+/// What a correct validator serves in all, which the starving ones divide.
 const SERVED_LINK_SHARE: f64 = 0.45;
-/// A batch is old if it was finalized at the oldest of these samples: two to three seconds ago.
+/// A batch is old if a quorum had reported it at the oldest of these samples: two to three seconds ago.
+/// Slow links delay reports as much as requests, so they alone make no batch old.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLE_COUNT: usize = 3;
 /// The share returns over this time, so that a lasting attack is met again before it has a large lead.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
+/// That time does not pass while a block has waited this long to spread: the others are at their limit.
+const MAX_RECOVERY_WAITING_TIME: Duration = Duration::from_millis(500);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Starvation {
-    /// Finalized headers, oldest first.
-    samples: VecDeque<BlockHeader>,
+    /// Lane heights, oldest first.
+    samples: VecDeque<Vec<u64>>,
     next_sample_at: Duration,
-    starved_at: Option<Duration>,
+    /// For each validator that has starved, the part of [`RECOVERY_TIME`] that has passed since.
+    recoveries: BTreeMap<PeerIndex, f64>,
+    updated_at: Duration,
+    /// The minimum number of correct validators.
+    correct_count: usize,
+    /// The same for a quorum.
+    min_holder_count: usize,
 }
 
 impl Starvation {
-    pub fn record_block(&mut self, now: Duration, header: &BlockHeader) {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            samples: VecDeque::new(),
+            next_sample_at: Duration::ZERO,
+            recoveries: BTreeMap::new(),
+            updated_at: Duration::ZERO,
+            correct_count: committee.get_voter_count() - committee.get_fault_limit(),
+            min_holder_count: committee.get_quorum() - committee.get_fault_limit(),
+        }
+    }
+
+    /// `list_heights` returns the lane heights of the highest block that a quorum has reported.
+    pub fn sample_heights(&mut self, now: Duration, list_heights: impl FnOnce() -> Vec<u64>) {
         if now >= self.next_sample_at {
             self.next_sample_at = now + SAMPLE_INTERVAL;
             if self.samples.len() == SAMPLE_COUNT {
                 self.samples.pop_front();
             }
-            self.samples.push_back(header.clone());
+            self.samples.push_back(list_heights());
         }
     }
 
     /// Notes a validator's urgent request. One that catches up after an outage sends none for old batches.
-    pub fn record_request(&mut self, now: Duration, id: BatchId) {
-        let old_entry = (self.samples.front())
+    pub fn record_request(&mut self, peer: PeerIndex, id: BatchId) {
+        let old_height = (self.samples.front())
             .filter(|_| self.samples.len() == SAMPLE_COUNT)
-            .and_then(|header| header.lanes.get(usize::from(id.lane)));
-        if old_entry.is_some_and(|entry| id.height <= entry.height) {
-            self.starved_at = Some(now);
+            .and_then(|heights| heights.get(usize::from(id.lane)));
+        if old_height.is_some_and(|&height| id.height <= height) {
+            self.recoveries.insert(peer, 0.0);
         }
     }
 
-    /// Returns the share of the paced rate for a block that `holder_count` validators beyond f have
-    /// reported, and that `lagging_count` lack.
-    pub fn get_share(&self, now: Duration, holder_count: usize, lagging_count: usize) -> f64 {
-        let Some(starved_at) = self.starved_at else {
-            return DISPUTED_LINK_SHARE;
-        };
-        let holder_share = HOLDER_LINK_SHARE.max(SERVED_LINK_SHARE / lagging_count.max(1) as f64);
-        let recovery = (now - starved_at).div_duration_f64(RECOVERY_TIME);
-        DISPUTED_LINK_SHARE.min(holder_share * holder_count as f64 + recovery * DISPUTED_LINK_SHARE)
+    /// `waiting_time` is for how long the oldest block that many validators lack has been final.
+    pub fn advance_recovery(&mut self, now: Duration, waiting_time: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        if waiting_time < MAX_RECOVERY_WAITING_TIME {
+            self.recoveries.retain(|_, recovery| {
+                *recovery += elapsed.div_duration_f64(RECOVERY_TIME);
+                *recovery < 1.0
+            });
+        }
+    }
+
+    /// Returns the share of the paced rate for blocks that only a quorum has reported.
+    pub fn get_share(&self) -> f64 {
+        let mut recoveries: Vec<_> = self.recoveries.values().copied().collect();
+        recoveries.sort_unstable_by(f64::total_cmp);
+        let min_share = HOLDER_LINK_SHARE * self.min_holder_count as f64;
+        let shares = (1..).zip(recoveries).map(|(starving_count, recovery)| {
+            let holder_count = self.correct_count.saturating_sub(starving_count);
+            let served_share = SERVED_LINK_SHARE * holder_count.max(self.min_holder_count) as f64;
+            min_share.max(served_share / starving_count as f64) + recovery * DISPUTED_LINK_SHARE
+        });
+        shares.fold(DISPUTED_LINK_SHARE, f64::min)
     }
 }

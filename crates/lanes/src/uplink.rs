@@ -26,6 +26,9 @@ const MAX_QUEUED_TRANSFERS: usize = 4_096;
 const MAX_SPARE_READS: usize = 8;
 /// Of each lane, this many of the latest batches are answered from credit.
 const RECENT_BATCH_COUNT: usize = 1_024;
+/// A batch that is not held counts among them only up to this far above its lane's finalized height.
+/// Otherwise its owner could displace the ordered batches by sending far ahead.
+pub(crate) const MAX_RECENT_LEAD: u64 = RECENT_BATCH_COUNT as u64 / 4;
 /// A send queue that stays congested for longer is neither one burst, nor waiting for a higher grant
 /// on a link of seconds.
 const MAX_CONGESTION_TIME: Duration = Duration::from_secs(4);

@@ -10,6 +10,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -27,7 +28,7 @@ const WINDOW_TIME: Duration = Duration::from_millis(500);
 const MAX_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
 /// An equal part is at least the largest batch, unless the link takes longer than this for one.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(250);
-/// A block has spread when all but this share of the validators have reported it.
+/// Starvation does not delay a block that all but this share of the validators have reported.
 const LAGGING_SHARE: f64 = 0.125;
 /// Blocks that no quorum has reported count as spread at this share, so ordering never stops.
 const UNREPORTED_LINK_SHARE: f64 = 1.0 / 64.0;
@@ -40,11 +41,24 @@ const SMALL_BATCH_LIMIT: RateLimit = RateLimit::per_second(1_000, 2_048);
 const MAX_STEP_HEIGHTS: u64 = 4_096;
 const MAX_UNSPREAD_BLOCKS: usize = 4_096;
 
-/// The rate limit under which a block that has not spread is released. It indexes `Windows::limiters`.
+/// The rate limit under which a block that not all validators have reported is released.
 #[derive(Debug, Clone, Copy)]
 enum Allowance {
     Quorum,
+    /// All but [`LAGGING_SHARE`] have reported it. Settlement may need the others too.
+    NearlyAll,
     Unreported,
+}
+
+impl Allowance {
+    /// Returns the indexes of its `Windows::limiters`. The first two rates do not add up.
+    fn get_limiter_indexes(self) -> Range<usize> {
+        match self {
+            Self::Quorum => 0..2,
+            Self::NearlyAll => 1..2,
+            Self::Unreported => 2..3,
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -84,9 +98,9 @@ impl LaneWindow {
 #[derive(Debug)]
 pub(crate) struct Windows {
     lanes: Vec<LaneWindow>,
-    /// The height and the lane heights of the finalized blocks that have not spread.
-    blocks: VecDeque<(Height, Vec<u64>)>,
-    limiters: [RateLimiter; 2],
+    /// The height, the time of finality and the lane heights of the blocks that have not spread.
+    blocks: VecDeque<(Height, Duration, Vec<u64>)>,
+    limiters: [RateLimiter; 3],
     /// The sum of the shares of all windows.
     shared_bytes: f64,
     /// The recently assembled bytes. Beyond `shared_bytes`, new bytes displace old ones proportionally.
@@ -95,9 +109,10 @@ pub(crate) struct Windows {
     link_bytes_per_second: f64,
     paced_bytes_per_second: f64,
     quorum: usize,
-    /// Of the active members, whereas every member has a lane.
-    fault_limit: usize,
     pub starvation: Starvation,
+    /// Below 1 while validators starve. One block can order all windows at once, and they fetch the
+    /// batches of a lane in a block one range after another.
+    window_factor: f64,
 }
 
 impl Windows {
@@ -119,7 +134,12 @@ impl Windows {
         Self {
             lanes: lane_heights.iter().map(create_window).collect(),
             blocks: VecDeque::new(),
-            limiters: [DISPUTED_LINK_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
+            limiters: [
+                DISPUTED_LINK_SHARE,
+                DISPUTED_LINK_SHARE,
+                UNREPORTED_LINK_SHARE,
+            ]
+            .map(create_limiter),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
             disk_shares: DiskShares::new(
@@ -130,8 +150,8 @@ impl Windows {
             link_bytes_per_second,
             paced_bytes_per_second: link_bytes_per_second,
             quorum: committee.get_quorum(),
-            fault_limit: committee.get_fault_limit(),
-            starvation: Starvation::default(),
+            starvation: Starvation::new(committee),
+            window_factor: 1.0,
         }
     }
 
@@ -140,12 +160,18 @@ impl Windows {
         self.paced_bytes_per_second = bytes_per_second;
     }
 
-    /// Sets the rate for a block that `reporter_count` validators have and `lagging_count` lack.
-    fn update_disputed_rate(&mut self, now: Duration, reporter_count: usize, lagging_count: usize) {
-        let holder_count = reporter_count.max(self.quorum) - self.fault_limit;
-        let share = (self.starvation).get_share(now, holder_count, lagging_count);
-        let limit = create_limit(share * self.paced_bytes_per_second);
-        self.limiters[Allowance::Quorum as usize].set_limit(now, limit);
+    /// Adapts the windows, and the rate of blocks that only a quorum has reported, to the starving validators.
+    fn update_disputed_rate(&mut self, now: Duration, spread_height: Height) {
+        let index = self
+            .blocks
+            .partition_point(|block| block.0 <= spread_height);
+        let finalized_at = self.blocks.get(index).map_or(now, |block| block.1);
+        (self.starvation).advance_recovery(now, now.saturating_sub(finalized_at));
+        let share = self.starvation.get_share();
+        self.window_factor = share / DISPUTED_LINK_SHARE;
+        for (limiter, share) in self.limiters.iter_mut().zip([share, DISPUTED_LINK_SHARE]) {
+            limiter.set_limit(now, create_limit(share * self.paced_bytes_per_second));
+        }
     }
 
     /// Returns the highest block that nearly all of `sorted_heights` include.
@@ -182,7 +208,7 @@ impl Windows {
         };
         let used_bytes = lane.used_bytes - rival_bytes;
         let is_admitted = (used_bytes as f64)
-            < equal_part.max(lane.largest_batch_bytes as f64) + share
+            < self.window_factor * (equal_part.max(lane.largest_batch_bytes as f64) + share)
             && self.disk_shares.has_room(header.lane, used_bytes)
             && (header.size_bytes >= SMALL_BATCH_BYTES
                 || lane.small_batches.try_consume_tokens(now, 1));
@@ -214,36 +240,51 @@ impl Windows {
     }
 
     pub fn add_block(&mut self, now: Duration, header: &BlockHeader) {
-        self.starvation.record_block(now, header);
         if self.blocks.len() == MAX_UNSPREAD_BLOCKS {
             self.blocks.pop_back();
         }
         let lane_heights = header.lanes.iter().map(|entry| entry.height).collect();
-        self.blocks.push_back((header.height, lane_heights));
+        self.blocks.push_back((header.height, now, lane_heights));
     }
 
-    /// Releases the blocks that have spread from the windows. `heights` are those that this node
-    /// and its responsive peers have assembled.
-    pub fn release_blocks(&mut self, now: Duration, peers: &PeerScores, mut heights: Vec<Height>) {
-        let Some(&(oldest_height, _)) = self.blocks.front() else {
-            return;
-        };
-        let lagging_count = (heights.iter().filter(|&&height| height < oldest_height)).count();
-        self.update_disputed_rate(now, heights.len() - lagging_count, lagging_count);
+    /// Releases the blocks that have spread from the windows. `heights` are those that the
+    /// responsive peers have assembled.
+    pub fn release_blocks(
+        &mut self,
+        now: Duration,
+        peers: &PeerScores,
+        mut heights: Vec<Height>,
+        own_height: Height,
+    ) {
         let extension = 2 * peers.get_round_trip_of_nearest(self.quorum - 1);
         self.shared_bytes = (WINDOW_TIME + extension.min(MAX_WINDOW_EXTENSION)).as_secs_f64()
             * self.link_bytes_per_second;
+        let lowest_peer_height = heights.iter().copied().min().unwrap_or(Height::MAX);
+        heights.push(own_height);
         heights.sort_unstable();
         let quorum_height = heights
             .len()
             .checked_sub(self.quorum)
             .map_or(Height(0), |index| heights[index]);
+        self.starvation.sample_heights(now, || {
+            match self.blocks.iter().rfind(|block| block.0 <= quorum_height) {
+                Some((.., lane_heights)) => lane_heights.clone(),
+                None => self.lanes.iter().map(|lane| lane.spread_height).collect(),
+            }
+        });
         let spread_height = quorum_height.min(self.find_spread_height(&heights));
+        self.update_disputed_rate(now, spread_height);
 
-        while let Some(&(height, _)) = self.blocks.front() {
-            let has_tokens = |allowance| self.limiters[allowance as usize].has_tokens(now);
-            let allowance = if height <= spread_height {
+        while let Some(&(height, ..)) = self.blocks.front() {
+            let has_tokens = |allowance: Allowance| {
+                self.limiters[allowance.get_limiter_indexes()]
+                    .iter()
+                    .all(|limiter| limiter.has_tokens(now))
+            };
+            let allowance = if height <= spread_height.min(lowest_peer_height) {
                 None
+            } else if height <= spread_height && has_tokens(Allowance::NearlyAll) {
+                Some(Allowance::NearlyAll)
             } else if height <= quorum_height && has_tokens(Allowance::Quorum) {
                 Some(Allowance::Quorum)
             } else if has_tokens(Allowance::Unreported) {
@@ -257,14 +298,16 @@ impl Windows {
 
     /// Releases the oldest block, and charges it to `allowance`, if any.
     fn release_block(&mut self, now: Duration, allowance: Option<Allowance>) {
-        let (_, lane_heights) = self.blocks.pop_front().expect("a block has not spread");
+        let (.., lane_heights) = self.blocks.pop_front().expect("a block has not spread");
         for (lane, spread_height) in self.lanes.iter_mut().zip(lane_heights) {
             lane.spread_height = spread_height;
             for (height, size) in lane.sizes.extract_if(..=spread_height, |_, _| true) {
                 let charge = size.unwrap_or(lane.largest_batch_bytes);
                 lane.used_bytes -= charge;
                 if let Some(allowance) = allowance {
-                    self.limiters[allowance as usize].consume_tokens(now, charge);
+                    for limiter in &mut self.limiters[allowance.get_limiter_indexes()] {
+                        limiter.consume_tokens(now, charge);
+                    }
                     if height > lane.assembled_height {
                         lane.estimates.insert(height, (allowance, charge));
                     }
@@ -294,9 +337,10 @@ impl Windows {
             lane.recent_bytes += size as f64;
             recent_bytes += size as f64;
             if let Some((allowance, estimate)) = lane.estimates.remove(&header.height) {
-                let limiter = &mut self.limiters[allowance as usize];
-                limiter.refund_tokens(now, estimate.saturating_sub(size));
-                limiter.consume_tokens(now, size.saturating_sub(estimate));
+                for limiter in &mut self.limiters[allowance.get_limiter_indexes()] {
+                    limiter.refund_tokens(now, estimate.saturating_sub(size));
+                    limiter.consume_tokens(now, size.saturating_sub(estimate));
+                }
             }
         }
         self.recent_bytes = recent_bytes.min(self.shared_bytes);

@@ -4,7 +4,10 @@ mod cluster;
 
 use std::time::Duration;
 
-use cluster::load::Load;
+use cluster::{
+    Cluster,
+    load::{Load, PACED_SHARE},
+};
 use vatrena_lanes::{Cause, Message};
 use vatrena_types::Height;
 
@@ -60,9 +63,8 @@ fn pushes_to_a_validator_on_a_narrow_link_do_not_queue_without_bound() {
 }
 
 /// The f Byzantine owners offer more than their windows allow, deliver it to `holder_count` honest
-/// validators, and report every block. Returns the longest lag of an honest validator every 6 s
-/// for a minute.
-fn list_withholding_delays(size: usize, holder_count: usize) -> [Duration; 10] {
+/// validators, and report every block.
+fn create_withholding_load(size: usize, holder_count: usize) -> Load {
     let honest_count = size / 2 + 1;
     let mut load = Load::with_link(size, 25e6, 0, |node, peer| {
         25 + (node * 7 + peer * 13) as u64 % 31
@@ -78,27 +80,105 @@ fn list_withholding_delays(size: usize, holder_count: usize) -> [Duration; 10] {
             (owner.bytes_per_second, owner.receivers) = (20e6, (0..holder_count).collect());
         }
     }
-    [(); 10].map(|()| {
-        load.run_for_ms(6_000);
-        let get_lag = |node: &cluster::Node| {
-            let finalized_at = load.finality_times.get(node.assembled_height.0 as usize);
-            finalized_at.map_or(Duration::ZERO, |&time| load.cluster.now - time)
-        };
-        load.cluster.nodes[..honest_count]
-            .iter()
-            .map(get_lag)
-            .max()
-            .unwrap()
-    })
+    load
+}
+
+/// Runs `load` for `duration_s`, and returns the longest lag of an honest validator in that time.
+fn measure_longest_lag(load: &mut Load, duration_s: u64) -> Duration {
+    let lags = (0..10 * duration_s).map(|_| {
+        load.run_for_ms(100);
+        let nodes = load.cluster.nodes[..load.honest_count].iter();
+        let height = nodes.map(|node| node.assembled_height).min().unwrap();
+        let finalized_at = load.finality_times.get(height.0 as usize);
+        finalized_at.map_or(Duration::ZERO, |&time| load.cluster.now - time)
+    });
+    lags.max().unwrap()
 }
 
 #[test]
 fn lag_behind_withheld_batches_stops_growing() {
-    for (size, holder_count) in [(3, 1), (7, 1), (11, 1), (16, 2)] {
-        let lags = list_withholding_delays(size, holder_count);
+    for (size, holder_count, final_limit_s) in
+        [(3, 1, 8), (7, 1, 4), (11, 1, 4), (16, 2, 4), (16, 7, 4)]
+    {
+        let mut load = create_withholding_load(size, holder_count);
+        let lags = [(); 10].map(|()| measure_longest_lag(&mut load, 6));
+        let message = format!("{size} validators, {holder_count} holders: {lags:?}");
+        println!("{message}");
         assert!(
             lags.iter().all(|&lag| lag < Duration::from_secs(8)),
-            "{size} validators, {holder_count} holders: {lags:?}"
+            "{message}"
+        );
+        assert!(
+            lags[5..]
+                .iter()
+                .all(|&lag| lag < Duration::from_secs(final_limit_s)),
+            "{message}"
         );
     }
+}
+
+/// The Byzantine pushes fill the holders' downlinks, so their queues of answers to each other stand.
+#[test]
+fn lane_reaches_a_backlogged_validator_that_its_quorum_needs() {
+    let mut load = create_withholding_load(16, 4);
+    load.run_for_ms(20_000);
+    let delays = (0..4).flat_map(|lane| load.list_holding_delays(lane, Duration::ZERO));
+    let longest_delay = delays.max().unwrap();
+    println!("{longest_delay:?}");
+    assert!(longest_delay < Duration::from_secs(3), "{longest_delay:?}");
+}
+
+#[test]
+fn batches_sent_far_ahead_do_not_demote_the_answers_for_ordered_ones() {
+    let (mut cluster, mut ids) = (Cluster::with_link(3, 1e6), Vec::new());
+    cluster.muted_count = 1;
+    for _ in 0..1_500 {
+        let (signed_header, bytes) = cluster.create_padded_batch(2, ids.last().copied(), 16 << 10);
+        ids.push(signed_header.header.compute_id());
+        cluster.push_bytes(2, 0, bytes);
+        cluster.run_for_ms(1);
+    }
+    assert_eq!(cluster.nodes[0].disk.len(), ids.len());
+    cluster.finalize_tips(&ids[..1]);
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.nodes[1].assembled_height, 1);
+    let traffic = cluster.nodes[0].machine.get_traffic();
+    assert_eq!(traffic.get_bytes(Cause::Served), 16 << 10, "{traffic:?}");
+}
+
+const SLOW_LINK_BYTES_PER_SECOND: f64 = 25e6 / 8.0;
+
+/// Three of seven validators have links of 25 Mbit/s. The others have 100 Mbit/s, and are offered 32.
+fn create_slow_minority_load() -> Load {
+    let mut load = Load::with_link(7, 100e6 / 8.0, 0, |_, _| 3);
+    (4..7).for_each(|node| load.set_slow_link(node, SLOW_LINK_BYTES_PER_SECOND));
+    (load.owners[..4].iter_mut()).for_each(|owner| owner.bytes_per_second = 1e6);
+    load.own_quota_bytes = 1_000_000;
+    load
+}
+
+#[test]
+fn slow_minority_stays_close_behind_once_it_has_caught_up() {
+    let mut load = create_slow_minority_load();
+    load.run_for_ms(80_000);
+    let lag = measure_longest_lag(&mut load, 80);
+    println!("{lag:?}");
+    assert!(lag < Duration::from_secs(15), "{lag:?}");
+}
+
+/// A known issue: the slow validators fetch batches that are still queued for them.
+#[test]
+#[should_panic(expected = "the ledger is slower than the slow links")]
+fn ledger_runs_at_the_rate_of_a_slow_minority() {
+    let mut load = create_slow_minority_load();
+    let [first_bytes, last_bytes] = [20_000, 40_000].map(|duration_ms| {
+        load.run_for_ms(duration_ms);
+        (load.owners.iter().map(|owner| owner.ordered_bytes)).sum::<usize>()
+    });
+    let share =
+        (last_bytes - first_bytes) as f64 / (40.0 * PACED_SHARE * SLOW_LINK_BYTES_PER_SECOND);
+    assert!(
+        share >= 0.9,
+        "the ledger is slower than the slow links: {share} of their paced rate"
+    );
 }

@@ -83,25 +83,39 @@ fn false_reports_of_lag_do_not_slow_a_hot_lane() {
         set_rates(&mut load, 17, 1.6, LEDGER_BYTES_PER_SECOND);
         load.run_for_ms(6_000);
         assert!(load.owners[0].ordered_bytes as f64 > 5.7 * load.owners[0].bytes_per_second);
-        load.list_holding_delays(0, 2 * SECOND)
+        load.list_holding_delays(0, SECOND)
     });
-    let p99 = get_percentile(false_delays.clone(), 99);
-    assert!(p99 < 120 * MILLISECOND, "{p99:?}");
     let [true_longest, false_longest] =
         [true_delays, false_delays].map(|delays| get_percentile(delays, 100));
     assert!(
-        false_longest <= true_longest,
+        false_longest < 120 * MILLISECOND && false_longest <= true_longest,
         "{false_longest:?} against {true_longest:?}"
     );
 }
 
-#[test]
-fn withheld_batches_arrive_within_four_round_trips_of_finality() {
+/// Returns the p99 of the time from finality to assembly, at a low rate of withheld batches.
+fn measure_withholding_delay() -> Duration {
     let mut load = create_withholding_load(1e6, |lane| lane - 17, None);
     set_rates(&mut load, 17, 0.5, 20e6);
     load.run_for_ms(5_000);
     let delays = list_honest_assembly_delays(&load, 3 * SECOND);
-    assert!(get_percentile(delays, 99) < 440 * MILLISECOND);
+    get_percentile(delays, 99)
+}
+
+#[test]
+fn withheld_batches_arrive_within_two_round_trips_of_finality() {
+    assert!(measure_withholding_delay() < 160 * MILLISECOND);
+}
+
+/// A known issue: a withheld batch is requested only after its finality.
+#[test]
+#[should_panic(expected = "withheld batches arrive after")]
+fn withheld_batches_arrive_about_when_they_are_finalized() {
+    let delay = measure_withholding_delay();
+    assert!(
+        delay < 80 * MILLISECOND,
+        "withheld batches arrive after {delay:?}"
+    );
 }
 
 /// The Byzantine owners offer 750 MB/s. Returns the most bytes that were ordered and that some honest
@@ -133,9 +147,7 @@ fn byzantine_lanes_order_only_as_fast_as_their_batches_spread() {
     assert!(measure_backlog(load, 8) < 700_000_000);
 }
 
-/// A known issue: the lanes order no faster than their bytes spread, but single blocks wait for tens of seconds.
 #[test]
-#[should_panic(expected = "the backlog grows")]
 fn false_reports_of_progress_do_not_let_byzantine_lanes_outrun_two_holders() {
     let load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
     let backlogs = list_backlogs(load, 24);

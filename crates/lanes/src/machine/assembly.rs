@@ -87,6 +87,7 @@ impl<L: Copy> Lanes<L> {
                     (self.windows).record_ordered(index, previous_height, entry.height);
                     for stored in lane.iter_stored(previous_height + 1..=entry.height) {
                         self.windows.record_batch(stored);
+                        (self.uplink).record_batch(stored.compute_id(), stored.size_bytes as usize);
                     }
                 }
                 self.hold_batches(now, index);
@@ -184,13 +185,13 @@ impl<L: Copy> Lanes<L> {
         self.uplink
             .update_budget(now, self.ledger_rate.get_rate(now));
         let peers = self.statuses.list_responsive_peers(now, &self.peers);
-        let reports =
-            (peers.into_iter()).filter_map(|peer| self.statuses.get_assembled_height(peer));
+        let reports = (peers.into_iter().filter(|&peer| self.is_voter(peer)))
+            .filter_map(|peer| self.statuses.get_assembled_height(peer));
         let mut heights: Vec<_> = reports.collect();
         heights.sort_unstable();
         let spread_height = self.windows.find_spread_height(&heights);
-        heights.push(self.assembled_height);
-        self.windows.release_blocks(now, &self.peers, heights);
+        self.windows
+            .release_blocks(now, &self.peers, heights, self.assembled_height);
         let is_old = |header: &BlockHeader| {
             Duration::from_millis(self.finalized_timestamp_ms - header.timestamp_ms) > CATCH_UP_AGE
         };

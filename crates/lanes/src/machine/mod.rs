@@ -296,7 +296,7 @@ impl<L: Copy> Lanes<L> {
             Message::Fetch { ranges, is_urgent } => {
                 if is_urgent && self.is_voter(peer) {
                     for (_, range) in &ranges {
-                        self.windows.starvation.record_request(now, range.tip);
+                        self.windows.starvation.record_request(peer, range.tip);
                     }
                 }
                 (ranges.into_iter()).for_each(|range| self.queue_range(now, peer, range, is_urgent))

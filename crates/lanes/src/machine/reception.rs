@@ -15,6 +15,7 @@ use crate::{
     interface::RemovedRule,
     lane::{BatchState, Entry},
     need::{Need, Purpose},
+    uplink::MAX_RECENT_LEAD,
 };
 
 /// How often the lanes are scanned for gaps that no request covers.
@@ -239,7 +240,9 @@ impl<L: Copy> Lanes<L> {
         }
         self.hold_batches(now, index);
         if self.config.get_own_lane().is_some() && !need.is_some_and(|need| need.is_catch_up()) {
-            (self.uplink).record_batch(id, signed_header.header.size_bytes as usize);
+            if id.height <= self.lanes[index].progress.finalized_height + MAX_RECENT_LEAD {
+                (self.uplink).record_batch(id, signed_header.header.size_bytes as usize);
+            }
             (self.statuses).announce_batch(now, id, self.peers.iter_sources());
         }
     }
@@ -283,6 +286,12 @@ impl<L: Copy> Lanes<L> {
             }
             is_own_lane || !has_window || self.windows.admit_batch(now, header, finalized_height)
         }) {
+            if self.config.get_own_lane().is_some() {
+                let entry = self.lanes[lane]
+                    .get_entry(&id)
+                    .expect("a held batch is stored");
+                (self.uplink).record_batch(id, entry.signed_header.header.size_bytes as usize);
+            }
             self.actions.push_back(Action::Held(id));
         }
     }

@@ -88,9 +88,13 @@ impl<L: Copy> Lanes<L> {
         peer: PeerIndex,
         lane: ValidatorIndex,
     ) -> bool {
+        // While a validator keeps up with the own lane's finality, the quorum may need it.
+        let may_be_needed = self.config.get_own_lane() == Some(lane)
+            && (self.acknowledged_heights.get(usize::from(peer)))
+                .is_some_and(|&height| height >= self.own_entry.height);
         self.is_voter(peer)
             && !self.statuses.refuses_lane(peer, lane)
-            && !self.uplink.is_backlogged(now, peer)
+            && (may_be_needed || !self.uplink.is_backlogged(now, peer))
     }
 
     /// Returns the responsive validators that accept the own lane. If they are no quorum, the silence

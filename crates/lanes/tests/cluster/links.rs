@@ -2,7 +2,7 @@
 //! round robin, by priority, in chunks.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -33,6 +33,8 @@ pub struct Links {
     pub bytes_per_tick: usize,
     /// A node that receives less, and what it may receive in one tick.
     pub narrow_ingress: Option<(usize, usize)>,
+    /// The nodes on slower links, and what each may send and receive in one tick.
+    pub slow_nodes: BTreeMap<usize, usize>,
     pub isolated_nodes: BTreeSet<usize>,
     /// The maximum of a uniform random extra delay.
     pub jitter_ms: u64,
@@ -53,6 +55,7 @@ impl Links {
             turns: vec![Default::default(); size],
             bytes_per_tick: usize::MAX,
             narrow_ingress: None,
+            slow_nodes: BTreeMap::new(),
             isolated_nodes: BTreeSet::new(),
             jitter_ms: 0,
             random: StdRng::seed_from_u64(0),
@@ -97,6 +100,9 @@ impl Links {
     pub fn transmit_frames(&mut self, now: Duration) -> Vec<(Duration, usize, Input<usize>)> {
         let (size, mut inputs) = (self.links.len(), Vec::new());
         let mut egress_bytes = vec![self.bytes_per_tick; size];
+        for (&node, &size_bytes) in &self.slow_nodes {
+            egress_bytes[node] = size_bytes;
+        }
         let mut ingress_bytes = egress_bytes.clone();
         if let Some((node, size_bytes)) = self.narrow_ingress {
             ingress_bytes[node] = size_bytes;

@@ -16,7 +16,7 @@ use super::Cluster;
 
 /// 2 Gbit/s, and the share to which the mesh paces it.
 pub const LINK_BYTES_PER_SECOND: f64 = 250e6;
-const PACED_SHARE: f64 = 0.85;
+pub const PACED_SHARE: f64 = 0.85;
 pub const PACED_BYTES_PER_SECOND: f64 = PACED_SHARE * LINK_BYTES_PER_SECOND;
 /// Equals the step of the timestamps in `extend_block`.
 const BLOCK_INTERVAL_MS: u64 = 25;
@@ -45,6 +45,8 @@ pub struct Load {
     pub owners: Vec<Owner>,
     /// The validators from this index on are Byzantine, and attest everything of each other.
     pub honest_count: usize,
+    /// An owner with this many unordered bytes refuses payments.
+    pub own_quota_bytes: usize,
     /// For each block from height 1, when it was finalized.
     pub finality_times: Vec<Duration>,
     proposals: BTreeMap<Duration, Vec<BatchId>>,
@@ -127,9 +129,22 @@ impl Load {
             cluster,
             owners: vec![Owner::default(); size],
             honest_count: size,
+            own_quota_bytes: OWN_QUOTA_BYTES,
             finality_times: Vec::new(),
             proposals: BTreeMap::new(),
         }
+    }
+
+    /// Restarts `node` on a link of `link_bytes_per_second`. No batch may have been sealed yet.
+    pub fn set_slow_link(&mut self, node: usize, link_bytes_per_second: f64) {
+        let (cluster, paced_rate) = (&mut self.cluster, PACED_SHARE * link_bytes_per_second);
+        (cluster.links.slow_nodes).insert(node, (paced_rate / 1000.0) as usize);
+        let default_rate =
+            std::mem::replace(&mut cluster.link_bytes_per_second, link_bytes_per_second);
+        cluster.wipe_node(node);
+        cluster.link_bytes_per_second = default_rate;
+        let rates = PacedRates::from_link_rate(paced_rate);
+        cluster.deliver_input(node, Input::PacedRates(rates));
     }
 
     pub fn run_for_ms(&mut self, duration_ms: u64) {
@@ -174,7 +189,7 @@ impl Load {
 
     fn seal_batches(&mut self, lane: usize, now_ms: u64) {
         let owner = &mut self.owners[lane];
-        if owner.unordered.iter().map(|batch| batch.1).sum::<usize>() >= OWN_QUOTA_BYTES {
+        if owner.unordered.iter().map(|batch| batch.1).sum::<usize>() >= self.own_quota_bytes {
             return;
         }
         owner.unsealed_bytes += owner.bytes_per_second / 1000.0;
