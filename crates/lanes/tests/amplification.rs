@@ -36,10 +36,11 @@ fn get_penalty_factor(cluster: &mut Cluster, peers: Range<usize>) -> f64 {
 
 /// A validator cannot know the size of an ordered batch that it lacks. 15 of 32 validators report the
 /// blocks of their empty batches early, so that they are released at an estimate, and then report lag.
-#[test]
-fn withheld_empty_batches_do_not_close_the_windows_of_honest_lanes() {
-    // They are too distant to be relays.
-    let mut load = Load::new(32, |node, _| if node < 17 { 25 } else { 200 });
+fn assert_open_windows(byzantine_delay_ms: u64) {
+    let mut load = Load::new(
+        32,
+        |node, _| if node < 17 { 25 } else { byzantine_delay_ms },
+    );
     (load.honest_count, load.cluster.muted_count) = (17, 15);
     load.owners[0].bytes_per_second = 36e6;
     for _ in 0..2 {
@@ -60,8 +61,21 @@ fn withheld_empty_batches_do_not_close_the_windows_of_honest_lanes() {
     let longest_delay = get_percentile(delays, 100);
     assert!(
         longest_delay < Duration::from_millis(150),
-        "{longest_delay:?}"
+        "a batch is held after {longest_delay:?}"
     );
+}
+
+#[test]
+fn withheld_empty_batches_do_not_close_the_windows_of_honest_lanes() {
+    // They are too distant to be relays.
+    assert_open_windows(200);
+}
+
+/// A known issue: an owner learns only from failures that a relay is Byzantine.
+#[test]
+#[should_panic(expected = "a batch is held after")]
+fn near_validators_that_withhold_and_do_not_relay_do_not_delay_a_hot_lane() {
+    assert_open_windows(25);
 }
 
 #[test]

@@ -57,6 +57,8 @@ struct Outcome {
     received_ratio: f64,
     /// What the honest validators sent on average.
     sent_ratio: f64,
+    /// What `sent_ratio` omits: the spare answers, if validators feign misses.
+    omitted_ratio: f64,
 }
 
 fn set_rates(load: &mut Load, scenario: Scenario, lane_count: usize) {
@@ -236,10 +238,8 @@ fn run_scenario(scenario: Scenario, duration_ms: u64) -> Outcome {
         Cause::Served,
         Cause::ServedSpare,
     ];
-    let (received, sent) = (
-        &received[..],
-        &sent[..sent.len() - usize::from(is_feigning)],
-    );
+    let (sent, omitted) = sent.split_at(sent.len() - usize::from(is_feigning));
+    let groups = [&received[..], sent, omitted];
     let mut initial_bytes = None;
     while load.cluster.now < Duration::from_millis(duration_ms) {
         for _ in 0..25 {
@@ -255,13 +255,12 @@ fn run_scenario(scenario: Scenario, duration_ms: u64) -> Outcome {
             feign_misses(&mut load);
         }
         if load.cluster.now >= MEASUREMENT_START {
-            initial_bytes
-                .get_or_insert_with(|| [received, sent].map(|causes| count_bytes(&load, causes)));
+            initial_bytes.get_or_insert_with(|| groups.map(|causes| count_bytes(&load, causes)));
         }
     }
     let ledger_bytes = scenario.ledger_rate * (load.cluster.now - MEASUREMENT_START).as_secs_f64();
-    let [received_ratios, sent_ratios] = [0, 1].map(|index| -> Vec<f64> {
-        let totals = count_bytes(&load, [received, sent][index]).into_iter();
+    let [received_ratios, sent_ratios, omitted_ratios] = [0, 1, 2].map(|index| -> Vec<f64> {
+        let totals = count_bytes(&load, groups[index]).into_iter();
         (totals.zip(&initial_bytes.as_ref().unwrap()[index]))
             .map(|(total, initial)| (total - initial) as f64 / ledger_bytes)
             .collect()
@@ -289,6 +288,7 @@ fn run_scenario(scenario: Scenario, duration_ms: u64) -> Outcome {
         assembly_delay: get_percentile(latest_delays, 99),
         received_ratio: received_ratios.into_iter().fold(0.0, f64::max),
         sent_ratio: sent_ratios.iter().sum::<f64>() / sent_ratios.len() as f64,
+        omitted_ratio: omitted_ratios.iter().sum::<f64>() / omitted_ratios.len() as f64,
     }
 }
 
@@ -386,4 +386,31 @@ fn copies_relayed_to_byzantine_validators_do_not_stall_a_hot_lane() {
         ..create_scenario(Behavior::Reflect)
     };
     assert_bounds(scenario, 900, 650, 1.8);
+}
+
+/// A known issue: no relay sees that the others have the same targets. The bounds are those of the
+/// other attacks on a hot lane.
+#[test]
+#[should_panic(expected = "the copies fill the honest uplinks")]
+fn copies_relayed_to_byzantine_validators_stay_within_the_budget() {
+    let scenario = Scenario {
+        zipf_exponent: 1.2,
+        ..create_scenario(Behavior::Reflect)
+    };
+    let outcome = run_scenario(scenario, 10_000);
+    assert!(
+        outcome.sent_ratio <= 1.6 && outcome.holding_delay <= Duration::from_millis(400),
+        "the copies fill the honest uplinks: {outcome:?}"
+    );
+}
+
+/// A known issue: answers without credit may take half of the link.
+#[test]
+#[should_panic(expected = "the requests fill the honest uplinks")]
+fn validators_that_request_everything_do_not_fill_the_uplinks() {
+    let outcome = run_scenario(create_scenario(Behavior::FreeRide), 10_000);
+    assert!(
+        outcome.sent_ratio + outcome.omitted_ratio <= 1.75,
+        "the requests fill the honest uplinks: {outcome:?}"
+    );
 }

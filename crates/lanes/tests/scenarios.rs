@@ -374,6 +374,14 @@ fn a_validator_that_requests_without_pause_gets_only_spare_capacity() {
     );
 }
 
+/// A known issue: such requests look like those of a validator that catches up from one source.
+#[test]
+#[should_panic(expected = "of an idle uplink")]
+fn a_validator_that_requests_without_pause_gets_a_small_share_of_the_uplink() {
+    let share = measure_served_share(0);
+    assert!(share < 0.2, "served {share} of an idle uplink");
+}
+
 /// Each rival names the ordered batch below it as its parent.
 #[test]
 fn a_rival_of_every_batch_causes_no_duplicates() {

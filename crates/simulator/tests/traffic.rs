@@ -27,27 +27,45 @@ fn run_traffic(rates: Vec<f64>, fault: TrafficFault, seed: u64) -> LoadReport {
     report.load
 }
 
+/// Returns the p99 of commits once the fault has lasted 4 s.
+fn measure_fault(fault: TrafficFault, seed: u64) -> u32 {
+    let report = run_traffic(vec![RATE; 9], fault, seed);
+    assert!(report.get_longest_wait_ms() <= 1_500);
+    assert!(report.get_settlement_p99_ms(5..9) <= 800);
+    report.get_commit_p99_ms(5..9)
+}
+
+fn create_withholding_fault() -> TrafficFault {
+    TrafficFault::Byzantine(vec![Behavior::WithholdBody, Behavior::FalseAck])
+}
+
 #[test]
 fn byzantine_validators_cost_little_more_than_crashed_ones() {
-    use Behavior::{FalseAck, Silent, WithholdBody};
-    let measure_fault = |fault, seed| {
-        let report = run_traffic(vec![RATE; 9], fault, seed);
-        assert!(report.get_longest_wait_ms() <= 1_500);
-        assert!(report.get_settlement_p99_ms(5..9) <= 800);
-        report.get_commit_p99_ms(5..9)
-    };
     let crash_p99_ms = measure_fault(TrafficFault::Crash, 0);
-    let withholding = TrafficFault::Byzantine(vec![WithholdBody, FalseAck]);
-    for fault in [
-        TrafficFault::Censor,
-        TrafficFault::Byzantine(vec![Silent]),
-        withholding.clone(),
+    for (fault, seed) in [
+        (TrafficFault::Censor, 0),
+        (TrafficFault::Byzantine(vec![Behavior::Silent]), 0),
+        (create_withholding_fault(), 0),
+        // In these seeds, honest validators lose their clients, and so their credit at the only holder.
+        (create_withholding_fault(), 2),
+        (create_withholding_fault(), 6),
     ] {
-        assert!(2 * measure_fault(fault, 0) <= 3 * crash_p99_ms);
+        assert!(2 * measure_fault(fault, seed) <= 3 * crash_p99_ms);
     }
-    // In these seeds, honest validators lose their clients, and so their credit at the only holder.
-    for seed in [2, 6] {
-        assert!(measure_fault(withholding.clone(), seed) <= 2 * crash_p99_ms);
+}
+
+/// A known issue, of seed 4.
+#[test]
+#[should_panic(expected = "withholding delays commits")]
+fn withholding_costs_little_more_than_a_crash_in_every_seed() {
+    let crash_p99_ms = measure_fault(TrafficFault::Crash, 0);
+    for seed in 4..20 {
+        let report = run_traffic(vec![RATE; 9], create_withholding_fault(), seed);
+        let p99_ms = report.get_commit_p99_ms(5..9);
+        assert!(
+            2 * p99_ms <= 3 * crash_p99_ms,
+            "withholding delays commits in seed {seed}: {p99_ms} ms against {crash_p99_ms} ms"
+        );
     }
 }
 
@@ -57,7 +75,7 @@ fn load_beyond_the_links_keeps_goodput_and_is_over_within_seconds() {
     let rates = [vec![RATE; 2], vec![1.2 * link_rate; 5], vec![RATE; 7]].concat();
     let report = run_traffic(rates, TrafficFault::None, 0);
     assert!(report.refusal_count > 0);
-    // Full batches commit in bursts, so single seconds differ by a tenth.
+    assert!((3..7).all(|second| report.get_goodput(second) >= 0.8 * link_rate));
     let goodputs: Vec<_> = (3..9).map(|second| report.get_goodput(second)).collect();
     assert!(goodputs.iter().sum::<f64>() >= 0.8 * link_rate * goodputs.len() as f64);
     assert!(goodputs.iter().all(|&goodput| goodput >= 0.7 * link_rate));
