@@ -212,6 +212,8 @@ async fn no_attempt_of_any_client_settles_after_an_expiry() {
         (devnet.run_command("pay-file rows.csv").assert_exit(3)).assert_contains("1 rejected");
     }
     assert_eq!(devnet.read_balance("bob"), "1000000.00");
+    let statement = devnet.run_command("statement alice --include-rejected");
+    assert_eq!(statement.stdout.matches("cancelled").count(), 2);
 }
 
 #[test]

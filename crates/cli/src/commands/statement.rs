@@ -302,6 +302,10 @@ async fn read_entries(
                         outcome: proof.outcome,
                         transaction: transaction.clone(),
                     })?;
+                    // A rejected payment to the payer itself, such as a cancellation, is one entry.
+                    if proof.outcome != Outcome::Settled {
+                        break;
+                    }
                 }
             }
         }
