@@ -85,3 +85,19 @@ def test_a_deadline_outlasts_a_stall_before_the_submission(binary: str, tmp_path
             assert send_payment(client, tmp_path, "alice", details, deadline=deadline).is_settled
         finally:
             timer.join()
+
+
+def test_a_payer_whose_name_is_verbatim_pays_with_an_id(devnet: Path, binary: str) -> None:
+    name = "DE89-3704-0044-0532-0130-00"
+    for arguments in (["account", "open", f"={name}"], ["issue", f"={name}", "--amount=1"]):
+        subprocess.run([binary, *arguments], cwd=devnet, check=True)
+    with Client(devnet / "genesis.toml") as client:
+        settlement = client.send_payment(
+            SecretKey.load_file(devnet / "keys" / f"{name}.key"),
+            payer=f"={name}",
+            payee="bob",
+            amount="1",
+            currency="EUR",
+            details=PaymentDetails(0, reference="INV-1"),
+        )
+        assert settlement.is_settled

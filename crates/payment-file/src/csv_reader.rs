@@ -137,7 +137,17 @@ impl<'a> Layout<'a> {
         options: &'a ReadOptions,
     ) -> Result<Option<Self>> {
         let parse_heading = |heading| Column::parse(heading, &options.ignored_columns);
-        let (columns, currencies): (Vec<_>, Vec<_>) = header.iter().map(parse_heading).unzip();
+        let mut headings = Vec::from_iter(header.iter().map(parse_heading));
+        // Beside `amount`, a column such as `amount_usd` must be empty.
+        if headings.contains(&(Column::Amount, None)) {
+            for heading in headings
+                .iter_mut()
+                .filter(|(_, currency)| currency.is_some())
+            {
+                *heading = (Column::Unknown, None);
+            }
+        }
+        let (columns, currencies): (Vec<_>, Vec<_>) = headings.into_iter().unzip();
         let required = [Column::Payer, Column::Payee, Column::Amount];
         if !required.iter().all(|column| columns.contains(column)) {
             return Ok(None);

@@ -417,3 +417,13 @@ proptest! {
         describe_rows(&format!("from,to,amount,date\n{body}"));
     }
 }
+
+#[test]
+fn a_second_amount_column_refuses_the_file_only_with_a_value() {
+    for heading in ["amount_usd", "Amount (€)"] {
+        let describe_row =
+            |value| describe_rows(&format!("from;to;amount;{heading}\na;b;1;{value}"));
+        assert_eq!(describe_row(""), ["2 a b 100 "]);
+        assert!(describe_row("2")[0].contains("is unknown"), "{heading}");
+    }
+}

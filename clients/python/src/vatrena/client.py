@@ -484,7 +484,7 @@ class Client:
         details = create_id_details(submitted.details.member, payment_id)
         return self.sign_operation(
             key,
-            submitted.body.payer,
+            f"={submitted.body.payer}",
             0,
             ReserveId(),
             remittance,

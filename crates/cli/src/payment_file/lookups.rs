@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_client::ReadError;
 use vatrena_payment_file::{Message, Transfer, TransferIds};
 use vatrena_types::{
-    AccountId, Claim, Day, Genesis, Operation, Outcome, PaymentDetails, PaymentId, RoutingId,
+    Claim, Day, Genesis, Operation, Outcome, PaymentDetails, PaymentId, RoutingId,
     SettlementReceipt,
 };
 
@@ -284,7 +284,11 @@ pub async fn redate_withheld_rows(
 /// directory or at another member. If it may have been paid, the result has it with the accounts of then.
 async fn look_up_transfer(
     session: &Session,
-    UnresolvedTransfer { transfer, members }: &UnresolvedTransfer,
+    UnresolvedTransfer {
+        transfer,
+        members,
+        lacks_accounts,
+    }: &UnresolvedTransfer,
     entry: &Entry,
 ) -> Result<(Option<Status>, Option<Payment>), ReadError> {
     let Some(details) = &transfer.details else {
@@ -305,7 +309,9 @@ async fn look_up_transfer(
                 result => result?,
             };
             let first = receipt.as_ref().map(FirstOutcome::from_receipt);
-            match first.and_then(|first| classify_transfer(&session.genesis, transfer, &first)) {
+            match first.and_then(|first| {
+                classify_transfer(&session.genesis, transfer, *lacks_accounts, &first)
+            }) {
                 Some((status, payment)) if status.may_be_paid() => {
                     return Ok((Some(status), Some(payment)));
                 }
@@ -370,6 +376,7 @@ pub async fn find_at_other_members(
 fn classify_transfer(
     genesis: &Genesis,
     transfer: &Transfer,
+    [lacks_payer, lacks_payee]: [bool; 2],
     first: &FirstOutcome,
 ) -> Option<(Status, Payment)> {
     let (body, other) = (
@@ -405,24 +412,28 @@ fn classify_transfer(
     if !payment.has_same_transfer(first.transaction) {
         return None;
     }
-    // An account that the row does not name is the first payment's only if both name the same agent.
+    // An account that the row does not name is the first payment's only if that is the settlement account
+    // of the same agent.
     let agents = transfer.agents.as_deref();
-    let is_named =
-        |account: Option<AccountId>, ids: Option<&Vec<RoutingId>>, agent: &Option<RoutingId>| {
-            account.is_some()
-                || ids
-                    .zip(agent.as_ref())
-                    .is_some_and(|(ids, agent)| ids.contains(agent))
-        };
-    let are_accounts_named = is_named(
-        transfer.payer,
-        agents.map(|agents| &agents.debtor),
-        &other.debtor_agent,
-    ) && is_named(
-        transfer.payee,
-        agents.map(|agents| &agents.creditor),
-        &other.creditor_agent,
-    );
+    let is_same_agent = |account, ids: Option<&Vec<RoutingId>>, agent: &Option<RoutingId>| {
+        genesis.find_settling_member(account).is_some()
+            && (ids.zip(agent.as_ref())).is_some_and(|(ids, agent)| ids.contains(agent))
+    };
+    let is_payer_named = transfer.payer.is_some()
+        || lacks_payer
+            && is_same_agent(
+                body.payer,
+                agents.map(|agents| &agents.debtor),
+                &other.debtor_agent,
+            );
+    let is_payee_named = transfer.payee.is_some()
+        || lacks_payee
+            && is_same_agent(
+                payee,
+                agents.map(|agents| &agents.creditor),
+                &other.creditor_agent,
+            );
+    let are_accounts_named = is_payer_named && is_payee_named;
     let status = match payment.classify_outcome(genesis, first) {
         Status::Final {
             outcome: Outcome::Settled,

@@ -16,7 +16,7 @@ use super::instruction_ids::is_refused;
 use super::lookups::{find_by_id, look_up_payment};
 use super::payment::{Entry, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
-use super::withholding::{PayerMarker, find_marked_payers, mark_payers};
+use super::withholding::{PayerMarker, filter_payers, mark_payers, try_read_marker};
 use crate::added_ids::AddedIds;
 use crate::session::Session;
 
@@ -27,7 +27,7 @@ const INSTRUCTION_ID_MARKER: PayerMarker = PayerMarker {
 };
 
 /// Iterates over the `InstrId` of each row, without end.
-fn iter_instruction_ids(messages: &[Message]) -> impl Iterator<Item = Option<Reference>> {
+pub fn iter_instruction_ids(messages: &[Message]) -> impl Iterator<Item = Option<Reference>> {
     let ids = messages.iter().flat_map(|message| &message.transfers);
     (ids.map(|ids| ids.parse_instruction_id())).chain(std::iter::repeat(None))
 }
@@ -176,8 +176,11 @@ pub async fn withhold_moved_ids(
         let payers = (entries.iter().zip(iter_instruction_ids(messages)))
             .filter_map(|(entry, id)| get_unchecked_reference(session, entry, id))
             .map(|(payment, _)| (payment.payer, payment.details.member));
-        marked_payers =
-            Some(find_marked_payers(session, payers.collect(), INSTRUCTION_ID_MARKER).await?);
+        // The marker only saves reads, so a payer whose marker is unreadable is checked too.
+        let may_be_marked = async |payer| {
+            anyhow::Ok(try_read_marker(session, payer, INSTRUCTION_ID_MARKER).await != Some(false))
+        };
+        marked_payers = Some(filter_payers(payers.collect(), may_be_marked).await?);
     }
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         if let Some((payment, reference)) = get_unchecked_reference(session, entry, instruction_id)
@@ -189,7 +192,14 @@ pub async fn withhold_moved_ids(
                 reference: &derive_transfer_reference(payment.get_instruction(), reference),
             };
             let is_unpaid = options.is_unpaid_before_upgrade;
-            if let Some(status) = reservation.find_holder_status(session, is_unpaid).await? {
+            let mut status = None;
+            if marked_payers.is_none() {
+                status = reservation.find_lapsed_holder(session).await?;
+            }
+            if status.is_none() {
+                status = reservation.find_holder_status(session, is_unpaid).await?;
+            }
+            if let Some(status) = status {
                 // The row may have an outcome of its own.
                 let own_status = look_up_payment(session, payment).await?;
                 let is_own = |own: &Status| own.is_final() || own.may_be_paid();

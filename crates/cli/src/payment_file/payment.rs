@@ -41,6 +41,8 @@ pub struct UnresolvedTransfer {
     pub transfer: Transfer,
     /// The members at which it can have been paid.
     pub members: Vec<ValidatorIndex>,
+    /// Whether the row states no payer, and no payee, as opposed to an invalid one.
+    pub lacks_accounts: [bool; 2],
 }
 
 impl Entry {
@@ -194,19 +196,24 @@ impl Payment {
     }
 
     /// Returns this payment as it was sent in `first`, if the directory has moved one of its agents since.
-    fn restore_accounts(&self, first: &Transaction) -> Option<Self> {
+    fn restore_accounts(&self, genesis: &Genesis, first: &Transaction) -> Option<Self> {
         let (body, own, other) = (first.get_body(), &self.details, first.get_details()?);
         let restores_payer = self.has_derived_payer && own.debtor_agent == other.debtor_agent;
         let restores_payee = self.has_derived_payee && own.creditor_agent == other.creditor_agent;
         let Operation::Pay { payee, .. } = body.operation else {
             return None;
         };
-        let payer = if restores_payer {
+        let is_settlement_account = |account| genesis.find_settling_member(account).is_some();
+        let payer = if restores_payer && is_settlement_account(body.payer) {
             body.payer
         } else {
             self.payer
         };
-        let payee = if restores_payee { payee } else { self.payee };
+        let payee = if restores_payee && is_settlement_account(payee) {
+            payee
+        } else {
+            self.payee
+        };
         ((payer, payee) != (self.payer, self.payee)).then(|| Self {
             payer,
             payee,
@@ -216,7 +223,7 @@ impl Payment {
 
     /// Returns the status of this payment, given that `first` has one of its ids.
     pub fn classify_outcome(&self, genesis: &Genesis, first: &FirstOutcome) -> Status {
-        if let Some(payment) = self.restore_accounts(first.transaction) {
+        if let Some(payment) = self.restore_accounts(genesis, first.transaction) {
             return payment.classify_outcome(genesis, first);
         }
         let (instruction, other) = (self.get_instruction(), first.transaction.get_details());

@@ -106,7 +106,13 @@ pub async fn create_plan(
     };
 
     let lacks_accounts = Vec::from_iter(rows.iter().map(|row| {
-        (row.transfer.as_ref()).map_or([false; 2], |own| [own.payer.is_none(), own.payee.is_none()])
+        let is_valid = |code| row.refusals.iter().all(|refusal| refusal.code != code);
+        (row.transfer.as_ref()).map_or([false; 2], |own| {
+            [
+                own.payer.is_none() && is_valid(ReasonCode::InvalidDebtorAccount),
+                own.payee.is_none() && is_valid(ReasonCode::InvalidCreditorAccount),
+            ]
+        })
     }));
     let (mut payer_names, mut payee_names) = (BTreeSet::new(), BTreeSet::new());
     for Row {
@@ -159,7 +165,11 @@ pub async fn create_plan(
             if payment.is_none() && !checks_payees {
                 let members =
                     accounts.list_debtor_members(&session.genesis, directory.as_ref(), &transfer);
-                unresolved_transfer = Some(Box::new(UnresolvedTransfer { transfer, members }));
+                unresolved_transfer = Some(Box::new(UnresolvedTransfer {
+                    transfer,
+                    members,
+                    lacks_accounts,
+                }));
             }
         }
         Entry {

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
-use vatrena_types::encode;
+use vatrena_types::{PaymentId, encode};
 
 use super::lookups::find_use;
 use super::payment::{Entry, FirstOutcome, Payment, Status};
@@ -21,6 +21,8 @@ use crate::session::{Resolution, Session, Validity};
 /// leave a gap.
 pub const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
 const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
+/// Each of that many rows may make a lookup, and the client's queue of reads is bounded.
+pub static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_READS_IN_FLIGHT);
 
 /// Sends every payment that has no status yet, and records what became of it.
 ///
@@ -99,13 +101,20 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
         };
         if stop_cause.get().is_none() {
             let (instruction, is_confirmed) = (payment.get_instruction(), entry.status.is_final());
-            let result = match get_payer_key(payers, payment.payer) {
-                Ok(key) => {
-                    (session.reserve_added_ids(instruction, added_ids, is_confirmed, key)).await
+            let reserve_row_ids = async {
+                let mut added_ids = added_ids.clone();
+                if !is_confirmed {
+                    replace_lapsed_ids(session, payment, &mut added_ids).await?;
                 }
-                Err(cause) => check_ids_are_used(session, payment, added_ids, cause).await,
+                match get_payer_key(payers, payment.payer) {
+                    Ok(key) => {
+                        (session.reserve_added_ids(instruction, &added_ids, is_confirmed, key))
+                            .await
+                    }
+                    Err(cause) => check_ids_are_used(session, payment, &added_ids, cause).await,
+                }
             };
-            match result {
+            match reserve_row_ids.await {
                 Ok(()) => return,
                 Err(error) => _ = stop_cause.set(format!("line {}: {error:#}", entry.line)),
             }
@@ -120,18 +129,52 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
     }
 }
 
-/// Fails with `cause`, for which this client cannot reserve `added_ids`, if one of them is unused. Those of
-/// another member are that member's to reserve.
+/// Replaces each of `added_ids` that has lapsed by its marker. A reservation of the id would hide its use.
+async fn replace_lapsed_ids(
+    session: &Session,
+    payment: &Payment,
+    added_ids: &mut AddedIds,
+) -> Result<()> {
+    if session.genesis.parameters.id_retention_days.is_unlimited()
+        || !session.can_read_ids(payment.details.member)
+    {
+        return Ok(());
+    }
+    let _permit = LOOKUP_PERMITS.acquire().await?;
+    for id in &mut added_ids.ids {
+        if (find_use(session, &payment.details, id.clone()).await?)
+            .is_some_and(|used| used.is_lapsed)
+        {
+            *id = PaymentId::Reference(payment.get_instruction().derive_marker(id));
+        }
+    }
+    Ok(())
+}
+
+/// Fails with `cause`, for which this client cannot reserve `added_ids`, if one of them is unused, or is another
+/// transfer's and has no marker. Those of another member are that member's to reserve.
 async fn check_ids_are_used(
     session: &Session,
     payment: &Payment,
     added_ids: &AddedIds,
     cause: anyhow::Error,
 ) -> Result<()> {
-    static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_READS_IN_FLIGHT);
     let _permit = LOOKUP_PERMITS.acquire().await?;
+    let instruction = payment.get_instruction();
     for id in (added_ids.ids.iter()).filter(|_| session.can_read_ids(payment.details.member)) {
-        let used = find_use(session, &payment.details, id.clone()).await?;
+        let mut used = find_use(session, &payment.details, id.clone()).await?;
+        if (used.as_ref()).is_some_and(|used| {
+            !used.is_lapsed
+                && !instruction
+                    .may_be_version(&used.receipt.transaction, used.receipt.proof.outcome)
+        }) {
+            used = find_use(
+                session,
+                &payment.details,
+                PaymentId::Reference(instruction.derive_marker(id)),
+            )
+            .await?;
+        }
         if used.is_none_or(|used| used.is_lapsed) {
             return Err(cause.context(format!("its {id} cannot be reserved")));
         }

@@ -5,19 +5,16 @@
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
 use vatrena_keys::SigningKey;
 use vatrena_types::{PaymentId, Uetr};
 
 use super::identity::convert_reservation;
 use super::lookups::{IdUse, create_withheld_status, find_use, look_up_payment};
 use super::payment::{Entry, Payment, Status};
-use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
-use super::send::MAX_PAYMENTS_IN_FLIGHT;
+use super::plan::{Plan, get_payer_key};
+use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
 use crate::added_ids::parse_original_id;
 use crate::session::Session;
-
-static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_READS_IN_FLIGHT);
 
 /// Returns the reference of `payment` and the UETR that it spells, unless that is the payment's own.
 fn parse_uuid_reference(payment: &Payment) -> Option<(PaymentId, PaymentId)> {

@@ -4,6 +4,7 @@
 //! and what the sender can state to lift it.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,9 +19,9 @@ use super::RunOptions;
 use super::identity::{convert_reservation, derive_reference, is_row_reference};
 use super::instruction_holders::has_sole_id;
 use super::payment::{Entry, Status};
-use super::plan::{MAX_READS_IN_FLIGHT, Plan};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use crate::output::create_progress_bar;
-use crate::session::{Instruction, Resolution, Session};
+use crate::session::{Instruction, Resolution, Session, Validity};
 
 /// A reservation that records a fact about a payer. Both fields are stored on the ledger.
 #[derive(Clone, Copy)]
@@ -45,6 +46,8 @@ const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
 };
 /// No version before 0.4.0, which began to mark payers, can use a network with this genesis version.
 const MARKED_PAYERS_GENESIS_VERSION: u32 = 4;
+/// A marker is among its payer's oldest records, so its receipt may be in an archive that is not mounted.
+const MARKER_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node serves few feed pages at a time to one member.
 const MAX_FEEDS_IN_FLIGHT: usize = 8;
 
@@ -56,7 +59,7 @@ fn derive_marker(marker: PayerMarker, payer: AccountId) -> Reference {
     derive_reference(marker.reference_kind, &content)
 }
 
-fn get_today() -> Day {
+pub fn get_today() -> Day {
     Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs())
 }
 
@@ -112,6 +115,21 @@ pub async fn mark_batch_payers(session: &Session, plan: &Plan) -> Result<()> {
     mark_payers(session, plan, payers, BATCH_MARKER).await
 }
 
+fn create_marker_details(
+    session: &Session,
+    marker: PayerMarker,
+    payer: AccountId,
+    member: ValidatorIndex,
+) -> PaymentDetails {
+    let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
+    PaymentDetails {
+        member,
+        business_date: forgets_ids.then(get_today),
+        reference: Some(derive_marker(marker, payer)),
+        ..PaymentDetails::default()
+    }
+}
+
 /// Reserves `marker` for each of `payers`, at its member.
 pub async fn mark_payers(
     session: &Session,
@@ -119,14 +137,8 @@ pub async fn mark_payers(
     payers: HashMap<AccountId, ValidatorIndex>,
     marker: PayerMarker,
 ) -> Result<()> {
-    let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
     let mark_payer = async |(payer, member)| {
-        let details = PaymentDetails {
-            member,
-            business_date: forgets_ids.then(get_today),
-            reference: Some(derive_marker(marker, payer)),
-            ..PaymentDetails::default()
-        };
+        let details = create_marker_details(session, marker, payer, member);
         let instruction = Instruction {
             payer,
             operation: Operation::ReserveId,
@@ -146,24 +158,72 @@ pub async fn mark_payers(
         .await
 }
 
-/// Returns those of `payers` that have `marker`.
-pub async fn find_marked_payers(
+async fn has_marker(
     session: &Session,
-    payers: HashMap<AccountId, ValidatorIndex>,
+    (payer, member): (AccountId, ValidatorIndex),
     marker: PayerMarker,
-) -> Result<HashSet<AccountId>, ReadError> {
-    let find_marker = async |(payer, member)| {
-        let id = PaymentId::Reference(derive_marker(marker, payer));
-        let settled = session
-            .look_up_claim(Claim::Payment { member, id }, None)
-            .await?;
-        Ok(settled.map(|_| payer))
-    };
-    (stream::iter(payers).map(find_marker))
+) -> Result<bool, ReadError> {
+    let id = PaymentId::Reference(derive_marker(marker, payer));
+    Ok((session
+        .look_up_claim(Claim::Payment { member, id }, None)
+        .await?)
+        .is_some())
+}
+
+/// Like [`has_marker`], but returns `None` after [`MARKER_READ_TIMEOUT`] or an error.
+pub async fn try_read_marker(
+    session: &Session,
+    payer: (AccountId, ValidatorIndex),
+    marker: PayerMarker,
+) -> Option<bool> {
+    let lookup = tokio::time::timeout(MARKER_READ_TIMEOUT, has_marker(session, payer, marker));
+    lookup.await.ok()?.ok()
+}
+
+/// Returns those of `payers` for which `predicate` holds.
+pub async fn filter_payers<E>(
+    payers: HashMap<AccountId, ValidatorIndex>,
+    predicate: impl AsyncFn((AccountId, ValidatorIndex)) -> Result<bool, E>,
+) -> Result<HashSet<AccountId>, E> {
+    let check_payer = async |payer: (AccountId, _)| Ok(predicate(payer).await?.then_some(payer.0));
+    (stream::iter(payers).map(check_payer))
         .buffer_unordered(MAX_READS_IN_FLIGHT)
         .try_filter_map(async |payer| Ok(payer))
         .try_collect()
         .await
+}
+
+/// Returns whether `payer` has [`CHECKED_FEED_MARKER`]. If that is archived, the validators still answer an
+/// expired reservation of it with `id_used`.
+async fn has_checked_feed(
+    session: &Session,
+    plan: &Plan,
+    (payer, member): (AccountId, ValidatorIndex),
+) -> Result<bool> {
+    if let Some(is_marked) = try_read_marker(session, (payer, member), CHECKED_FEED_MARKER).await {
+        return Ok(is_marked);
+    }
+    let (details, key) = (
+        create_marker_details(session, CHECKED_FEED_MARKER, payer, member),
+        get_payer_key(&plan.payers, payer)?,
+    );
+    let instruction = Instruction {
+        payer,
+        operation: Operation::ReserveId,
+        details: Some(&details),
+        remittance: CHECKED_FEED_MARKER.remittance,
+    };
+    let validity = Validity {
+        expires_at_ms: 0,
+        is_deadline: false,
+    };
+    let resolution = session
+        .submit_with_deadline(instruction, 0, key, validity)
+        .await?;
+    Ok(matches!(
+        resolution,
+        Resolution::IdUsed | Resolution::Repeated(_)
+    ))
 }
 
 /// Returns whether the feed of `payer` has a row without ids that it has paid.
@@ -193,7 +253,10 @@ async fn find_unmarked_batch_payers(
     mut payers: HashMap<AccountId, ValidatorIndex>,
     is_dry_run: bool,
 ) -> Result<HashSet<AccountId>> {
-    let checked_payers = find_marked_payers(session, payers.clone(), CHECKED_FEED_MARKER).await?;
+    let checked_payers = filter_payers(payers.clone(), async |payer| {
+        has_checked_feed(session, plan, payer).await
+    })
+    .await?;
     payers.retain(|payer, _| !checked_payers.contains(payer));
     let progress_bar = create_progress_bar(payers.len() as u64, "feeds");
     let check_payer = async |&payer: &AccountId| {
@@ -230,7 +293,12 @@ pub async fn withhold_batch_payers(
     let mut payers = list_unsent_payers(&plan.entries);
     let mut marked_payers = HashSet::new();
     for marker in list_batch_markers(session, &plan.entries) {
-        marked_payers.extend(find_marked_payers(session, payers.clone(), marker).await?);
+        marked_payers.extend(
+            filter_payers(payers.clone(), async |payer| {
+                has_marker(session, payer, marker).await
+            })
+            .await?,
+        );
         payers.retain(|payer, _| !marked_payers.contains(payer));
     }
     if session.genesis.version < MARKED_PAYERS_GENESIS_VERSION && !options.is_unpaid_before_upgrade

@@ -98,3 +98,38 @@ fn a_batch_withholds_its_version_with_ids_after_an_earlier_marker_is_forgotten()
     pay_rows(&network, rows, 1, "").assert_exit(3);
     network.assert_credits(&[("emma", 3)]);
 }
+
+#[test]
+fn the_reuse_of_a_lapsed_id_makes_no_current_resending_new_or_rejected() {
+    let mut network = Network::start_with_retention();
+    let ids = [
+        "<TxId>T-1</TxId>",
+        "<TxId>T-2</TxId>",
+        "<InstrId>I-3</InstrId><TxId>T-3</TxId>",
+    ];
+    network.assert_current_message(&[(ids[0], 1), (ids[1], 2), (ids[2], 4)], &["ACSC"; 3]);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    let reusing = [(ids[0], 100), (ids[1], 100), ("<TxId>T-3</TxId>", 100)];
+    network.assert_current_message(&reusing, &["ACSC"; 3]);
+    let resent = [
+        (ids[0], 1),
+        ("<InstrId>T-2</InstrId><TxId>T-9</TxId>", 2),
+        ("<TxId>I-3</TxId>", 4),
+    ];
+    network.assert_current_message(&resent, &["PDNG"; 3]);
+    network.assert_credits(&[("emma", 307)]);
+}
+
+#[test]
+fn a_withheld_resending_does_not_hide_the_payment_from_lookups() {
+    let mut network = Network::start_with_retention();
+    network.assert_current_message(&[("<TxId>T-1</TxId>", 1)], &["ACSC"]);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    network.assert_current_message(&[("<TxId>T-1</TxId>", 1)], &["PDNG"]);
+    (network.devnet.run_command("lookup --reference T-1")).assert_exit(0);
+    let today = network.devnet.get_today();
+    let arguments =
+        format!("pay --from acme --to emma --amount 1 --reference T-1 --business-date {today}");
+    network.devnet.run_command(&arguments).assert_exit(4);
+    network.assert_credits(&[("emma", 1)]);
+}

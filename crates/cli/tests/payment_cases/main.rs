@@ -1,6 +1,7 @@
 //! The files of `data/payments`, each of which once moved money wrongly or was wrongly refused.
 
 mod added_ids;
+mod archives;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;

@@ -134,3 +134,48 @@ fn change_the_uetr(network: &mut Network) {
     network.assert_message(&transactions, "--unpaid-before-upgrade", &["PDNG"]);
     network.assert_credits(&[("emma", 8 + 9)]);
 }
+
+#[test]
+fn a_resending_with_another_account_is_not_settled() {
+    let mut network = Network::start();
+    let message = create_message(&[(&format_ids("T-1", 1), 1)]);
+    network.pay_text(&message, "").assert_exit(0);
+    let format_account =
+        |tag, name| format!("<{tag}><Id><Othr><Id>{name}</Id></Othr></Id></{tag}>");
+    for (edited, status) in [
+        (
+            message.replace(&format_account("CdtrAcct", "emma"), ""),
+            "RJCT",
+        ),
+        (
+            message.replace(&format_account("DbtrAcct", "acme"), ""),
+            "RJCT",
+        ),
+        // An earlier version may have accepted the invalid name.
+        (
+            message.replace(">emma<", ">DE89370400440532013001<"),
+            "PDNG",
+        ),
+    ] {
+        network.pay_text(&edited, "").assert_exit(3);
+        assert_eq!(network.read_report_fields("TxSts"), [status]);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+fn a_run_without_the_key_reports_no_outcome_for_an_added_id_that_another_transfer_has() {
+    let network = Network::start();
+    let first = format!("<UETR>{}</UETR>", create_uetr(1));
+    network.assert_message(&[(&first, 1), ("<TxId>T-2</TxId>", 2)], "", &["ACSC"; 2]);
+    std::fs::create_dir(network.devnet.get_directory().join("no-keys")).unwrap();
+    (network.devnet).write_file("keyless.toml", "key_directory = 'no-keys'");
+    let resent = create_message(&[(&format_ids("T-2", 1), 1)]);
+    for (options, exit_code) in [
+        ("--config keyless.toml", 4),
+        ("", 0),
+        ("--config keyless.toml", 0),
+    ] {
+        network.pay_text(&resent, options).assert_exit(exit_code);
+    }
+}

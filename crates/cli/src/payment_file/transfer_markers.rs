@@ -1,0 +1,161 @@
+//! Remembers the ids of each paid or withheld row within its transfer, on a network that forgets ids.
+//!
+//! Any transfer can use a lapsed id again, and lookups return only the newest use. So an id cannot show which
+//! transfers have had it. A marker is derived from one id, the payer, the payee and the amount, so only an
+//! equal transfer can renew it. A row that would be sent or rejected is withheld if one of its markers is found.
+
+use std::sync::OnceLock;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use vatrena_keys::SigningKey;
+use vatrena_payment_file::Message;
+use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, Reference, encode};
+
+use super::identity::{convert_reservation, derive_reference};
+use super::instruction_ids::is_refused;
+use super::lookups::find_use;
+use super::moved_ids::iter_instruction_ids;
+use super::payment::{Entry, Payment, Status};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
+use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
+use super::withholding::get_today;
+use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids};
+use crate::output::{format_timestamp, print_diagnostic};
+use crate::session::{Instruction, Resolution, Session};
+
+/// The remittances of the two kinds of marker, which names an id of the original. They are stored on the ledger.
+const PAID_KIND: &[u8] = b"an id of a transfer that may be paid";
+/// This kind does not withhold the original itself.
+const PENDING_KIND: &[u8] = b"an id of a row that is withheld for an unsent one";
+
+/// Returns the markers of the UETR, the reference and the `InstrId` of `payment`.
+fn list_markers(payment: &Payment, instruction_id: Option<Reference>) -> Vec<Reference> {
+    let operation = payment.get_instruction().operation;
+    let instruction_id = instruction_id.filter(|id| payment.details.reference.as_ref() != Some(id));
+    let ids = (payment.details.iter_ids()).chain(instruction_id.map(PaymentId::Reference));
+    Vec::from_iter(ids.map(|id| {
+        derive_reference(
+            "id-transfer",
+            &encode(&(id.to_string(), payment.payer, operation)),
+        )
+    }))
+}
+
+/// Withholds each row without an outcome that has a marker.
+pub async fn withhold_marked_rows(
+    session: &Session,
+    entries: &mut [Entry],
+    messages: &[Message],
+) -> Result<()> {
+    let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
+        let Some(payment) = (entry.payment.as_ref()).filter(|payment| {
+            (entry.is_unsent() || is_refused(entry)) && session.can_read_ids(payment.details.member)
+        }) else {
+            return Ok(());
+        };
+        let (member, mut ids) = (
+            payment.details.member,
+            Vec::from_iter(payment.details.iter_ids()),
+        );
+        for marker in list_markers(payment, instruction_id) {
+            let claim = Claim::Payment {
+                member,
+                id: PaymentId::Reference(marker),
+            };
+            if let Some(settled) = session.look_up_claim(claim, None).await?
+                && let transaction = settled.get_transaction()
+                && let Some(original_id) = iter_named_ids(transaction).next()
+                && !(transaction.get_remittance() == PENDING_KIND && ids.contains(&original_id))
+            {
+                let subject = format!(
+                    "an equal transfer with {original_id} had one of its ids at {}, and may be this one",
+                    format_timestamp(settled.receipt.proof.header.timestamp_ms)
+                );
+                ids.retain(|id| *id != original_id);
+                entry.status = Status::from_version(Some(AddedIds { original_id, ids }), subject);
+                break;
+            }
+        }
+        Ok(())
+    };
+    (stream::iter(entries.iter_mut().zip(iter_instruction_ids(messages))).map(check_entry))
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect()
+        .await
+}
+
+/// Reserves `markers` for `payment`, which has settled unless it is withheld for the one with `original_id`.
+async fn reserve_markers(
+    session: &Session,
+    payment: &Payment,
+    markers: Vec<Reference>,
+    original_id: Option<&PaymentId>,
+    key: &SigningKey,
+) -> Result<()> {
+    let (own_id, mut remittance) = (payment.details.iter_ids().next(), PAID_KIND);
+    if let Some(id) = original_id {
+        let _permit = LOOKUP_PERMITS.acquire().await?;
+        if find_use(session, &payment.details, id.clone())
+            .await?
+            .is_none()
+        {
+            remittance = PENDING_KIND;
+        }
+    }
+    for marker in markers {
+        let details = PaymentDetails {
+            member: payment.details.member,
+            reference: Some(marker),
+            attributes: Vec::from_iter(original_id.or(own_id.as_ref()).map(format_id_attribute)),
+            business_date: Some(get_today()),
+            ..PaymentDetails::default()
+        };
+        let instruction = Instruction {
+            payer: payment.payer,
+            operation: Operation::ReserveId,
+            details: Some(&details),
+            remittance,
+        };
+        match session.submit_instruction(instruction, 0, key).await? {
+            Resolution::IdUsed => {}
+            resolution => _ = convert_reservation(resolution, "marker of an id")?,
+        }
+    }
+    Ok(())
+}
+
+/// Reserves the markers of the settled rows, and of those that are withheld because of another. After a
+/// failure, the remaining such rows are reported as unknown, so that the command is repeated.
+pub async fn mark_paid_rows(session: &Session, plan: &mut Plan, messages: &[Message]) {
+    let (payers, stop_cause) = (&plan.payers, OnceLock::new());
+    let mark_entry = async |(entry, instruction_id): (&mut Entry, _)| {
+        let added_ids = entry
+            .status
+            .get_added_ids()
+            .filter(|_| !entry.status.is_final());
+        if entry.status.may_be_paid()
+            && (entry.status.is_final() || added_ids.is_some())
+            && let Some(payment) = entry
+                .payment
+                .as_ref()
+                .filter(|payment| payment.sequence.is_none())
+            && let Ok(key) = get_payer_key(payers, payment.payer)
+        {
+            if stop_cause.get().is_none() {
+                let markers = list_markers(payment, instruction_id);
+                let original_id = added_ids.map(|added| &added.original_id);
+                match reserve_markers(session, payment, markers, original_id, key).await {
+                    Ok(()) => return,
+                    Err(error) => _ = stop_cause.set(format!("line {}: {error:#}", entry.line)),
+                }
+            }
+            entry.status = Status::Unknown;
+        }
+    };
+    let rows = plan.entries.iter_mut().zip(iter_instruction_ids(messages));
+    (stream::iter(rows).for_each_concurrent(MAX_PAYMENTS_IN_FLIGHT, mark_entry)).await;
+    if let Some(cause) = stop_cause.get() {
+        print_diagnostic(format_args!("stopped: {cause}"));
+    }
+}
