@@ -4,6 +4,7 @@
 //! need the tools that `.ci/run` installs.
 
 mod alerts;
+mod backfill;
 mod browser;
 mod changes;
 mod command;

@@ -13,14 +13,14 @@ use anyhow::Result;
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_storage::{FinalizedLog, LogCursor, LogGap, ResultStore};
-use vatrena_types::{BlockHeader, Height};
+use vatrena_types::{BlockHeader, Height, MAX_BATCH_BYTES};
 
 use super::TransferContext;
 use crate::disk_space::measure_spare_bytes;
 
 /// The look-ahead: at most this many blocks, and this many of their batches. The lanes pace the requests.
 const MAX_WINDOW_BLOCKS: usize = 2_048;
-const MAX_WINDOW_BATCHES: usize = 32_768;
+const MAX_WINDOW_BATCHES: u64 = 32_768;
 /// A full queue may drop a request, so the window is requested again after this long without progress.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -96,15 +96,19 @@ impl<'a> Backfill<'a> {
                 .iter()
                 .for_each(|header| self.request_batches(header));
         }
-        if measure_spare_bytes(&self.context.directory, self.context.min_free_disk_mib) > 0 {
-            self.extend_window()?;
-        }
+        self.extend_window()?;
         self.save_progress()
     }
 
     fn extend_window(&mut self) -> Result<()> {
+        // A header does not state the sizes of its batches.
+        let spare_bytes =
+            measure_spare_bytes(&self.context.directory, self.context.min_free_disk_mib);
+        let max_batch_count = spare_bytes
+            .div_ceil(MAX_BATCH_BYTES as u64)
+            .min(MAX_WINDOW_BATCHES);
         while self.window.len() < MAX_WINDOW_BLOCKS
-            && self.window_batch_count < MAX_WINDOW_BATCHES
+            && (self.window_batch_count as u64) < max_batch_count
             && let height = self.assembled_height + self.window.len() as u64 + 1
             && height <= self.base.height
             && let Some(block) = self.context.log.get_required_block(height)?
