@@ -269,7 +269,7 @@ pub(crate) fn start_subsystems(
         bulk_round_trip,
         stages: status.stages.clone(),
         metrics: status.api.clone(),
-        read_readiness: create_readiness_reader(status.clone(), is_unmarked, identity.lacks_key),
+        read_readiness: create_readiness_reader(status.clone(), is_unmarked, identity),
     };
     let scan_directory = directory.clone();
     let handover = identity.awaits_handover.then(|| restart.clone());

@@ -125,3 +125,20 @@ fn node_with_a_fast_clock_is_current_under_a_lower_bound_on_the_skew() {
         report.has_finalized && report.api.read_refusal.is_none()
     });
 }
+
+#[test]
+fn change_whose_quorum_needs_a_closed_control_link_is_refused() {
+    let mut cluster = start_cluster(3);
+    let path = cluster.get_path("validator-1/genesis.toml");
+    let mut genesis = read_genesis(&path).unwrap();
+    genesis.validators[0].control_address = format!("127.0.0.1:{}", reserve_ports(1));
+    fs::write(path, genesis.format_toml()).unwrap();
+    restart_nodes(&mut cluster);
+    cluster.run_command(PAY).assert_exit(0);
+    let submit = prepare_approved_change(&cluster, "--suspend member-2", 2);
+    harness::wait_until("the refusal names the link", || {
+        let output = cluster.run_command(&submit).assert_exit(1);
+        (output.stderr).contains("member-1 has control links to too few of them")
+    });
+    cluster.run_command(PAY).assert_exit(0);
+}

@@ -335,18 +335,22 @@ class GetStatusResponse(_message.Message):
     def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ..., readiness: _Optional[_Union[Readiness, _Mapping]] = ...) -> None: ...
 
 class Readiness(_message.Message):
-    __slots__ = ("has_complete_log", "has_lost_data", "max_delay_ms", "max_clock_offset_ms", "lacks_key")
+    __slots__ = ("has_complete_log", "has_lost_data", "max_delay_ms", "max_clock_offset_ms", "lacks_key", "has_blocked_storage", "disconnected_members")
     HAS_COMPLETE_LOG_FIELD_NUMBER: _ClassVar[int]
     HAS_LOST_DATA_FIELD_NUMBER: _ClassVar[int]
     MAX_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     MAX_CLOCK_OFFSET_MS_FIELD_NUMBER: _ClassVar[int]
     LACKS_KEY_FIELD_NUMBER: _ClassVar[int]
+    HAS_BLOCKED_STORAGE_FIELD_NUMBER: _ClassVar[int]
+    DISCONNECTED_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     has_complete_log: bool
     has_lost_data: bool
     max_delay_ms: int
     max_clock_offset_ms: int
     lacks_key: bool
-    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., max_delay_ms: _Optional[int] = ..., max_clock_offset_ms: _Optional[int] = ..., lacks_key: _Optional[bool] = ...) -> None: ...
+    has_blocked_storage: bool
+    disconnected_members: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., max_delay_ms: _Optional[int] = ..., max_clock_offset_ms: _Optional[int] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., disconnected_members: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class GetChangesRequest(_message.Message):
     __slots__ = ("after_epoch",)

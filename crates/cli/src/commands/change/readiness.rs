@@ -71,15 +71,30 @@ fn check_quorum<'a>(
     validators: impl Iterator<Item = (ValidatorIndex, &'a Validator)>,
     statuses: &Statuses,
 ) -> Result<()> {
-    let (mut ready_count, mut names, mut defects) = (0, Vec::new(), Vec::new());
-    for (_, Validator { name, .. }) in validators {
-        if let Some(defect) = find_defect(statuses.get(name)) {
-            names.push(name.as_str());
-            defects.push(format!("{name} {defect}"));
-        } else {
-            ready_count += 1;
+    let validators = Vec::from_iter(validators.map(|(member, entry)| (member, entry.name)));
+    let mut defects = BTreeMap::from_iter(
+        (validators.iter())
+            .filter_map(|(_, name)| Some((name.as_str(), find_defect(statuses.get(name))?))),
+    );
+    let mut ready = validators.clone();
+    ready.retain(|(_, name)| !defects.contains_key(name.as_str()));
+    // Each validator of a quorum must reach the others.
+    let is_isolated = |name: &AccountId| {
+        let readiness = statuses[name].readiness.as_ref();
+        let disconnected = readiness.map_or(&[][..], |readiness| &readiness.disconnected_members);
+        let link_count = (ready.iter())
+            .filter(|(member, _)| !disconnected.contains(&member.0.into()))
+            .count();
+        link_count < quorum.min(ready.len())
+    };
+    for (_, name) in &ready {
+        if is_isolated(name) {
+            defects.insert(name.as_str(), "has control links to too few of them");
         }
     }
+    let ready_count = validators.len() - defects.len();
+    let names = Vec::from_iter(defects.keys().copied());
+    let defects = Vec::from_iter((defects.iter()).map(|(name, defect)| format!("{name} {defect}")));
     ensure!(
         ready_count >= quorum,
         "the change leaves no live quorum: the {committee_name} committee needs {quorum} validators, \
@@ -96,11 +111,12 @@ fn find_defect(status: Option<&GetStatusResponse>) -> Option<&'static str> {
     let Some(status) = status else {
         return Some("does not answer");
     };
-    match status.readiness {
+    match &status.readiness {
         Some(readiness) if readiness.lacks_key => Some("does not have its voting key"),
         _ if !status.is_current => Some("is not current"),
         Some(readiness) if !readiness.has_complete_log => Some("is still fetching the log"),
         Some(readiness) if readiness.has_lost_data => Some("has no write-ahead log yet"),
+        Some(readiness) if readiness.has_blocked_storage => Some("has a disk that does not answer"),
         _ => None,
     }
 }
@@ -112,7 +128,7 @@ fn check_timing(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
             max_delay_ms,
             max_clock_offset_ms,
             ..
-        } = status.readiness.unwrap_or_default();
+        } = status.readiness.clone().unwrap_or_default();
         for (name, measured_ms) in [
             (ParameterName::DeltaMs, max_delay_ms),
             (ParameterName::MaxClockSkewMs, max_clock_offset_ms),
