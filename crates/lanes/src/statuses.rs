@@ -116,10 +116,12 @@ impl Statuses {
 
     /// Returns the connected sources that send statuses. The others cost what disconnected ones do.
     pub fn list_responsive_peers(&self, now: Duration, scores: &PeerScores) -> Vec<PeerIndex> {
-        let is_responsive = |&peer: &PeerIndex| {
-            now < self.peers[peer].heard_at + scores.get_round_trip(peer) + SILENCE_TIMEOUT
-        };
+        let is_responsive = |&peer: &PeerIndex| self.is_responsive(now, peer, scores);
         scores.iter_sources().filter(is_responsive).collect()
+    }
+
+    pub fn is_responsive(&self, now: Duration, peer: PeerIndex, scores: &PeerScores) -> bool {
+        now < self.peers[peer].heard_at + scores.get_round_trip(peer) + SILENCE_TIMEOUT
     }
 
     pub fn get_assembled_height(&self, peer: PeerIndex) -> Option<Height> {

@@ -62,3 +62,9 @@ fn honest_lanes_settle_on_narrow_links_under_junk_headers_and_false_acknowledgem
         ..Scenario::create_default(seed, 8, 3)
     });
 }
+
+/// An owner seals its last batch while the statuses of a validator that the quorum needs are late.
+#[test]
+fn batch_reaches_a_validator_soon_after_its_bulk_link_recovers() {
+    run_passing_scenario(&Scenario::generate(832_006_931));
+}

@@ -321,11 +321,15 @@ impl<L: Copy> Lanes<L> {
     }
 
     fn handle_status(&mut self, now: Duration, peer: PeerIndex, status: &Status) {
+        let was_responsive = self.statuses.is_responsive(now, peer, &self.peers);
         // The assembled height covers the older batches of a lane.
         for lane in self.statuses.record_status(now, peer, status).iter() {
             for id in self.lanes[lane].iter_stored_ids().take(MAX_LIST_LENGTH) {
                 self.statuses.announce_batch(now, id, [peer].into_iter());
             }
+        }
+        if !was_responsive {
+            self.send_missed_tip(now, peer);
         }
         if let Some(target) = peer.to_validator(self.lanes.len()) {
             (status.missed_heights.iter())

@@ -174,6 +174,17 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
+    /// Sends the own tip to a validator that was no target while it was unresponsive. A quorum may need it.
+    pub(super) fn send_missed_tip(&mut self, now: Duration, peer: PeerIndex) {
+        if let Some(tip) = self.get_own_tip()
+            && self.is_voter(peer)
+            && self.acknowledged_heights[peer] < tip.height
+            && self.accepts_push(now, peer, tip.lane)
+        {
+            self.queue_own_tip(now, peer, tip);
+        }
+    }
+
     fn send_held_tip(&mut self, owner: PeerIndex) {
         let tip = self.lanes[owner].get_held_tip().map(Box::new);
         self.actions
