@@ -68,3 +68,9 @@ fn honest_lanes_settle_on_narrow_links_under_junk_headers_and_false_acknowledgem
 fn batch_reaches_a_validator_soon_after_its_bulk_link_recovers() {
     run_passing_scenario(&Scenario::generate(832_006_931));
 }
+
+/// A leader dates round 0 before its clock's correction takes effect, and only it votes for that block.
+#[test]
+fn commits_resume_after_a_view_whose_first_block_was_dated_in_the_past() {
+    run_passing_scenario(&Scenario::generate(910_013_844));
+}
