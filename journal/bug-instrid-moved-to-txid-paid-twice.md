@@ -6,12 +6,12 @@
 
 **Cause.** Only rows with an `InstrId` read the reservation of one.
 
-**Fix.** `pay-file` also reads it under each row's reference. To spare other files that read, a payer is marked on the ledger before its first such reservation, and only marked payers' rows are checked. A network that forgets ids checks every row.
+**Fix.** `pay-file` also reads it under each row's reference. To spare large files that read, a payer is marked on the ledger before its first such reservation. Version 0.4.0 marked none, so an unmarked payer is skipped only once its whole feed has shown no reservation, which a second marker records. A network that forgets ids checks every row.
 
 `pay` and Python's `send_payment` read it before every payment with a reference, with the payer's key as authorization. The ledger cannot decide this without a read: if the file consumed the `InstrId` itself, other transfers could not have it as their `TxId`.
 
-**Limits.** A payer of a file is not marked by what an earlier version sent, and two concurrent runs can each miss the other.
+**Limits.** A client of 0.4.0 that sends a payer's first `InstrId` after that read is not noticed by large files, and two concurrent runs can each miss the other.
 
-**Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again` and `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again` in `crates/cli/tests/payment_cases`, and `clients/python/tests/test_instruction_ids.py`.
+**Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again`, `an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id` and `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again` in `crates/cli/tests/payment_cases`, and `clients/python/tests/test_instruction_ids.py`.
 
-**Cost.** One read for each payer of a file, and one for each row of a marked payer. One transaction for each payer of a file with `InstrId`s. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.
+**Cost.** One read for each row with a reference, or two for each skipped payer. A payer whose feed takes over 3 s to read at its first large file is never skipped. One transaction for each payer of a file with `InstrId`s. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.

@@ -1,22 +1,27 @@
 //! Withholds a row whose `TxId` or `payment_id` is the `InstrId` of an equal transfer.
 //!
 //! That takes a read for each row. So a payer's first `InstrId` that is not also its transaction's reference
-//! marks the payer on the ledger, and only the rows of marked payers are checked.
+//! marks the payer on the ledger. The rows of an unmarked payer are not checked, provided that its feed has
+//! shown that no earlier version has reserved one either.
 
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_payment_file::Message;
-use vatrena_types::{Digest, Reference};
+use vatrena_types::{AccountId, Digest, Reference};
 
 use super::RunOptions;
+use super::identity::is_row_reference;
 use super::instruction_holders::{TransferReservation, derive_transfer_reference};
 use super::instruction_ids::is_refused;
 use super::lookups::{find_by_id, look_up_payment};
 use super::payment::{Entry, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
-use super::withholding::{PayerMarker, filter_payers, mark_payers, try_read_marker};
+use super::withholding::{
+    MARKER_READ_TIMEOUT, PayerMarker, filter_payers, has_used_reference, mark_payers,
+    try_read_marker,
+};
 use crate::added_ids::AddedIds;
 use crate::session::Session;
 
@@ -25,6 +30,15 @@ const INSTRUCTION_ID_MARKER: PayerMarker = PayerMarker {
     remittance: b"a payer of transactions with an InstrId",
     day: None,
 };
+
+/// The payer's feed had no reservation of an `InstrId` when a run read it.
+const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
+    reference_kind: "payer-no-instrid",
+    remittance: b"a payer for which no earlier version reserved an InstrId",
+    day: None,
+};
+/// Checking this many rows of a payer costs no more than showing that it is unnecessary.
+const MAX_DIRECTLY_CHECKED_ROWS: usize = 16;
 
 /// Iterates over the `InstrId` of each row, without end.
 pub fn iter_instruction_ids(messages: &[Message]) -> impl Iterator<Item = Option<Reference>> {
@@ -42,6 +56,7 @@ fn get_unchecked_reference<'a>(
     let reference = payment.details.reference.as_ref()?;
     let is_checked = (entry.is_unsent() || is_refused(entry))
         && session.can_read_ids(payment.details.member)
+        && !is_row_reference(reference)
         && instruction_id.as_ref() != Some(reference);
     is_checked.then_some((payment, reference))
 }
@@ -164,27 +179,60 @@ pub async fn mark_instruction_id_payers(
     mark_payers(session, plan, payers, INSTRUCTION_ID_MARKER).await
 }
 
+/// Returns the payers of many rows that are proven to have reserved no `InstrId`. That only saves reads, so a
+/// payer is left out if a marker or its feed cannot be read in time.
+async fn find_payers_without_instruction_ids(
+    session: &Session,
+    plan: &Plan,
+    messages: &[Message],
+    is_dry_run: bool,
+) -> Result<HashSet<AccountId>> {
+    let mut row_counts = HashMap::new();
+    for (entry, instruction_id) in plan.entries.iter().zip(iter_instruction_ids(messages)) {
+        if let Some((payment, _)) = get_unchecked_reference(session, entry, instruction_id) {
+            *row_counts
+                .entry((payment.payer, payment.details.member))
+                .or_insert(0) += 1;
+        }
+    }
+    row_counts.retain(|_, row_count| *row_count > MAX_DIRECTLY_CHECKED_ROWS);
+    let has_no_instruction_id = async |payer @ (name, _)| {
+        if try_read_marker(session, payer, INSTRUCTION_ID_MARKER).await != Some(false) {
+            return anyhow::Ok(false);
+        }
+        if try_read_marker(session, payer, CHECKED_FEED_MARKER).await == Some(true) {
+            return Ok(true);
+        }
+        let scan = has_used_reference(session, name, |id| id.as_str().starts_with("instrid-"));
+        let has_none = matches!(
+            tokio::time::timeout(MARKER_READ_TIMEOUT, scan).await,
+            Ok(Ok(false))
+        );
+        if has_none && !is_dry_run && get_payer_key(&plan.payers, name).is_ok() {
+            mark_payers(session, plan, HashMap::from([payer]), CHECKED_FEED_MARKER).await?;
+        }
+        Ok(has_none)
+    };
+    filter_payers(row_counts.into_keys().collect(), has_no_instruction_id).await
+}
+
 /// Sets the status of each row whose reference is reserved as the `InstrId` of an equal transfer.
 pub async fn withhold_moved_ids(
     session: &Session,
-    entries: &mut [Entry],
+    plan: &mut Plan,
     messages: &[Message],
     options: RunOptions<'_>,
 ) -> Result<()> {
-    let mut marked_payers = None;
-    if session.genesis.parameters.id_retention_days.is_unlimited() {
-        let payers = (entries.iter().zip(iter_instruction_ids(messages)))
-            .filter_map(|(entry, id)| get_unchecked_reference(session, entry, id))
-            .map(|(payment, _)| (payment.payer, payment.details.member));
-        // The marker only saves reads, so a payer whose marker is unreadable is checked too.
-        let may_be_marked = async |payer| {
-            anyhow::Ok(try_read_marker(session, payer, INSTRUCTION_ID_MARKER).await != Some(false))
-        };
-        marked_payers = Some(filter_payers(payers.collect(), may_be_marked).await?);
-    }
+    let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
+    let skipped_payers = match forgets_ids {
+        true => HashSet::new(),
+        false => {
+            find_payers_without_instruction_ids(session, plan, messages, options.is_dry_run).await?
+        }
+    };
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         if let Some((payment, reference)) = get_unchecked_reference(session, entry, instruction_id)
-            && (marked_payers.as_ref()).is_none_or(|payers| payers.contains(&payment.payer))
+            && !skipped_payers.contains(&payment.payer)
         {
             let reservation = TransferReservation {
                 payment,
@@ -193,7 +241,7 @@ pub async fn withhold_moved_ids(
             };
             let is_unpaid = options.is_unpaid_before_upgrade;
             let mut status = None;
-            if marked_payers.is_none() {
+            if forgets_ids {
                 status = reservation.find_lapsed_holder(session).await?;
             }
             if status.is_none() {
@@ -208,7 +256,7 @@ pub async fn withhold_moved_ids(
         }
         Ok(())
     };
-    (stream::iter(entries.iter_mut().zip(iter_instruction_ids(messages))).map(check_entry))
+    (stream::iter(plan.entries.iter_mut().zip(iter_instruction_ids(messages))).map(check_entry))
         .buffer_unordered(MAX_READS_IN_FLIGHT)
         .try_collect()
         .await

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use vatrena_client::ReadError;
 use vatrena_payment_file::Message;
 use vatrena_types::{
-    AccountId, Claim, Day, FeedCursor, FeedSubject, Operation, PaymentDetails, PaymentId,
+    AccountId, Claim, Day, FeedCursor, FeedSubject, Operation, Outcome, PaymentDetails, PaymentId,
     Reference, SettlementReceipt, ValidatorIndex, encode,
 };
 
@@ -47,7 +48,7 @@ const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
 /// No version before 0.4.0, which began to mark payers, can use a network with this genesis version.
 const MARKED_PAYERS_GENESIS_VERSION: u32 = 4;
 /// A marker is among its payer's oldest records, so its receipt may be in an archive that is not mounted.
-const MARKER_READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub const MARKER_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node serves few feed pages at a time to one member.
 const MAX_FEEDS_IN_FLIGHT: usize = 8;
 
@@ -226,21 +227,29 @@ async fn has_checked_feed(
     ))
 }
 
-/// Returns whether the feed of `payer` has a row without ids that it has paid.
-async fn has_paid_rows_without_ids(session: &Session, payer: AccountId) -> Result<bool, ReadError> {
+/// Returns whether `payer` has settled a transaction whose reference satisfies `predicate`.
+pub async fn has_used_reference(
+    session: &Session,
+    payer: AccountId,
+    predicate: fn(&Reference) -> bool,
+) -> Result<bool, ReadError> {
+    static FEED_PERMITS: Semaphore = Semaphore::const_new(MAX_FEEDS_IN_FLIGHT);
+    let _permit = FEED_PERMITS.acquire().await;
     let mut feed =
         (session.get_reader()).read_feed(FeedSubject::Account(payer), FeedCursor::default());
     loop {
         let page = feed.read_page().await?;
-        let has_row =
-            page.iter_settled_payments()
-                .any(|SettlementReceipt { transaction, .. }| {
-                    transaction.get_body().payer == payer
-                        && (transaction.get_details().iter())
-                            .any(|details| details.reference.as_ref().is_some_and(is_row_reference))
-                });
-        if has_row || page.is_at_head() {
-            return Ok(has_row);
+        let has_reference = page.entries.iter().any(
+            |SettlementReceipt {
+                 transaction, proof, ..
+             }| {
+                (transaction.get_body().payer, proof.outcome) == (payer, Outcome::Settled)
+                    && (transaction.get_details().iter())
+                        .any(|details| details.reference.as_ref().is_some_and(predicate))
+            },
+        );
+        if has_reference || page.is_at_head() {
+            return Ok(has_reference);
         }
     }
 }
@@ -259,21 +268,18 @@ async fn find_unmarked_batch_payers(
     .await?;
     payers.retain(|payer, _| !checked_payers.contains(payer));
     let progress_bar = create_progress_bar(payers.len() as u64, "feeds");
-    let check_payer = async |&payer: &AccountId| {
-        let has_rows = (has_paid_rows_without_ids(session, payer).await).with_context(|| {
-            format!(
-                "cannot read whether an earlier version paid rows of {payer} without ids; \
+    let has_paid_rows = async |(payer, _)| {
+        let has_rows =
+            (has_used_reference(session, payer, is_row_reference).await).with_context(|| {
+                format!(
+                    "cannot read whether an earlier version paid rows of {payer} without ids; \
                  a file with --batch-id needs no such read"
-            )
-        })?;
+                )
+            })?;
         progress_bar.inc(1);
-        anyhow::Ok(has_rows.then_some(payer))
+        anyhow::Ok(has_rows)
     };
-    let batch_payers: HashSet<_> = (stream::iter(payers.keys()).map(check_payer))
-        .buffer_unordered(MAX_FEEDS_IN_FLIGHT)
-        .try_filter_map(async |payer| Ok(payer))
-        .try_collect()
-        .await?;
+    let batch_payers = filter_payers(payers.clone(), has_paid_rows).await?;
     if !is_dry_run {
         let (found, others) =
             (payers.into_iter()).partition(|(payer, _)| batch_payers.contains(payer));

@@ -264,3 +264,35 @@ fn a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid() {
         "a transaction that was reported as RJCT has settled"
     );
 }
+
+#[test]
+fn an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id() {
+    let mut network = Network::start();
+    let reference = derive_reference("instrid-transfer", &encode(&("ID-1", create_payment(1))));
+    let kind = "transactions with a UETR or a TxId";
+    network.settle_transaction(Operation::ReserveId, &create_details(reference, &[]), kind);
+    let format_rows = |payer: &str, count: u64| {
+        let rows = (1..=count).map(|number| format!("ID-{number},{payer},emma,1\n"));
+        format!("payment_id,payer,payee,amount\n{}", String::from_iter(rows))
+    };
+    // The rows of a small file are checked directly, and a large one reads the payer's feed.
+    for count in [1, 30] {
+        (network
+            .pay_text(&format_rows("acme", count), "")
+            .assert_exit(3))
+        .assert_contains("a version before 0.5.0");
+    }
+    network.assert_credits(&[("emma", 29)]);
+
+    // A payer whose feed has been checked is marked by its first InstrId.
+    let rows = format_rows("acme2", 30).replace("ID-", "A-");
+    network.pay_text(&rows, "").assert_exit(0);
+    let message = create_message(&[("<InstrId>B-1</InstrId><TxId>T-1</TxId>", 1)]);
+    network
+        .pay_text(&message.replace(">acme<", ">acme2<"), "")
+        .assert_exit(0);
+    network
+        .pay_text(&rows.replace("A-", "B-"), "")
+        .assert_exit(3);
+    network.assert_credits(&[("emma", 60)]);
+}
