@@ -65,6 +65,9 @@ pub struct MeshConfig {
     /// Entries with the node's own key are allowed, and never connect. Another key may have one
     /// entry with a dial address and one without.
     pub peers: Vec<PeerConfig>,
+    /// The `host:port` that each of these peers has published. Until the peer has authenticated, a
+    /// handshake from that host outranks those of strangers.
+    pub published_addresses: Vec<(usize, String)>,
     /// Largest frame in either direction. Reassembly holds at most three frames per peer.
     pub max_frame_bytes: usize,
     /// Capacity of each peer's send queue, indexed by [`Priority`](crate::Priority). An empty
@@ -133,6 +136,7 @@ impl MeshConfig {
             identity: Identity::new(secret_key),
             listen_address,
             peers,
+            published_addresses: Vec::new(),
             max_frame_bytes: MAX_BULK_FRAME_BYTES,
             queue_capacity_bytes: [16 << 20, 8 << 20, 8 << 20],
             turn_budget_bytes: 256 << 10,

@@ -67,6 +67,16 @@ pub(crate) struct Connection {
     pub(crate) last_received_at: Instant,
     /// Set while output waits for the socket.
     pub(crate) write_blocked_since: Option<Instant>,
+    pub(crate) period_start: PeriodStart,
+    /// The cost of the input that was handled since `period_start`.
+    pub(crate) period_cost_bytes: u64,
+}
+
+/// The counters of a connection at the start of an [`InputPeriod`](crate::window_risk::InputPeriod).
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PeriodStart {
+    pub(crate) received_bytes: u64,
+    pub(crate) segment_count: u32,
 }
 
 impl Connection {
@@ -88,6 +98,8 @@ impl Connection {
             is_read_interest_set: true,
             last_received_at: now,
             write_blocked_since: None,
+            period_start: PeriodStart::default(),
+            period_cost_bytes: 0,
         }
     }
 

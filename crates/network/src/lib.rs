@@ -43,6 +43,7 @@ mod socket;
 mod socket_options;
 pub mod tls;
 mod usage;
+mod window_risk;
 
 pub use budget::ReceiveLimit;
 pub use config::{

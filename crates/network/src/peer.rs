@@ -8,11 +8,12 @@ use mio::{Interest, Registry, Token};
 
 use crate::budget::{ReceiveBudget, ReceiveLimit};
 use crate::config::{MeshConfig, Plane};
-use crate::connection::{Connection, SharedState};
+use crate::connection::{Connection, PeriodStart, SharedState};
 use crate::decoder::Decoded;
 use crate::error::ConnectionError;
 use crate::frame::Priority;
 use crate::socket::SOCKET_INTEREST;
+use crate::window_risk::{InputPeriod, WindowState};
 
 /// Added to the wait of a throttled peer, so that it causes few wake-ups.
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(5);
@@ -99,17 +100,49 @@ impl Peer {
         }
     }
 
-    /// Whether the peer may have met a closed window although it sent within its limit. An honest
-    /// sender charges each frame more than the kernel's memory for it, so the balance bounds that memory.
-    pub(crate) fn is_window_at_risk(&self, now: Instant) -> bool {
-        let Some(Connection { transport, .. }) = &self.connection else {
+    /// Whether the peer may have met a closed window although it sent within its limit.
+    pub(crate) fn is_window_at_risk(&self, now: Instant, config: &MeshConfig) -> bool {
+        let Some(connection) = &self.connection else {
             return false;
         };
-        let balance =
-            (self.receive_budget.as_ref()).map_or(usize::MAX, |budget| budget.get_balance(now));
+        let (socket, start) = (&connection.transport.socket, connection.period_start);
+        let budget = self.receive_budget.as_ref();
+        let balance_bytes = budget.map_or(usize::MAX, |budget| budget.get_balance(now)) as u64;
+        let unread_bytes = connection.transport.get_unread_bytes().unwrap_or(0);
+        let is_at_risk = |[allocated_bytes, buffer_bytes]: [usize; 2]| {
+            let segment_count = (socket.get_segment_count())
+                .map_or(0, |count| count.wrapping_sub(start.segment_count));
+            let state = WindowState {
+                allocated_bytes: allocated_bytes as u64,
+                buffer_bytes: buffer_bytes as u64,
+                balance_bytes,
+                period: InputPeriod {
+                    byte_count: connection.receiver.received_bytes - start.received_bytes
+                        + unread_bytes,
+                    segment_count: segment_count.into(),
+                    charged_bytes: connection.period_cost_bytes,
+                },
+                max_frame_bytes: config.max_frame_bytes as u64,
+                handling_cost_bytes: budget.map_or(0, |budget| budget.handling_cost_bytes) as u64,
+            };
+            state.is_at_risk()
+        };
         self.throttled_until.is_none()
-            && transport.socket.is_receive_buffer_filled(balance)
-            && transport.get_unread_bytes().unwrap_or(0) <= balance as u64
+            && unread_bytes <= balance_bytes
+            && socket.get_receive_memory().is_none_or(is_at_risk)
+    }
+
+    /// Starts a new [`InputPeriod`], so that the cost of old input covers no later segments.
+    pub(crate) fn restart_input_period(&mut self) {
+        if let (Some(connection), Some(_)) = (&mut self.connection, &self.receive_budget)
+            && let Some(segment_count) = connection.transport.socket.get_segment_count()
+        {
+            connection.period_cost_bytes = 0;
+            connection.period_start = PeriodStart {
+                received_bytes: connection.receiver.received_bytes,
+                segment_count,
+            };
+        }
     }
 
     /// Moves the input that the budget covers out of the socket, which keeps the window open. Returns
@@ -232,6 +265,7 @@ impl Peer {
         }
         if let Some(budget) = &mut self.receive_budget {
             budget.charge_cost(now, get_charge(&turn));
+            connection.period_cost_bytes += get_charge(&turn) as u64;
             if get_charge(&turn) >= balance {
                 self.throttled_until = Some(budget.get_ready_time() + THROTTLE_INTERVAL);
             }

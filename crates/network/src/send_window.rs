@@ -15,6 +15,27 @@ use crate::socket_options::select_congestion_control;
 /// The Ethernet, IPv6 and TCP headers of a segment, with timestamps.
 pub const SEGMENT_HEADER_BYTES: usize = 86;
 
+/// Returns `TCP_INFO`, and the length of the prefix that the kernel has filled.
+pub(crate) fn read_tcp_info(socket: &impl AsFd) -> io::Result<(libc::tcp_info, usize)> {
+    // SAFETY: `tcp_info` consists of integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
+    let result = unsafe {
+        libc::getsockopt(
+            socket.as_fd().as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut length,
+        )
+    };
+    if result != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok((info, length as usize))
+}
+
 /// A snapshot of the sending side of a socket.
 #[derive(Clone, Copy, Debug)]
 pub struct SendWindow {
@@ -37,25 +58,9 @@ impl SendWindow {
     }
 
     pub fn read_from_socket(socket: &impl AsFd) -> io::Result<Self> {
-        // SAFETY: `tcp_info` consists of integers, for which zero is valid.
-        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-        let mut length = size_of_val(&info) as libc::socklen_t;
-        // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
-        let result = unsafe {
-            libc::getsockopt(
-                socket.as_fd().as_raw_fd(),
-                libc::IPPROTO_TCP,
-                libc::TCP_INFO,
-                (&raw mut info).cast(),
-                &mut length,
-            )
-        };
-        if result != 0 {
-            return Err(io::Error::last_os_error());
-        }
+        let (info, length) = read_tcp_info(socket)?;
         // Linux reports the receiver's window since version 5.4.
-        let receive_window_bytes = match length as usize > offset_of!(libc::tcp_info, tcpi_snd_wnd)
-        {
+        let receive_window_bytes = match length > offset_of!(libc::tcp_info, tcpi_snd_wnd) {
             true => u64::from(info.tcpi_snd_wnd),
             false => u64::MAX,
         };

@@ -15,7 +15,7 @@ use crate::config::{MeshConfig, Plane};
 use crate::error::ConnectionError;
 use crate::hooks::Link;
 use crate::listen::bind_with_options;
-use crate::send_window::SendWindow;
+use crate::send_window::{SendWindow, read_tcp_info};
 use crate::socket_options::{check_buffer_sizes, configure_socket};
 
 pub(crate) const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
@@ -35,7 +35,10 @@ pub(crate) fn bind_listener(address: SocketAddr, config: &MeshConfig) -> io::Res
     let listener = bind_with_options(address, |socket, address| {
         configure_socket(&SockRef::from(socket), address, config)?;
         match config.plane {
-            Plane::Control => check_buffer_sizes(&SockRef::from(socket), config),
+            // Accepted sockets would inherit a grown buffer from the listener.
+            Plane::Control => {
+                check_buffer_sizes(&SockRef::from(&create_socket(address, config)?), config)
+            }
             Plane::Bulk => Ok(()),
         }
     })?;
@@ -87,13 +90,10 @@ impl Socket {
         self.is_readable = true;
     }
 
-    /// Whether unread segments occupy three quarters of the receive buffer, and `max_bytes` could. The
-    /// kernel closes the window at 15/16. Small segments occupy far more than their payload.
-    pub(crate) fn is_receive_buffer_filled(&self, max_bytes: usize) -> bool {
-        self.get_receive_memory()
-            .is_none_or(|[allocated_bytes, buffer_bytes]| {
-                max_bytes.min(allocated_bytes) >= buffer_bytes / 4 * 3
-            })
+    /// Returns the count of received segments with data. It wraps.
+    pub(crate) fn get_segment_count(&self) -> Option<u32> {
+        let (info, _) = read_tcp_info(&self.stream).ok()?;
+        Some(info.tcpi_data_segs_in)
     }
 
     /// Returns the kernel memory of the unread segments, and its limit.
@@ -305,5 +305,28 @@ pub(crate) fn check_read(result: io::Result<usize>) -> Result<Option<usize>, Con
     match ignore_would_block(result)? {
         Some(0) => Err(ConnectionError::ClosedByPeer),
         byte_count => Ok(byte_count),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::{Digest, SecretKey};
+
+    use super::*;
+
+    /// Otherwise the unfinished handshakes of one port could occupy 5 GiB, far above `net.ipv4.tcp_mem`.
+    #[test]
+    fn unauthenticated_socket_has_the_default_receive_buffer() {
+        let (key, delta) = (SecretKey::from_seed([1; 32]), Duration::from_millis(100));
+        let config = MeshConfig::new_control(Digest::ZERO, &key, None, Vec::new(), 4_096, delta);
+        let listener = bind_listener(([127, 0, 0, 1], 0).into(), &config).unwrap();
+        SockRef::from(&listener).set_nonblocking(false).unwrap();
+        let stranger = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, address) = listener.accept().unwrap();
+        let transport = Transport::new(stream, address, &config).unwrap();
+        assert_eq!(
+            transport.socket.get_receive_memory().unwrap()[1],
+            SockRef::from(&stranger).recv_buffer_size().unwrap()
+        );
     }
 }

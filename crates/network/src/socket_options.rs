@@ -36,10 +36,20 @@ pub(crate) fn configure_socket(
     match config.plane {
         Plane::Control => {
             socket.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
-            grow_receive_buffer(socket, config.control_receive_buffer_bytes)?;
             socket.set_priority(CONTROL_SOCKET_PRIORITY)
         }
         Plane::Bulk => socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES),
+    }
+}
+
+/// Sets the options that let a peer occupy more memory, once it has proven its key.
+pub(crate) fn configure_authenticated_socket(
+    socket: &SockRef<'_>,
+    config: &MeshConfig,
+) -> io::Result<()> {
+    match config.plane {
+        Plane::Control => grow_receive_buffer(socket, config.control_receive_buffer_bytes),
+        Plane::Bulk => Ok(()),
     }
 }
 
@@ -81,8 +91,9 @@ pub(crate) fn select_congestion_control(socket: &SockRef<'_>) {
     }
 }
 
-/// Logs if the kernel has capped the buffers of a configured control socket.
+/// Grows the buffers of a configured control socket, and logs if the kernel caps them.
 pub(crate) fn check_buffer_sizes(socket: &SockRef<'_>, config: &MeshConfig) -> io::Result<()> {
+    configure_authenticated_socket(socket, config)?;
     let (send_bytes, receive_bytes) = (socket.send_buffer_size()?, socket.recv_buffer_size()?);
     if send_bytes < CONTROL_SEND_BUFFER_BYTES || receive_bytes < config.control_receive_buffer_bytes
     {

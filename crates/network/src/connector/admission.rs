@@ -27,7 +27,8 @@ struct SourceState {
     tokens: BTreeSet<Token>,
     /// The handshakes that have a valid preface and wait for TLS.
     waiting_tokens: BTreeSet<Token>,
-    /// The peers that last authenticated from this source. Each exempts one handshake from its load.
+    /// The peers that last authenticated from this source, or else have published it. Each exempts one
+    /// handshake from its load.
     peer_count: usize,
 }
 
@@ -70,6 +71,13 @@ impl Admission {
             self.update_source(previous, |state| state.peer_count -= 1);
         }
         self.update_source(source, |state| state.peer_count += 1);
+    }
+
+    /// Treats `source` as the address of `peer`, unless that has already authenticated.
+    pub(super) fn record_published_source(&mut self, peer: usize, source: Source) {
+        if !self.peer_sources.contains_key(&peer) {
+            self.record_authentication(peer, source);
+        }
     }
 
     /// Returns the oldest handshake of the source with the highest load.

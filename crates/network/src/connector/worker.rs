@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
+use socket2::SockRef;
 use tracing::{debug, warn};
 use vatrena_flow::{RateLimit, RateLimiter};
 
@@ -22,6 +23,7 @@ use crate::hooks::LinkLayer;
 use crate::link_budget::Direction;
 use crate::send_window::SEGMENT_HEADER_BYTES;
 use crate::socket::{SOCKET_INTEREST, Transport, connect_stream};
+use crate::socket_options::configure_authenticated_socket;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
 const LISTENER_TOKEN: Token = Token(1);
@@ -59,6 +61,8 @@ pub(super) struct Worker {
     dialers: Vec<Option<Dialer>>,
     handshakes: HashMap<Token, Handshake>,
     admission: Admission,
+    /// The published addresses that are not resolved yet, by peer.
+    unresolved_addresses: Vec<(usize, DialAddress)>,
     last_token: Token,
     link_layer: Option<Box<dyn LinkLayer>>,
     outcomes: OutcomeSender,
@@ -83,8 +87,12 @@ impl Worker {
                 next_attempt_at: Some(now),
             })
         });
+        let unresolved_addresses = (config.published_addresses.iter())
+            .filter(|(peer, _)| config.peers[*peer].dial_address.is_none())
+            .map(|(peer, address)| (*peer, DialAddress::new(address.clone())));
         Ok(Self {
             dialers: dialers.collect(),
+            unresolved_addresses: unresolved_addresses.collect(),
             config,
             clock: Clock::new(now),
             poll,
@@ -140,6 +148,9 @@ impl Worker {
                 .collect();
             for token in due_tokens {
                 self.advance_handshake(token, now);
+            }
+            if self.admission.get_handshake_count() > self.dialers.len() {
+                self.resolve_published_addresses(now);
             }
             self.admit_handshakes(now);
             self.accept_connections(now);
@@ -218,6 +229,8 @@ impl Worker {
         let handshake = self.remove_handshake(token).expect("the handshake exists");
         let mut stream = handshake.finish_handshake();
         (self.poll.registry()).deregister(stream.transport.get_stream())?;
+        let socket = SockRef::from(&*stream.transport.get_stream());
+        configure_authenticated_socket(&socket, &self.config)?;
         let peer = stream.peer;
         if stream.is_inbound() {
             let source = stream.transport.remote_address.into();
@@ -236,6 +249,18 @@ impl Worker {
         (self.config.usage_meter.get_link_budget()).charge_peers(Direction::Egress, sent_bytes);
         (self.admission).remove_handshake(handshake.transport.remote_address.into(), token);
         Some(handshake)
+    }
+
+    /// Runs only while handshakes outnumber the peers, so that an idle node looks no name up.
+    fn resolve_published_addresses(&mut self, now: Instant) {
+        self.unresolved_addresses.retain_mut(|(peer, address)| {
+            let Ok(Some(address)) = address.poll_address(now) else {
+                return true;
+            };
+            self.admission
+                .record_published_source(*peer, address.into());
+            false
+        });
     }
 
     fn evict_handshake(&mut self) {

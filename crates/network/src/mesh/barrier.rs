@@ -110,7 +110,7 @@ impl Mesh {
                 connection.transport.handle_stall(gap);
             }
             let is_interrupted = gap > self.shared.config.get_max_stall()
-                || (self.peers.iter()).any(|peer| peer.is_window_at_risk(now));
+                || (self.peers.iter()).any(|peer| peer.is_window_at_risk(now, &self.shared.config));
             if is_interrupted {
                 self.pending_events.push(Event::InputInterrupted);
             }

@@ -47,6 +47,7 @@ impl Mesh {
             self.resume_writes(peer, now);
             let (has_input, config) = (self.read_queue.contains(peer), &self.shared.config);
             let state = &mut self.peers[peer];
+            state.restart_input_period();
             let result = (state.check_timeouts(self.idle_at, has_input, config))
                 .and_then(|()| state.check_excess_input(config.max_excess_input_bytes));
             if let Err(error) = result {

@@ -1,11 +1,13 @@
 //! Barriers, receive budgets across own stalls, and interruptions of the input.
 
+use std::io::Write;
 use std::thread::sleep;
 use std::time::Duration;
 
-use vatrena_network::{Event, MeshConfig, Plane, Priority, ReceiveLimit};
+use vatrena_network::{Event, MeshConfig, Plane, Priority, ReceiveLimit, SendWindow};
 use vatrena_types::Digest;
 
+use crate::raw_peer::connect_peer;
 use crate::support::*;
 
 const FRAME_BYTES: usize = 88;
@@ -292,4 +294,42 @@ fn backlog_in_the_kernel_closes_the_connection_only_of_a_peer_above_its_limit() 
     });
     assert!(nodes[0].has_error(2, "beyond the receive limit"));
     assert!(!nodes[0].events.contains(&Event::Disconnected(1)));
+}
+
+/// The bytes of these frames are far below the budget, so only their segments show that they exceed it.
+#[test]
+fn more_segments_than_the_budget_covers_do_not_interrupt_the_input() {
+    const BUFFER_BYTES: usize = 512 << 10;
+    let threshold = Duration::from_millis(20);
+    let mut nodes = start_nodes(1, |_, config, _| {
+        config.plane = Plane::Control;
+        config.idle_timeout = 4 * TEST_TIMEOUT;
+        config.stall_threshold = Some(threshold);
+        config.control_receive_buffer_bytes = BUFFER_BYTES;
+        config.receive_limit = Some(ReceiveLimit {
+            bytes_per_second: 1,
+            burst_bytes: BUFFER_BYTES as u64 / 2,
+            handling_cost_bytes: 4_096,
+        });
+    });
+    let address = nodes[0].mesh.get_local_address().unwrap();
+    let dialer = std::thread::spawn(move || connect_peer(address, Plane::Control, 1).0);
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].mesh.is_connected(1) && dialer.is_finished()
+    });
+    let mut stream = dialer.join().unwrap();
+    // Each frame leaves in a segment of its own, unless the window has closed.
+    let send_segment = |_| {
+        stream.write_all(&[0, 1, 0, 0, 7]).unwrap();
+        (0..1_000).any(|_| {
+            sleep(Duration::from_micros(100));
+            let window = SendWindow::read_from_socket(&stream.sock).unwrap();
+            window.unsent_bytes == 0
+        })
+    };
+    _ = (0..1_200).all(send_segment);
+    sleep(2 * threshold);
+    let id = nodes[0].mesh.begin_barrier();
+    pass_barrier(&mut nodes[0], id);
+    assert!(!nodes[0].events.contains(&Event::InputInterrupted));
 }

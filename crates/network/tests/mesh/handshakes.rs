@@ -18,10 +18,12 @@ fn create_stranger_hello(extra_name_count: usize) -> Vec<u8> {
 
 /// Connects from another loopback address than the members'.
 fn connect_stranger(node: &Node, request: &[u8]) -> TcpStream {
+    connect_from([127, 0, 0, 2], node, request)
+}
+
+fn connect_from(source: [u8; 4], node: &Node, request: &[u8]) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    socket
-        .bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into())
-        .unwrap();
+    socket.bind(&SocketAddr::from((source, 0)).into()).unwrap();
     socket
         .connect(&node.mesh.get_local_address().unwrap().into())
         .unwrap();
@@ -90,6 +92,43 @@ fn strangers_evict_only_their_own_handshakes() {
     poll_until(&mut nodes, |nodes| {
         nodes[0].mesh.is_connected(1) && nodes[0].mesh.is_connected(2)
     });
+}
+
+/// Asserts that the first handshake of peer 1, which publishes `published_address`, outlasts 300 from
+/// the addresses that `get_source` returns.
+fn assert_handshake_survives(published_address: &str, get_source: impl Fn(u16) -> [u8; 4]) {
+    let mut nodes = start_nodes(1, |_, config, _| {
+        config.handshake_timeout = 2 * TEST_TIMEOUT;
+        config.published_addresses = vec![(1, published_address.to_owned())];
+    });
+    let (preface, mut tls) = create_dialer(Plane::Bulk, 1, 1, 0);
+    let mut member = connect_from([127, 0, 0, 1], &nodes[0], &preface);
+    member.read_exact(&mut [0]).unwrap();
+    let connect = |index| {
+        let mut stream = connect_from(get_source(index), &nodes[0], &preface);
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let _strangers: Vec<_> = (0..300).map(connect).collect();
+    let result = tls.complete_io(&mut member);
+    assert!(result.is_ok(), "the member was evicted: {result:?}");
+    poll_until(&mut nodes, |nodes| nodes[0].mesh.is_connected(1));
+}
+
+fn get_distinct_source(index: u16) -> [u8; 4] {
+    let [high, low] = index.to_be_bytes();
+    [127, 1, high, low]
+}
+
+#[test]
+fn published_address_outranks_strangers_before_its_first_connection() {
+    assert_handshake_survives("127.0.0.1:1", get_distinct_source);
+}
+
+#[test]
+#[should_panic(expected = "the member was evicted")]
+fn strangers_at_the_address_of_a_member_do_not_evict_its_handshake() {
+    assert_handshake_survives("127.0.0.1:1", |_| [127, 0, 0, 1]);
 }
 
 /// Asserts the limit of 4 connections at once and 1 a second.

@@ -47,6 +47,11 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
         ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
         Duration::from_millis(context.timing.delta_ms),
     );
+    config.published_addresses = (context.genesis.validators.iter())
+        .map(|validator| validator.control_address.clone())
+        .enumerate()
+        .filter(|&(peer, _)| config.peers[peer].key != own_key)
+        .collect();
     config.wake_interval = context.config.get_wake_interval(&context.genesis);
     config.usage_meter = UsageMeter::with_link_budget(context.bulk_usage.get_link_budget().clone());
     let max_stall = config.get_max_stall();
