@@ -39,3 +39,9 @@ because the blocks above a chunk's last certificate (one in five blocks here) wa
   miss and back off at every level of the tree. Tails end at the upstream's assembled height.
 - **Followers long-poll instead of subscribing.** A subscription needs flow control and a resume protocol. A request that the server
   holds has both for free, and costs at most one round trip.
+
+## The limit on uncertified blocks is per response
+
+Successive responses can therefore leave a longer run, if peers that strip certificates win every request for the top of a gap. By reading, that breaks no promise. The hash chain still proves each block, so the log is
+whole and verifiable. Each receipt links its block to the next stored certificate. Beyond 16,384 headers, which takes over 500 such responses in a row, the Rust reader leaves that node with an error, never with a wrong block,
+and the validators that did not miss those blocks have their certificates. A limit on the stored run would be worse: an honest run can exceed 32, a liar could spend the allowance just above it, and catch-up would then never end.

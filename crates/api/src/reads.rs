@@ -8,9 +8,9 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
-use tonic::{Status, metadata::MetadataValue};
+use tonic::{Code, Status, metadata::MetadataValue};
 use vatrena_client::{
     Scope,
     proto::{self, get_account_response, get_settlement_response},
@@ -24,6 +24,16 @@ use crate::{ApiState, access::Principal, settlements::encode_settlement};
 
 /// How long a read waits for heights in all.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Far longer than a lookup of a receipt takes.
+const DENIAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Waits until the next multiple of [`DENIAL_INTERVAL`] after `started_at`, so that the time of a denial
+/// does not show whether its lookup found a receipt.
+pub(crate) async fn delay_denial(started_at: Instant) {
+    let interval_count = started_at.elapsed().as_nanos() / DENIAL_INTERVAL.as_nanos() + 1;
+    sleep_until(started_at + DENIAL_INTERVAL * interval_count as u32).await;
+}
 
 /// One call, from its arrival.
 pub(crate) struct Read<'a> {
@@ -97,7 +107,11 @@ impl<'a> Read<'a> {
             .await?;
         let mut heights = self.api.settlements.subscribe_height();
         loop {
-            if let Some(result) = look_up(true).await? {
+            let result = look_up(true).await;
+            if (result.as_ref()).is_err_and(|status| status.code() == Code::PermissionDenied) {
+                delay_denial(self.deadline - HEIGHT_TIMEOUT).await;
+            }
+            if let Some(result) = result? {
                 return Ok(result);
             }
             let Ok(Ok(())) = timeout_at(self.deadline, heights.changed()).await else {

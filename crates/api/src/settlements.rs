@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
 use vatrena_types::{Height, Outcome, SettlementReceipt, Transaction, encode};
 
@@ -17,6 +17,7 @@ use crate::{
     access::Principal,
     commits::OwnBatch,
     quota::Charge,
+    reads::delay_denial,
     replay::answer_non_final_outcome,
     session::{Deliveries, Ticket},
 };
@@ -151,10 +152,14 @@ fn start_non_final_answer(
                 outcome,
             ))
         };
+        let started_at = Instant::now();
         let answer = api
             .read_pool
             .run_read(&ticket.session.principal, read_answer)
             .await;
+        if matches!(answer, Ok(Event::NonFinalOutcome(code)) if code == Outcome::WrongKey as u32) {
+            delay_denial(started_at).await;
+        }
         ticket.push_response(
             answer
                 .unwrap_or_else(|status| Event::UnreadableSettlement(status.message().to_owned())),

@@ -25,7 +25,8 @@ impl Committed {
     }
 }
 
-/// The final outcome of a (payer, sequence) or of a payment id.
+/// The final outcome of a (payer, sequence) or of a payment id. It may be a rejection: money has moved
+/// only if [`Self::get_outcome`] is [`Outcome::Settled`].
 #[derive(Debug, Clone)]
 pub struct Settled {
     /// Its transaction is the one that consumed the sequence.

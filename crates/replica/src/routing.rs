@@ -96,6 +96,8 @@ pub enum BulkInput {
     Acknowledged { peer: ValidatorIndex, height: u64 },
     /// How a request of another machine ended, for the table in [`PeerEvent::Scores`].
     Outcome(PeerIndex, Outcome),
+    /// Charges the serving budget for data that a request of `peer` made this node read, but not send.
+    ChargeRead { peer: PeerIndex, size_bytes: usize },
     /// Sends `payload`, of at most 2 MiB, at repair priority. It is lost if the peer is disconnected
     /// or a queue is full. The receiver's machine for `channel` gets it as a [`PeerEvent::Message`].
     Send {

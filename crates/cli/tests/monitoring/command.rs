@@ -98,4 +98,15 @@ fn payments_of_a_log_that_is_dated_ahead_count_as_throughput() {
     cluster.wait_for_report("validator-0", "the payment's second", |report| {
         report.throughput_history.iter().sum::<u64>() == 1
     });
+    cluster.wait_for_report("validator-0", "a control report", |report| {
+        let finality_count = report
+            .control
+            .as_ref()
+            .map(|control| control.finality.count);
+        assert!(
+            finality_count.is_none_or(|count| count == 0),
+            "{finality_count:?} blocks that are dated ahead have a finality time"
+        );
+        finality_count.is_some()
+    });
 }

@@ -443,7 +443,7 @@ fn corrupt_result_record_is_replaced_from_an_honest_peer() {
             let Some(Message::Request(Request::Records(range))) = Message::decode(&payload) else {
                 panic!("the fetcher sent no request for records");
             };
-            let mut answer = RecordAnswer::read_range(&StoredRecords(stores[peer.0]), range);
+            let (mut answer, _) = RecordAnswer::read_range(&StoredRecords(stores[peer.0]), range);
             if let (1, RecordAnswer::Whole(records)) = (peer.0, &mut answer) {
                 records[0].batches[0].outcomes[0] = Outcome::PayerFrozen;
             }

@@ -377,9 +377,13 @@ impl ControlIo for Host {
             self.boundary_finalized_at.get_or_insert_with(Instant::now);
         }
         let unix_time_ms = get_unix_time_ms();
-        let latency = Duration::from_millis(unix_time_ms.saturating_sub(block.header.timestamp_ms));
-        self.finality
-            .record_sample(latency, Duration::MAX, unix_time_ms);
+        // The timestamp of a log that is dated ahead does not show when the block was proposed.
+        if block.header.timestamp_ms <= unix_time_ms + self.context.timing.max_clock_skew_ms {
+            let latency =
+                Duration::from_millis(unix_time_ms.saturating_sub(block.header.timestamp_ms));
+            self.finality
+                .record_sample(latency, Duration::MAX, unix_time_ms);
+        }
         self.context.finality.publish_block(block)
     }
 

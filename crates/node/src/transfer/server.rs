@@ -49,13 +49,16 @@ pub(super) fn run_server(
                 index,
                 chunk: snapshots.read_chunk(height, index),
             },
-            Request::Records(range) => {
-                let answer =
-                    (settlements.get()).map_or(RecordAnswer::Whole(Vec::new()), |settlements| {
-                        RecordAnswer::read_range(&StoredRecords(settlements.get_stores().0), range)
-                    });
-                answer.into_message(range.first_height)
-            }
+            Request::Records(range) => match settlements.get() {
+                Some(settlements) => {
+                    let store = StoredRecords(settlements.get_stores().0);
+                    for input in RecordAnswer::answer_request(&store, peer, range) {
+                        context.push_bulk(input);
+                    }
+                    continue;
+                }
+                None => RecordAnswer::Whole(Vec::new()).into_message(range.first_height),
+            },
         };
         context.push_bulk(answer.address_to(peer));
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod denial_timing;
 mod feeds;
 mod freshness;
 #[path = "../harness/mod.rs"]

@@ -310,6 +310,10 @@ impl<L: Copy> BulkPlane<L> {
                     .record_outcome(now, peer, outcome);
                 None
             }
+            BulkInput::ChargeRead { peer, size_bytes } => {
+                (self.lanes.get_serving_budget()).charge_answer(now, peer, size_bytes);
+                None
+            }
             BulkInput::Send {
                 peer,
                 channel,

@@ -317,6 +317,24 @@ fn requests_of_every_channel_share_one_serving_budget() {
 }
 
 #[test]
+fn data_that_is_read_but_not_sent_is_charged_to_the_serving_budget() {
+    use crate::state_transfer::message::{Message, Request};
+    let peer = PeerIndex(1);
+    let payload = Message::Request(Request::Offers).encode();
+    let frame = Bytes::from([&[Channel::Transfer as u8], &payload[..]].concat());
+    let is_request_forwarded = |fixture: &mut Fixture| {
+        let actions = fixture.apply_input(Input::Peer(PeerEvent::Message(peer, frame.clone())));
+        (actions.iter()).any(|action| matches!(action, Action::Transfer(PeerEvent::Message(..))))
+    };
+    let mut fixture = Fixture::new();
+    assert!(is_request_forwarded(&mut fixture));
+    // One second of the link.
+    let size_bytes = 1_000_000_000;
+    fixture.apply_input(Input::Local(BulkInput::ChargeRead { peer, size_bytes }));
+    assert!(!is_request_forwarded(&mut fixture));
+}
+
+#[test]
 fn an_outcome_of_one_machine_reaches_the_others() {
     let Fixture {
         mut plane, store, ..

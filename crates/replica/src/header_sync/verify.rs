@@ -10,8 +10,8 @@ use super::{
 };
 use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
-/// Consecutive blocks without a certificate that one response may contribute. A peer that strips
-/// certificates would otherwise leave a stretch of the log that clients cannot verify in pieces.
+/// Consecutive blocks without a certificate that one response may contribute, so that a peer that strips
+/// certificates ranks as incomplete. It is no limit on the stored log, since an honest run can be longer.
 pub const MAX_UNCERTIFIED_RUN: usize = 32;
 
 /// A response that no honest peer sends.

@@ -7,7 +7,7 @@ use vatrena_types::{BlockHeader, Height, PeerIndex, StateCertificate, decode, en
 
 use crate::{
     certification::RecordStore,
-    routing::{BulkInput, Channel},
+    routing::{BulkInput, Channel, HeapSize},
 };
 
 const PROTOCOL_VERSION: u8 = 1;
@@ -46,7 +46,8 @@ pub enum RecordAnswer {
 }
 
 impl RecordAnswer {
-    pub fn read_range(store: &impl RecordStore, range: RecordRange) -> Self {
+    /// Also returns the size of the records that were read, which can far exceed the answer's.
+    pub fn read_range(store: &impl RecordStore, range: RecordRange) -> (Self, usize) {
         let (mut records, mut size_bytes) = (Vec::new(), 0);
         let heights = Height::iter_range(range.first_height..=range.last_height);
         for height in heights.take(MAX_RECORD_COUNT as usize) {
@@ -58,12 +59,26 @@ impl RecordAnswer {
                 records.push(record);
             } else if records.is_empty() {
                 let first_batch_index = range.first_batch_index as usize;
-                return Self::Part(record.into_part(first_batch_index, MAX_RECORD_BYTES));
+                let part = record.into_part(first_batch_index, MAX_RECORD_BYTES);
+                return (Self::Part(part), size_bytes);
             } else {
                 break;
             }
         }
-        Self::Whole(records)
+        (Self::Whole(records), size_bytes)
+    }
+
+    /// Returns the inputs that answer `peer`, and that charge it for all that was read.
+    pub fn answer_request(
+        store: &impl RecordStore,
+        peer: PeerIndex,
+        range: RecordRange,
+    ) -> Vec<BulkInput> {
+        let (answer, read_bytes) = Self::read_range(store, range);
+        let send = answer.into_message(range.first_height).address_to(peer);
+        let size_bytes = read_bytes.saturating_sub(send.get_heap_bytes());
+        let charge = (size_bytes > 0).then_some(BulkInput::ChargeRead { peer, size_bytes });
+        std::iter::once(send).chain(charge).collect()
     }
 
     pub fn into_message(self, first_height: Height) -> Message {

@@ -14,10 +14,10 @@ use vatrena_types::{
 use super::{decode_request, list_sources};
 use crate::{
     certification::{OrderedLog, RecordStore},
-    routing::PeerEvent,
+    routing::{BulkInput, HeapSize, PeerEvent},
     state_transfer::{
         RecordFetcher,
-        message::{MAX_RECORD_BYTES, RecordAnswer, Request},
+        message::{MAX_RECORD_BYTES, RecordAnswer, RecordRange, Request},
     },
 };
 
@@ -126,7 +126,7 @@ impl Log {
                 !lying_peers.contains(&peer),
                 "a source that lied is asked again"
             );
-            let mut answer = RecordAnswer::read_range(&source, range);
+            let (mut answer, _) = RecordAnswer::read_range(&source, range);
             if let Some(forge_answer) = forgeries.get(lying_peers.len()) {
                 forge_answer(&mut answer);
                 lying_peers.push(peer);
@@ -190,6 +190,24 @@ fn a_checkpoint_is_stored_only_with_its_state_certificate() {
 }
 
 #[test]
+fn request_for_an_empty_part_is_charged_the_whole_record() {
+    let record = Log::new(23_000, 1).create_record(Outcome::IdUsed, false);
+    let record_bytes = encode(&record).len();
+    let source = Records(BTreeMap::from([(Height(1), record)]));
+    let range = RecordRange {
+        first_height: Height(1),
+        last_height: Height(1),
+        first_batch_index: u32::MAX,
+    };
+    let inputs = RecordAnswer::answer_request(&source, PeerIndex(1), range);
+    let [send, BulkInput::ChargeRead { size_bytes, .. }] = &inputs[..] else {
+        panic!("the read of {record_bytes} bytes is not charged");
+    };
+    assert!(send.get_heap_bytes() < 1_000);
+    assert_eq!(send.get_heap_bytes() + size_bytes, record_bytes);
+}
+
+#[test]
 fn a_record_that_exceeds_one_message_is_fetched_in_verified_parts() {
     let log = Log::new(23_000, 1);
     let record = log.create_record(Outcome::IdUsed, false);
@@ -238,8 +256,9 @@ fn heights_that_no_source_has_do_not_starve_a_later_range() {
                 let (peer, Request::Records(range)) = decode_request(input) else {
                     panic!("the fetcher sent no request for records");
                 };
-                let answer =
-                    RecordAnswer::read_range(&source, range).into_message(range.first_height);
+                let answer = RecordAnswer::read_range(&source, range)
+                    .0
+                    .into_message(range.first_height);
                 fetcher.handle_input(now, &PeerEvent::Message(peer, answer.encode()));
             }
             while fetcher.store_answer(now, &mut store, &log) == Ok(true) {}
