@@ -15,4 +15,4 @@ Every other full socket interrupts the input.
 **Cost.** One system call per peer every 50 ms. By calculation, with a page per packet Byzantine peers can turn a stall of 3Δ into a recovery, instead of one of 10Δ. An honest peer can fill the buffer as soon.
 
 **What remains.** A stall below Δ/2 is not examined, or Byzantine peers could keep a validator from signing. In that time an honest peer of 64 can send about 860 packets, which close the window
-only if each takes over 16 KiB.
+only if each takes over 16 KiB. `window_that_closes_in_a_stall_below_the_threshold_is_detected` is expected to fail.

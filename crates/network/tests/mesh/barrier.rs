@@ -333,3 +333,22 @@ fn more_segments_than_the_budget_covers_do_not_interrupt_the_input() {
     pass_barrier(&mut nodes[0], id);
     assert!(!nodes[0].events.contains(&Event::InputInterrupted));
 }
+
+/// The small buffer stands for a network driver that takes over 16 KiB per packet.
+#[test]
+#[should_panic(expected = "the barrier skipped a written frame")]
+fn window_that_closes_in_a_stall_below_the_threshold_is_detected() {
+    let mut nodes = start_control_nodes(|config| {
+        config.stall_threshold = Some(4 * TEST_TIMEOUT);
+        config.control_receive_buffer_bytes = 256 << 10;
+    });
+    let frame = create_frame(0, 2 << 20);
+    nodes[1].mesh.send_frame(0, Priority::Live, frame).unwrap();
+    poll_for(&mut nodes[1..], Duration::from_millis(200));
+    let id = nodes[0].mesh.begin_barrier();
+    pass_barrier(&mut nodes[0], id);
+    assert!(
+        nodes[0].events.contains(&Event::InputInterrupted) || nodes[0].list_messages(1).len() == 1,
+        "the barrier skipped a written frame"
+    );
+}
