@@ -142,21 +142,24 @@ pub(crate) fn check_boundary_blocks(
 
 /// Stores the two blocks around each boundary. A change proves them, and a commit certificate may not.
 pub(crate) fn store_boundary_blocks(store: &BlockStore, committee: &Committee) -> Result<()> {
-    for committee in committee.iter_epochs() {
-        let Some(change) = committee.get_last_change() else {
-            continue;
-        };
-        for header in [
-            change.boundary.clone(),
-            BlockHeader::create_genesis(committee),
-        ] {
-            // A stored block may be in an archive that is not mounted.
-            if !store.is_archive_unavailable(header.height) {
-                store.put_block(&FinalizedBlock {
-                    header,
-                    certificate: None,
-                })?;
-            }
+    (committee.iter_epochs()).try_for_each(|epoch| store_last_boundary(store, epoch))
+}
+
+/// Stores the boundary block that precedes the epoch of `committee`, and the epoch's first block.
+pub(crate) fn store_last_boundary(store: &BlockStore, committee: &Committee) -> Result<()> {
+    let Some(change) = committee.get_last_change() else {
+        return Ok(());
+    };
+    for header in [
+        change.boundary.clone(),
+        BlockHeader::create_genesis(committee),
+    ] {
+        // A stored block may be in an archive that is not mounted.
+        if !store.is_archive_unavailable(header.height) {
+            store.put_block(&FinalizedBlock {
+                header,
+                certificate: None,
+            })?;
         }
     }
     Ok(())

@@ -3,19 +3,21 @@
 //! A node that has met another chain may hold that chain's later blocks, locks and changes. A node with a
 //! new disk cannot know that its log is complete. The operator's confirmation resolves both.
 
+use std::collections::HashMap;
+
 use anyhow::{Context as _, Result, bail, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use vatrena_consensus::WalRecord;
 use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::get_unix_time_ms;
-use vatrena_storage::{BatchStore, BlockStore, HeightStore, LogGap, sync_directory};
+use vatrena_storage::{BatchStore, BlockStore, HeightStore, LogGap, Recovered, sync_directory};
 use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Genesis, Height};
 
 use crate::{
     chain::StoredHeaders,
     config::{NodeDirectory, read_genesis},
     control::open_wal,
-    epochs::{read_known_genesis, store_changes},
+    epochs::{read_known_genesis, store_changes, store_last_boundary},
     fork::resolve_fork,
     identity::read_node_key,
 };
@@ -47,18 +49,20 @@ impl LogEnd {
         let store = BlockStore::open(&directory.get_blocks_directory())?;
         let (_, _, recovered) = BatchStore::open(&batches_directory, known.validators.len())?;
         let results = HeightStore::open(&directory.get_results_directory())?;
-        let assembled_height =
+        store_reached_boundary(&store, &known)?;
+        let checkpoint_height =
             (recovered.assembled_height).max(results.get_heights().get_highest_height());
 
         // Only a linked block is assembled. A later one may be of the other chain.
         let mut blocks = Vec::<FinalizedBlock>::new();
-        let mut height = assembled_height.max(Height(1));
+        let mut height = checkpoint_height.max(Height(1));
         while let Some(block) = store.get_block(height)?
             && (blocks.last()).is_none_or(|parent| parent.header.get_hash() == block.header.parent)
         {
             blocks.push(block);
             height += 1;
         }
+        let assembled_height = find_assembled_height(checkpoint_height, &blocks, &recovered);
         let (mut genesis, mut next_genesis) = (&known, None);
         while let Some(previous) = genesis.get_previous_epoch() {
             let first = BlockHeader::create_genesis(&genesis.build_committee());
@@ -84,9 +88,12 @@ impl LogEnd {
             let height = block.header.height;
             height == first_height || (height > first_height && block.certificate.is_some())
         });
+        let assembled_count =
+            blocks.partition_point(|block| block.header.height <= assembled_height);
+        blocks.drain(..assembled_count.saturating_sub(1));
         ensure!(
             !blocks.is_empty(),
-            "{} has no certified block at or above height {assembled_height}; let the node catch up",
+            "{} has no certified block at or above height {checkpoint_height}; let the node catch up",
             directory.get_blocks_directory().display()
         );
         Ok(Self {
@@ -179,4 +186,43 @@ impl LogEnd {
         })?;
         Ok(sync_directory(&self.directory.get_data_directory())?)
     }
+}
+
+/// Stores the blocks around the last boundary if they continue the stored chain, as the next start would.
+/// A node stores a change first, and may be killed before it stores them.
+fn store_reached_boundary(store: &BlockStore, known: &Genesis) -> Result<()> {
+    let (committee, headers) = (known.build_committee(), StoredHeaders(store.clone()));
+    if let Some(change) = committee.get_last_change()
+        && let Some(parent) = headers.get_block(change.boundary.height - 1)
+        && parent.header.get_hash() == change.boundary.parent
+        && find_change_conflict(&committee, |height| headers.get_block(height)).is_none()
+    {
+        store_last_boundary(store, &committee)?;
+        store.sync_blocks()?;
+    }
+    Ok(())
+}
+
+/// Advances `checkpoint_height` through those of the consecutive `blocks` whose batches are all pending.
+/// A killed node has written no checkpoint for its last blocks.
+fn find_assembled_height(
+    checkpoint_height: Height,
+    blocks: &[FinalizedBlock],
+    recovered: &Recovered,
+) -> Height {
+    let parent_ids: HashMap<_, _> = (recovered.pending.iter())
+        .map(|(signed, _)| (signed.header.compute_id(), signed.header.get_parent_id()))
+        .collect();
+    let has_batches = |header: &&BlockHeader| {
+        header.iter_advanced_lanes().all(|(lane, entry)| {
+            (entry.get_heights())
+                .try_fold(entry.get_tip_id(lane), |id, _| parent_ids.get(&id).copied())
+                .is_some()
+        })
+    };
+    (blocks.iter().map(|block| &block.header))
+        .skip_while(|header| header.height <= checkpoint_height)
+        .take_while(has_batches)
+        .last()
+        .map_or(checkpoint_height, |header| header.height)
 }

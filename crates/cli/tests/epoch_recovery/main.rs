@@ -6,6 +6,7 @@ mod harness;
 mod ended_epochs;
 mod forks;
 mod handover;
+mod killed_nodes;
 mod lost_files;
 
 use std::{fs, path::Path, process::Command};
