@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -163,19 +163,42 @@ impl LocalSegmentMeter {
     }
 }
 
-/// Fails if the store in `directory` has segments in `archive_directory` and the archive is not there.
-/// New copies would then fill the mount point's own file system, and be hidden by the next mount.
+/// Fails if the store in `directory` has an archive that is not there, and whose mount point may contain
+/// `archive_directory`. New copies would then fill the mount point's own file system, and be hidden by the
+/// next mount.
 pub fn check_archive_mounted(directory: &Path, archive_directory: &Path) -> Result<()> {
     let files = RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files;
     let archive_directory = resolve_existing_prefix(archive_directory)?;
-    let newest_number = files.list_numbers()?.into_iter().rfind(|&number| {
-        fs::read_link(files.get_path(number))
-            .is_ok_and(|target| target.parent() == Some(&archive_directory))
-    });
-    match newest_number.map(|number| files.open_file(number)) {
-        Some(Err(error)) if !error.is_corruption() => Err(error),
-        _ => Ok(()),
+    let read_archive = |number| {
+        let target = fs::read_link(files.get_path(number)).ok()?;
+        Some((target.parent()?.to_owned(), number))
+    };
+    let newest_numbers =
+        BTreeMap::from_iter(files.list_numbers()?.into_iter().filter_map(read_archive));
+    for (archive, number) in newest_numbers {
+        if may_share_mount_point(&archive, &archive_directory)
+            && let Err(error) = files.open_file(number)
+            && !error.is_corruption()
+        {
+            return Err(error);
+        }
     }
+    Ok(())
+}
+
+/// Returns whether the longest existing prefix of `archive` contains `path`, on the same device. It accesses
+/// only prefixes of `path`, since the file system of `archive` may not answer.
+fn may_share_mount_point(archive: &Path, path: &Path) -> bool {
+    let Some(common_prefix) = archive.ancestors().find(|prefix| path.starts_with(prefix)) else {
+        return false;
+    };
+    let mut entries = common_prefix.read_dir().into_iter().flatten().flatten();
+    let get_device = |path: &Path| {
+        path.ancestors()
+            .find_map(|prefix| Some(prefix.metadata().ok()?.dev()))
+    };
+    !entries.any(|entry| archive.starts_with(entry.path()))
+        && get_device(path) == get_device(common_prefix)
 }
 
 /// Returns the canonical form of `path`, whose last components need not exist.

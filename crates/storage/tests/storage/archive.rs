@@ -282,3 +282,32 @@ fn one_failed_read_of_an_intact_archive_is_not_damage() {
         "an intact record is reported as corrupt (is_unavailable = {is_unavailable})"
     );
 }
+
+#[test]
+fn every_directory_that_the_next_mount_would_hide_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| root.path().join(name);
+    let directory = get_path("blocks");
+    let store = HeightStore::open_with_segment_bytes(&directory, 1).unwrap();
+    (1..=3).for_each(|height| store.put_record(Height(height), &[7]).unwrap());
+    for segment in list_sealed_segments(&directory, 0).unwrap() {
+        archive_segment(&segment, &get_path("mount/node")).unwrap();
+    }
+    let is_refused =
+        |name| vatrena_storage::check_archive_mounted(&directory, &get_path(name)).is_err();
+    let names = [
+        "mount/node",
+        "mount/node/new",
+        "mount/new",
+        "mount",
+        "other",
+    ];
+    assert_eq!(names.map(is_refused), [false; 5]);
+
+    fs::rename(get_path("mount"), get_path("unmounted")).unwrap();
+    fs::create_dir(get_path("mount")).unwrap();
+    assert_eq!(names.map(is_refused), [true, true, true, true, false]);
+    // The archive directory itself is the mount point.
+    fs::create_dir_all(get_path("mount/node/new")).unwrap();
+    assert_eq!(names.map(is_refused), [true, true, false, false, false]);
+}
