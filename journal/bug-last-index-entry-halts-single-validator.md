@@ -8,7 +8,7 @@
 
 **Fix.** That exception is removed: a damaged last entry causes a rebuild from the segments.
 
-**Still open:** any other damaged entry is repaired only from a peer, or by deleting the index. `a_damaged_inner_entry_is_restored_from_the_segments` is expected to fail.
+Any other damaged entry is [restored in the background](bug-inner-index-entry-needs-peer.md).
 
 **Tests.** `a_damaged_last_entry_is_restored_from_the_segments` in `crates/storage/tests/storage/rebuild.rs`.
 

@@ -5,9 +5,25 @@ use std::{fs, sync::Arc, sync::atomic::Ordering::Relaxed};
 use anyhow::Result;
 use vatrena_consensus::WalRecord;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
-use vatrena_storage::write_atomically;
+use vatrena_storage::{has_segments, write_atomically};
 
-use crate::{config::NodeDirectory, identity::read_wal_records, status::Status};
+use crate::{
+    config::NodeDirectory, identity::read_wal_records, status::Status, transfer::is_first_start,
+};
+
+/// Writes the mark if a validator that has run keeps its write-ahead log, but has lost its batches or its
+/// headers. It must precede the opening of those stores, which creates their segments.
+pub(crate) fn mark_lost_stores(directory: &NodeDirectory) -> Result<()> {
+    let has_stores = has_segments(&directory.get_batches_directory())?
+        && has_segments(&directory.get_blocks_directory())?;
+    if !has_stores
+        && !is_first_start(directory)?
+        && !WalRecord::shows_lost_data(&read_wal_records(directory)?)
+    {
+        write_atomically(&directory.get_lost_disk_path(), &[])?;
+    }
+    Ok(())
+}
 
 /// Writes the mark if the write-ahead log is lost, so it must precede consensus. If there is a mark, it starts a
 /// thread that deletes it once the log is complete.

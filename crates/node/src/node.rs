@@ -30,6 +30,7 @@ use crate::{
     first_start::consume_unused_key_record,
     fork::{ChainForked, ensure_no_fork},
     identity::Identity,
+    lost_disk::mark_lost_stores,
     signals::StopSignals,
     status::Status,
     transfer::mark_empty_log,
@@ -158,6 +159,7 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         committee,
         ..
     } = identity;
+    mark_lost_stores(directory)?;
     mark_empty_log(directory, committee.get_epoch())?;
     let blocks = BlockStore::open_with_segment_bytes(
         &directory.get_blocks_directory(),
@@ -175,7 +177,7 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         store_boundary_blocks(&blocks, committee)?;
     }
     let batches_directory = directory.get_batches_directory();
-    BatchStore::rebuild_lost_index(&batches_directory, committee.get_size(), &blocks)?;
+    BatchStore::rebuild_lost_index(&batches_directory, committee, &blocks)?;
     let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(
         &batches_directory,
         committee.get_size(),

@@ -5,6 +5,7 @@
 //! batches and the end of the log, so a restart reads only those and the records appended since.
 
 mod rebuild;
+mod search;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_types::{Batch, Height, SignedBatchHeader, ValidatorIndex};
 
+pub use self::search::BatchSearch;
 use crate::archive::create_reserve;
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};

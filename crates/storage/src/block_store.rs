@@ -147,6 +147,11 @@ impl BlockStore {
         self.0.store.request_repair(height);
     }
 
+    /// See [`HeightStore::restore_entries`].
+    pub fn restore_entries(&self, first_height: Height) -> Result<()> {
+        self.0.store.restore_entries(first_height)
+    }
+
     /// See [`HeightStore::repair_checkpoint`].
     pub fn repair_checkpoint(&self) -> Result<bool> {
         self.0.store.repair_checkpoint()

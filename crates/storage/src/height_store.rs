@@ -1,6 +1,6 @@
 //! A durable map from heights to byte strings, for data that grows with the chain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,6 +30,9 @@ const MAX_CORRUPT_HEIGHTS: usize = 4096;
 
 /// The values of an unavailable archive that are requested together.
 const REPAIR_WINDOW_COUNT: u64 = 256;
+
+/// The records of damaged index entries are sought in this many segments at each end of their range.
+const SEARCHED_SEGMENT_COUNT: usize = 3;
 
 const HEIGHT_BYTES: usize = size_of::<u64>();
 
@@ -238,6 +241,42 @@ impl HeightStore {
             || !self
                 .get_record(height)
                 .is_err_and(|error| error.is_corruption())
+    }
+
+    /// Restores the damaged index entries that begin at `first_height` from the segments near their
+    /// neighbors' records. It does nothing for a later one of them, so a caller in ascending height
+    /// reads those segments once.
+    pub fn restore_entries(&self, first_height: Height) -> Result<()> {
+        let last_segment = self.lock_log()?.get_end().segment;
+        let last_height = self.heights.lock().get_highest_height();
+        let range =
+            (self.index).find_damaged_range((0, first_height.0), last_height.0, last_segment);
+        let Some(range) = range.filter(|range| *range.heights.start() == first_height.0) else {
+            return Ok(());
+        };
+        let numbers = (range.segments.clone().take(SEARCHED_SEGMENT_COUNT))
+            .chain(range.segments.rev().take(SEARCHED_SEGMENT_COUNT));
+        let mut locations = BTreeMap::new();
+        for number in BTreeSet::from_iter(numbers) {
+            self.reader
+                .scan_single_segment(number, |location, record| {
+                    let height = record.first_chunk().copied().map(u64::from_le_bytes);
+                    if let Some(height) = height.filter(|height| range.heights.contains(height)) {
+                        locations.insert(height, location);
+                    }
+                    Ok(())
+                })?;
+        }
+        // The lock excludes `put_record`, whose newer entry must stay.
+        let log = self.lock_log()?;
+        for (height, location) in locations {
+            if self.index.get_entry(0, height).is_err() {
+                self.index.insert_entry(0, height, location);
+                self.corrupt_heights.lock().remove(&Height(height));
+            }
+        }
+        drop(log);
+        self.sync_log(0)
     }
 
     pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {

@@ -16,6 +16,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -34,6 +35,16 @@ const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
 /// Per stream and file.
 const STREAM_PAGE_COUNT: u64 = 4096;
 const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * STREAM_PAGE_COUNT;
+
+/// How far from a damaged entry its intact neighbors may be.
+const MAX_NEIGHBOR_DISTANCE: usize = 4 * ENTRIES_PER_PAGE as usize;
+
+/// Consecutive damaged entries of one stream.
+pub(crate) struct DamagedRange {
+    pub heights: RangeInclusive<u64>,
+    /// The segments from one intact neighbor to the other, and one more on each side.
+    pub segments: RangeInclusive<u32>,
+}
 
 /// (stream, height)
 pub(crate) type Key = (usize, u64);
@@ -125,6 +136,39 @@ impl LocationIndex {
             let reason =
                 format!("the entry for stream {stream}, height {height} fails its checksum");
             StorageError::new_corrupt(&self.files.get_path(number), reason)
+        })
+    }
+
+    /// Returns the damaged entries around `height`, in a stream that ends at `last_height` and a log that ends
+    /// with `last_segment`. Returns `None` if that entry is intact, or an intact neighbor is too far away.
+    pub(crate) fn find_damaged_range(
+        &self,
+        (stream, height): Key,
+        last_height: u64,
+        last_segment: u32,
+    ) -> Option<DamagedRange> {
+        if !self
+            .get_entry(stream, height)
+            .is_err_and(|error| error.is_corruption())
+        {
+            return None;
+        }
+        let read_segment = |height| match height {
+            0 => Some((height, 0)),
+            _ if height > last_height => Some((height, last_segment)),
+            _ => Some((
+                height,
+                self.get_entry(stream, height).ok()?.position.segment,
+            )),
+        };
+        let (lower_height, lower_segment) =
+            ((0..height).rev().take(MAX_NEIGHBOR_DISTANCE)).find_map(read_segment)?;
+        let (upper_height, upper_segment) =
+            ((height + 1..).take(MAX_NEIGHBOR_DISTANCE)).find_map(read_segment)?;
+        let first_segment = lower_segment.min(upper_segment).saturating_sub(1);
+        Some(DamagedRange {
+            heights: lower_height + 1..=upper_height - 1,
+            segments: first_segment..=last_segment.min(lower_segment.max(upper_segment) + 1),
         })
     }
 

@@ -55,7 +55,7 @@ pub use archive::{
     remove_abandoned_copies,
 };
 pub use archive_timeout::set_archive_timeout;
-pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
+pub use batch_store::{BatchReader, BatchSearch, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
 pub use direct_reader::{DirectReader, lower_io_priority};
@@ -66,7 +66,7 @@ pub use files::{
 };
 pub use finalized_log::{FinalizedLog, LanePosition, LogError};
 pub use height_store::HeightStore;
-pub use log_gap::{LogCursor, LogGap};
+pub use log_gap::{LogCursor, LogGap, has_segments};
 pub use node_directory::NodeDirectory;
 pub use open_syncs::find_oldest_sync;
 pub use record_log::{

@@ -60,13 +60,7 @@ impl LogGap {
     /// directory proves nothing: it may be a mount point, or left by an interrupted call.
     pub fn mark_if_empty(node: &NodeDirectory) -> Result<()> {
         for directory in node.list_log_directories() {
-            let directory = directory.join(SEGMENT_DIRECTORY);
-            if directory.try_exists().with_path("inspect", &directory)?
-                && !RecordReader::new(&directory)
-                    .files
-                    .list_numbers()?
-                    .is_empty()
-            {
+            if has_segments(&directory)? {
                 return Ok(());
             }
         }
@@ -114,4 +108,14 @@ impl LogGap {
 
 fn get_path(directory: &Path) -> PathBuf {
     directory.join(FILE_NAME)
+}
+
+/// Returns whether the store in `store_directory` has a segment, as it does once it has been opened.
+pub fn has_segments(store_directory: &Path) -> Result<bool> {
+    let directory = store_directory.join(SEGMENT_DIRECTORY);
+    Ok(directory.try_exists().with_path("inspect", &directory)?
+        && !RecordReader::new(&directory)
+            .files
+            .list_numbers()?
+            .is_empty())
 }

@@ -46,7 +46,7 @@ impl NodeDirectory {
         self.0.join("known-changes")
     }
 
-    /// Exists from a start without a write-ahead log until the validator counts as correct again.
+    /// Exists from a start without a write-ahead log, batches or headers until the validator counts as correct again.
     pub fn get_lost_disk_path(&self) -> PathBuf {
         self.get_data_directory().join("lost-disk")
     }

@@ -331,6 +331,22 @@ impl RecordReader {
         Ok(log_scan.damage)
     }
 
+    /// Passes the intact records of the segment `number` to `visit`. A missing file has none.
+    pub(crate) fn scan_single_segment(
+        &self,
+        number: u32,
+        mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let file = match self.files.open_file(number) {
+            Err(error) if error.is_corruption() => return Ok(()),
+            file => file?,
+        };
+        scan_segment(&file, &self.files.get_path(number), 0, |extent, payload| {
+            visit(Location::from_extent(number, extent), payload)
+        })
+        .map(drop)
+    }
+
     /// Returns false if the file is missing, or in an archive that is not mounted or does not answer.
     pub(crate) fn has_segment(&self, number: u32) -> bool {
         let path = self.files.get_path(number);

@@ -3,7 +3,8 @@
 //! Damage rarely ends at one record. From each batch that a reader reports, the thread examines
 //! the following blocks, so that a lost segment is fetched in parallel and not one read at a time.
 //! Of an unavailable archive, it requests only the blocks around one that execution needs. Without spare
-//! disk space, it requests nothing else either.
+//! disk space, it requests nothing else either. A damaged index entry that no peer repairs is restored from
+//! the node's own segments.
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +14,7 @@ use std::{
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_storage::{FinalizedLog, LanePosition, LogGap};
+use vatrena_storage::{BatchSearch, FinalizedLog, LanePosition, LogGap};
 use vatrena_types::{Height, LaneEntry, MAX_BATCH_BYTES, ValidatorIndex};
 
 use super::BulkContext;
@@ -29,6 +30,8 @@ const MAX_BLOCKS_PER_STEP: usize = 4_096;
 const ARCHIVE_WINDOW_BLOCKS: u64 = 128;
 /// After this long, a batch that is still corrupt may be requested again.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this long, the segments may be searched again for the batch of a damaged index entry.
+const SEARCH_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
 struct Scan {
     next_height: Height,
@@ -40,6 +43,8 @@ struct Repairer<'a> {
     bulk: QueueSender<BulkInput>,
     requested: BTreeMap<LanePosition, Instant>,
     scan: Option<Scan>,
+    search: Option<BatchSearch>,
+    searched: BTreeMap<LanePosition, Instant>,
 }
 
 pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) {
@@ -48,9 +53,13 @@ pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) 
         bulk,
         requested: BTreeMap::new(),
         scan: None,
+        search: None,
+        searched: BTreeMap::new(),
     };
     while !context.is_stopping() {
         std::thread::sleep(STOP_CHECK_INTERVAL);
+        repairer.start_search();
+        repairer.advance_search();
         repairer.requested.retain(|&position, requested_at| {
             requested_at.elapsed() < REPAIR_TIMEOUT && is_unreadable(&context.log, position)
         });
@@ -67,6 +76,44 @@ impl Repairer<'_> {
         } = self.context;
         measure_spare_bytes(directory, config.min_free_disk_mib)
             > (self.requested.len() * MAX_BATCH_BYTES) as u64
+    }
+
+    /// Starts to search the segments for one unindexed batch whose request has timed out.
+    fn start_search(&mut self) {
+        let reader = self.context.log.get_batch_reader();
+        (self.searched).retain(|_, searched_at| searched_at.elapsed() < SEARCH_RETRY_INTERVAL);
+        let is_due = |&(position, requested_at): &(&LanePosition, &Instant)| {
+            requested_at.elapsed() >= REPAIR_TIMEOUT
+                && !self.searched.contains_key(position)
+                && !reader.is_indexed(position.0, position.1)
+        };
+        if self.search.is_none()
+            && let Some((&position, _)) = self.requested.iter().find(is_due)
+        {
+            self.search = BatchSearch::start_around(reader, position);
+            let positions = self.search.iter().flat_map(BatchSearch::iter_damaged);
+            let now = Instant::now();
+            (self.searched).extend(positions.chain([position]).map(|position| (position, now)));
+        }
+    }
+
+    fn advance_search(&mut self) {
+        let Some(mut search) = self.search.take() else {
+            return;
+        };
+        match search.scan_next_segment(&self.context.committee) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(error) => tracing::warn!(%error, "cannot search a segment for an unindexed batch"),
+        }
+        for position in search.iter_damaged() {
+            if let Some((_, entry)) = find_ordering_block(&self.context.log, position) {
+                search.restore_entries(&entry);
+            }
+        }
+        if search.iter_damaged().next().is_some() {
+            self.search = Some(search);
+        }
     }
 
     fn request_reported(&mut self) {

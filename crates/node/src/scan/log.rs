@@ -103,6 +103,13 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
     Ok(())
 }
 
+/// Peers may still repair the record, and a failed write stops the store's next writer.
+fn report_search_failure(result: vatrena_storage::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot restore an index entry from the segments");
+    }
+}
+
 impl LogScan<'_> {
     fn is_stalled(&self) -> bool {
         self.unrepaired.len() >= MAX_UNREPAIRED_COUNT
@@ -131,13 +138,17 @@ impl LogScan<'_> {
             .verify_record(&mut self.reader, height)
         {
             self.report_damage(height, Record::Results);
+            report_search_failure(results.get_height_store().restore_entries(height));
         }
         let blocks = self.context.log.get_block_store();
         match blocks.verify_block(&mut self.reader, height) {
             Ok(block) => block
                 .iter()
                 .for_each(|block| self.verify_batches(&block.header)),
-            Err(error) if error.is_corruption() => self.report_damage(height, Record::Header),
+            Err(error) if error.is_corruption() => {
+                self.report_damage(height, Record::Header);
+                report_search_failure(blocks.restore_entries(height));
+            }
             // It says nothing about the record, which the next pass verifies.
             Err(_) => {}
         }

@@ -90,7 +90,7 @@ pub(crate) fn mark_empty_log(directory: &NodeDirectory, epoch: u64) -> Result<()
 }
 
 /// Returns whether the write-ahead log has the mark of a first start, and no record of consensus.
-fn is_first_start(directory: &NodeDirectory) -> Result<bool> {
+pub(crate) fn is_first_start(directory: &NodeDirectory) -> Result<bool> {
     let mut is_marked = false;
     for bytes in Wal::read_records(&directory.get_wal_directory())? {
         match WalRecord::decode_record(&bytes) {

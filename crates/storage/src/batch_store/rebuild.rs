@@ -11,7 +11,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vatrena_types::{BatchId, BlockHeader, Digest, Height, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchId, BlockHeader, Committee, Digest, Height, SignedBatchHeader, Statement, ValidatorIndex,
+};
 
 use super::{BatchStore, Checkpoint, PendingBatch, read_plausible_checkpoint, write_checkpoint};
 use crate::error::{IoContext, Result, StorageError};
@@ -32,9 +34,10 @@ impl BatchStore {
     /// `blocks` has the headers. [`Self::open`] then finds only the later batches pending.
     pub fn rebuild_lost_index(
         directory: &Path,
-        lane_count: usize,
+        committee: &Committee,
         blocks: &BlockStore,
     ) -> Result<()> {
+        let lane_count = committee.get_size();
         let _lock = DirectoryLock::acquire_exclusive(directory)?;
         let gap = LogGap::read_file(directory)?;
         if gap == LogGap::Undecided
@@ -51,7 +54,7 @@ impl BatchStore {
             &directory.join(SEGMENT_DIRECTORY),
             DEFAULT_SEGMENT_BYTES,
             Position::START,
-            |location, record| candidates.insert_batch(location, record),
+            |location, record| candidates.insert_batch(committee, location, record),
         )?;
         // It must not describe the new index, whose layout may differ.
         let path = directory.join(CHECKPOINT_FILE);
@@ -140,6 +143,24 @@ fn index_blocks(
     Ok(())
 }
 
+/// Returns whether a change retired the key of `signed` before a block ordered its height. The owner may have
+/// signed the same header again, and an id does not cover the signature. No batch is stored with any other
+/// invalid signature, so only the lanes whose key has changed cost a verification.
+pub(super) fn has_retired_signature(committee: &Committee, signed: &SignedBatchHeader) -> bool {
+    let (lane, epoch) = (
+        signed.header.lane,
+        committee.select_epoch(signed.header.get_scope()),
+    );
+    let mut later_key = epoch.get_key(lane);
+    epoch.iter_epochs().any(|earlier| {
+        let key = earlier.get_key(lane);
+        std::mem::replace(&mut later_key, key) != key
+            && key.is_some()
+            && key != epoch.get_key(lane)
+            && signed.verify_signature(earlier)
+    })
+}
+
 /// Returns `None` if the header is absent, corrupt, or in an unavailable archive.
 fn read_header(blocks: &BlockStore, height: Height) -> Result<Option<BlockHeader>> {
     match blocks.get_block(height) {
@@ -188,9 +209,17 @@ impl<'a> CandidateTable<'a> {
         })
     }
 
-    fn insert_batch(&mut self, location: Location, record: &[u8]) -> Result<()> {
-        let SignedBatchHeader { header, .. } = SignedBatchHeader::decode_prefix(record)
+    fn insert_batch(
+        &mut self,
+        committee: &Committee,
+        location: Location,
+        record: &[u8],
+    ) -> Result<()> {
+        let signed @ SignedBatchHeader { header, .. } = SignedBatchHeader::decode_prefix(record)
             .map_err(|error| StorageError::new_corrupt(self.directory, error.to_string()))?;
+        if has_retired_signature(committee, &signed) {
+            return Ok(());
+        }
         let id = header.compute_id();
         let candidate = Candidate {
             location,

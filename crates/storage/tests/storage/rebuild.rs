@@ -2,13 +2,17 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use vatrena_storage::{
-    BatchStore, BlockStore, FinalizedLog, HeightStore, Location, LogCursor, LogGap,
+    BatchSearch, BatchStore, BlockStore, FinalizedLog, HeightStore, Location, LogCursor, LogGap,
     archive_segment, list_sealed_segments, read_checksummed, write_checksummed,
 };
-use vatrena_types::testing::{TestNetwork, extend_block};
-use vatrena_types::{Batch, BlockHeader, Digest, FinalizedBlock, Height, ValidatorIndex};
+use vatrena_types::testing::{TestNetwork, derive_key, extend_block};
+use vatrena_types::{
+    Batch, BlockHeader, CertifiedChange, Change, Digest, FinalizedBlock, Height, ResultHeader,
+    Signer, ValidatorIndex,
+};
 
 use crate::flip_byte;
 
@@ -88,10 +92,17 @@ fn assert_damaged_entry_is_restored(lane_height: u64) {
     let directory = root.path().join("batches");
     let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
     let batches = store_forked_log(&directory, &blocks);
-    BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+    BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks).unwrap();
     flip_byte(&directory.join(INDEX_FILE), lane_height * 20);
-    BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+    BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks).unwrap();
     let (_writer, reader, _) = BatchStore::open(&directory, 2).unwrap();
+    let lane = ValidatorIndex(0);
+    if let Some(mut search) = BatchSearch::start_around(&reader, (lane, lane_height)) {
+        let committee = TestNetwork::new(2).committee;
+        while search.scan_next_segment(&committee).unwrap() {}
+        let block = blocks.get_block(Height(lane_height.div_ceil(2))).unwrap();
+        search.restore_entries(&block.unwrap().header.get_lane_entry(lane));
+    }
     let (expected, _) = (batches.iter())
         .find(|(batch, _)| batch.get_id().height == lane_height)
         .unwrap();
@@ -107,11 +118,11 @@ fn a_damaged_last_entry_is_restored_from_the_segments() {
     assert_damaged_entry_is_restored(60);
 }
 
-/// A known limit: only a peer's copy of the batch, or deleting the index, repairs such an entry.
 #[test]
-#[should_panic(expected = "the entry is not restored from the segments")]
 fn a_damaged_inner_entry_is_restored_from_the_segments() {
+    // The tip of a block, and its parent.
     assert_damaged_entry_is_restored(58);
+    assert_damaged_entry_is_restored(57);
 }
 
 /// A known limit: the repair of that one entry reads the whole log.
@@ -329,7 +340,8 @@ fn a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork() {
                 flip_byte(&path, u64::from(location.position.offset) + 20);
             }
         }
-        BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+        BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks)
+            .unwrap();
         let (_writer, reader, recovered) = BatchStore::open(&directory, 2).unwrap();
         assert_eq!(
             (recovered.assembled_height.0, recovered.pending.len()),
@@ -356,10 +368,74 @@ fn a_rebuild_continues_after_a_damaged_header() {
         50,
     );
     let blocks = BlockStore::open(&blocks_directory).unwrap();
-    BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+    BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks).unwrap();
     let (_, _, recovered) = BatchStore::open(&directory, 2).unwrap();
     assert!(
         recovered.assembled_height == 30,
         "the rebuild ends at the damaged header"
     );
+}
+
+#[test]
+fn a_rebuild_indexes_no_copy_with_the_signature_of_a_retired_key() {
+    let network = TestNetwork::new(1);
+    let seal_batch = |signer: &Signer, height, parent| {
+        Batch::seal_transactions(signer, height, parent, Vec::new())
+    };
+    let first = seal_batch(&network.signers[0], 1, Digest::ZERO);
+    let boundary = extend_block(
+        &BlockHeader::create_genesis(&network.committee),
+        &[first.get_id()],
+    );
+    let results = ResultHeader {
+        height: boundary.height,
+        block_hash: boundary.get_hash(),
+        timestamp_ms: boundary.timestamp_ms,
+        results_root: Digest::ZERO,
+    };
+    let change = Arc::new(CertifiedChange {
+        change: Change {
+            chain_id: network.committee.get_chain_id(),
+            epoch: 1,
+            expires_at_ms: u64::MAX,
+            actions: Vec::new(),
+        },
+        certificate: Arc::new(network.certify_statement(results)),
+        boundary: boundary.clone(),
+    });
+    let new_key = derive_key("new");
+    let keys = vec![Some(new_key.get_public_key())];
+    let committee = Arc::new(network.committee.create_successor(change, keys));
+    let new_signer = Signer::new(committee.clone(), new_key).unwrap();
+    let [retired, valid] = [&network.signers[0], &new_signer]
+        .map(|signer| seal_batch(signer, 2, first.get_id().digest));
+    assert_eq!(retired.get_id(), valid.get_id());
+    let headers = [extend_block(&boundary, &[valid.get_id()]), boundary];
+
+    for (copies, expected) in [
+        (vec![&retired], None),
+        (vec![&retired, &valid], Some(valid.get_bytes())),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("batches");
+        let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
+        for header in headers.clone() {
+            let certificate = None;
+            (blocks.put_block(&FinalizedBlock {
+                header,
+                certificate,
+            }))
+            .unwrap();
+        }
+        let (mut writer, ..) = BatchStore::open(&directory, 1).unwrap();
+        for batch in [&first].into_iter().chain(copies) {
+            writer.append_batch(batch).unwrap();
+        }
+        drop(writer);
+        BatchStore::rebuild_lost_index(&directory, &committee, &blocks).unwrap();
+        let (_writer, reader, _) = BatchStore::open(&directory, 1).unwrap();
+        let read_batch = |height| reader.read_ordered(ValidatorIndex(0), height).unwrap();
+        assert_eq!(read_batch(1).as_ref(), Some(first.get_bytes()));
+        assert_eq!(read_batch(2).as_ref(), expected);
+    }
 }

@@ -110,7 +110,7 @@ impl Diagnosis<'_> {
         {
             self.add_finding(Finding::new_degraded(
                 Code::IncompleteLog,
-                "This validator started without data. It counts as faulty until it holds the log up to a block dated availability_ttl_ms after its start-up.",
+                "This validator started without its write-ahead log, its batches or its headers. It counts as faulty until it holds the log up to a block dated availability_ttl_ms after its start-up.",
                 "Wait, and delete no other node's data meanwhile.",
             ));
         }

@@ -1,0 +1,189 @@
+//! The rows of "The data directory" in `docs/storage.md`, in each state of a validator.
+
+mod harness;
+
+use std::fs;
+
+use harness::Signal;
+use harness::changes::{prepare_change, submit_change};
+use harness::cluster::{Cluster, overwrite_range};
+use vatrena_node::{control::Phase, operator::FindingCode};
+
+const DAMAGED: &str = "validator-0";
+const OLD_PAYMENT: &str = "pay --from alice --to member-0.EUR --amount 10 --reference OLD";
+
+/// The paths under `data/` that are deleted together, and whether the validator then counts as faulty.
+type Loss = (&'static [&'static str], bool);
+
+const DERIVED_LOSSES: [Loss; 3] = [
+    (&["results"], false),
+    (&["snapshots", "sequence-index", "feed-index"], false),
+    (&["changes", "chain-id", "scan", "batches/reserve"], false),
+];
+/// A rebuild of these waits for the archive.
+const INDEX_LOSSES: [Loss; 2] = [
+    (&["batches/0000000000.index", "blocks/checkpoint"], false),
+    (&["batches/checkpoint", "blocks/0000000000.index"], false),
+];
+const LOG_LOSSES: [Loss; 5] = [
+    (&["batches"], true),
+    (&["blocks"], true),
+    (&["batches/segments"], true),
+    (&["blocks/segments"], true),
+    (&["wal"], true),
+];
+
+fn start_cluster(has_change: bool) -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 2);
+    }
+    cluster.start_validators();
+    cluster.run_command(OLD_PAYMENT).assert_exit(0);
+    cluster.send_payments(150);
+    if has_change {
+        let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
+        let directory = cluster.get_path("");
+        let submit = prepare_change(&directory, "--quota member-0=32", &members);
+        submit_change(&directory, &submit);
+    }
+    wait_for_execution(&mut cluster);
+    cluster
+}
+
+/// Settles a payment, and waits until the damaged validator votes and has certified it.
+fn wait_for_execution(cluster: &mut Cluster) {
+    cluster.send_payments(1);
+    let report = cluster.wait_for_report("validator-1", "its height", |_| true);
+    cluster.wait_for_report(DAMAGED, "the payment is certified", |own| {
+        own.certified_height >= report.finalized.height
+            && (own.control.as_ref()).is_some_and(|control| control.phase != Phase::Starting)
+    });
+}
+
+/// Kills the validator, deletes the paths of `loss`, and waits until it executes again.
+fn restart_with_loss(cluster: &mut Cluster, (paths, is_faulty): Loss) {
+    eprintln!("deleting {paths:?}");
+    cluster.stop_node(DAMAGED, Signal::KILL);
+    let data_directory = cluster.get_path(DAMAGED).join("data");
+    // An earlier loss may have left the mark.
+    for path in paths.iter().chain(&["lost-disk"]) {
+        match data_directory.join(path) {
+            path if path.is_dir() => fs::remove_dir_all(path).unwrap(),
+            path if path.exists() => fs::remove_file(path).unwrap(),
+            _ => {}
+        }
+    }
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "its start", |_| true);
+    let has_mark = data_directory.join("lost-disk").exists();
+    assert_eq!(has_mark, is_faulty, "the mark after the loss of {paths:?}");
+    if is_faulty {
+        cluster.wait_for_report(DAMAGED, "an incomplete log", |report| {
+            (report.findings.iter()).any(|finding| finding.code == FindingCode::IncompleteLog)
+        });
+    }
+    wait_for_execution(cluster);
+}
+
+/// Asserts that the damaged validator alone proves every payment, and the first one by its reference.
+fn assert_serves_log(cluster: &Cluster) {
+    cluster.assert_serves_payments(DAMAGED);
+    let lookup = format!("lookup --config {DAMAGED}.toml --payer alice --reference OLD");
+    cluster.run_command(&lookup).assert_exit(0);
+}
+
+fn check_losses(has_change: bool, losses: impl IntoIterator<Item = Loss>) {
+    let mut cluster = start_cluster(has_change);
+    for loss in losses {
+        restart_with_loss(&mut cluster, loss);
+        assert_serves_log(&cluster);
+    }
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn each_part_of_the_log_is_fetched_again_in_the_first_epoch() {
+    check_losses(false, LOG_LOSSES);
+}
+
+#[test]
+fn each_part_of_the_log_is_fetched_again_after_a_change() {
+    check_losses(true, LOG_LOSSES);
+}
+
+#[test]
+fn each_derived_file_is_rebuilt_after_a_change() {
+    check_losses(true, DERIVED_LOSSES.into_iter().chain(INDEX_LOSSES));
+}
+
+#[test]
+fn each_loss_during_a_backfill_is_repaired() {
+    let mut cluster = start_cluster(true);
+    cluster.stop_node(DAMAGED, Signal::KILL);
+    fs::remove_dir_all(cluster.get_path(DAMAGED).join("data")).unwrap();
+    // The backfill pauses while the disk seems nearly full.
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
+    let height = cluster.read_status("validator-1").unwrap().finalized.height;
+    for peer in cluster.processes.keys() {
+        cluster.wait_for_report(peer, "a snapshot", |report| {
+            report.snapshot_height > height + 2
+        });
+    }
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "a transferred state", |report| {
+        report.certified_height > height && report.missing_heights.is_some()
+    });
+    wait_for_execution(&mut cluster);
+    for loss in INDEX_LOSSES.into_iter().chain(LOG_LOSSES.into_iter().rev()) {
+        restart_with_loss(&mut cluster, loss);
+    }
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1));
+    restart_with_loss(&mut cluster, (&[], false));
+    assert_serves_log(&cluster);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn each_derived_file_is_rebuilt_without_the_archive() {
+    let mut cluster = start_cluster(true);
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    assert!(cluster.list_files("validator-0/data/batches/segments")[0].is_symlink());
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    for loss in DERIVED_LOSSES {
+        restart_with_loss(&mut cluster, loss);
+        let pay = OLD_PAYMENT.replace("OLD", loss.0[0]);
+        cluster.run_command(&pay).assert_exit(0);
+    }
+    fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
+    assert_serves_log(&cluster);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+/// No peer has a copy, so the segments are the only source.
+#[test]
+fn inner_index_entries_of_a_single_validator_are_restored() {
+    const ENTRY_BYTES: usize = 20;
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.run_command(OLD_PAYMENT).assert_exit(0);
+    (0..4).for_each(|_| cluster.send_payments(50));
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    let data_directory = cluster.get_path(DAMAGED).join("data");
+    for name in ["blocks", "results"] {
+        // The repair of a checkpoint writes the index entries.
+        let directory = data_directory.join(name);
+        let store = vatrena_storage::HeightStore::open(&directory).unwrap();
+        fs::write(directory.join("checkpoint"), "damaged").unwrap();
+        assert!(store.repair_checkpoint().unwrap());
+    }
+    for name in ["batches", "blocks", "results"] {
+        let path = data_directory.join(name).join("0000000000.index");
+        overwrite_range(&path, ENTRY_BYTES as u64, 3 * ENTRY_BYTES);
+    }
+    cluster.start_node(DAMAGED);
+    cluster.send_payments(1);
+    assert_serves_log(&cluster);
+    cluster.assert_passes_audit(DAMAGED);
+}

@@ -1,0 +1,13 @@
+# A validator that lost only its batches or headers counted as correct
+
+Found by a model that wrote none of the code.
+
+**Symptom.** After the loss of `data/batches` or `data/blocks`, the validator reported no fault, although it lacked bodies that it had attested.
+
+**Cause.** Only a lost write-ahead log wrote the mark `lost-disk`.
+
+**Fix.** Before it opens the stores, a validator that has run writes the mark if either has no segment.
+
+**Test.** `each_part_of_the_log_is_fetched_again_in_the_first_epoch` and the other tests of `crates/cli/tests/lost_paths.rs`, which delete each path after a change, during a backfill and without the archive.
+
+**Cost.** None. The loss of only some segments, or an older copy of one store, still does not count as a fault.
