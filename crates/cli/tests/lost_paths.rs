@@ -8,6 +8,7 @@ use harness::Signal;
 use harness::changes::{prepare_change, submit_change};
 use harness::cluster::{Cluster, overwrite_range};
 use vatrena_node::{control::Phase, operator::FindingCode};
+use vatrena_storage::{NodeDirectory, is_archive_read_at_restart};
 
 const DAMAGED: &str = "validator-0";
 const OLD_PAYMENT: &str = "pay --from alice --to member-0.EUR --amount 10 --reference OLD";
@@ -186,4 +187,34 @@ fn inner_index_entries_of_a_single_validator_are_restored() {
     cluster.send_payments(1);
     assert_serves_log(&cluster);
     cluster.assert_passes_audit(DAMAGED);
+}
+
+/// No peer has the archived log, so the restart succeeds only if the rebuilt state was written.
+#[test]
+fn rebuilt_state_needs_no_archive_at_the_next_restart() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.run_command(OLD_PAYMENT).assert_exit(0);
+    cluster.send_payments(300);
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    let directory = NodeDirectory(cluster.get_path(DAMAGED));
+    let [archive, unmounted] = ["archive", "unmounted"].map(|name| cluster.get_path(name));
+    for name in ["results", "snapshots", "sequence-index"] {
+        eprintln!("deleting {name}");
+        cluster.stop_node(DAMAGED, Signal::TERM);
+        fs::remove_dir_all(directory.get_data_directory().join(name)).unwrap();
+        cluster.start_node(DAMAGED);
+        cluster.send_payments(1);
+        assert_serves_log(&cluster);
+        harness::wait_until("the rebuilt state is written", || {
+            is_archive_read_at_restart(&directory).is_ok_and(|is_read| !is_read)
+        });
+        cluster.stop_node(DAMAGED, Signal::KILL);
+        fs::rename(&archive, &unmounted).unwrap();
+        cluster.start_node(DAMAGED);
+        let pay = OLD_PAYMENT.replace("OLD", name) + " --timeout 100";
+        cluster.run_command(&pay).assert_exit(0);
+        fs::rename(&unmounted, &archive).unwrap();
+    }
 }

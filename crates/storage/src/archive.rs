@@ -70,6 +70,28 @@ pub fn plan_archive(node: &NodeDirectory, keep_count: usize) -> Result<ArchivePl
     Ok(plan)
 }
 
+/// Returns whether a restart would read an archived segment, as after a replay that no snapshot covers yet.
+pub fn is_archive_read_at_restart(node: &NodeDirectory) -> Result<bool> {
+    let mut archived_numbers = Vec::new();
+    for directory in node.list_log_directories() {
+        let files = RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files;
+        let mut numbers = files.list_numbers()?;
+        numbers.retain(|&number| files.get_path(number).is_symlink());
+        archived_numbers.push(numbers);
+    }
+    if archived_numbers.iter().all(Vec::is_empty) {
+        return Ok(false);
+    }
+    let mut stores = archived_numbers
+        .into_iter()
+        .zip(RestartSet::read_directory(node)?);
+    Ok(stores.any(|(numbers, set)| {
+        numbers
+            .into_iter()
+            .any(|number| set.contains_segment(number))
+    }))
+}
+
 /// Lists the sealed segments of the store in `directory` that are not archived, oldest first,
 /// without the newest `keep_count` sealed ones.
 pub fn list_sealed_segments(directory: &Path, keep_count: usize) -> Result<Vec<SealedSegment>> {

@@ -1,9 +1,11 @@
 //! Bounds the part of the log that `archive` must keep, by the free space of the disk.
 //!
 //! `archive` keeps what a restart reads: the log above the older snapshot and the last run of the sequence
-//! index. Both are due after a number of blocks or entries, which a small disk may not hold.
+//! index. Both are due after a number of blocks or entries, which a small disk may not hold. They are also due after a
+//! start that has replayed archived blocks, so that the next start needs no archive.
 
-use vatrena_storage::LocalSegmentMeter;
+use vatrena_storage::{LocalSegmentMeter, is_archive_read_at_restart};
+use vatrena_types::Height;
 
 use super::ScanContext;
 use crate::disk_space::DiskSpace;
@@ -20,6 +22,8 @@ pub(super) struct ArchiveWindow {
     remaining_snapshot_count: usize,
     /// The height of the newest snapshot when the next one was requested.
     snapshot_height: u64,
+    /// The assembled height at start-up, until execution has reached it.
+    replay_end_height: Option<Height>,
 }
 
 impl ArchiveWindow {
@@ -29,13 +33,16 @@ impl ArchiveWindow {
             base_bytes: u64::MAX,
             remaining_snapshot_count: 0,
             snapshot_height: 0,
+            replay_end_height: Some(context.log.get_assembled_height()),
         }
     }
 
     /// Requests the next snapshot and a run if they are due.
     pub fn advance_if_due(&mut self, context: &ScanContext) {
         let snapshot_height = context.status.snapshot_height.get();
-        if self.remaining_snapshot_count == 0 && self.has_log_grown(context) {
+        if self.remaining_snapshot_count == 0
+            && (self.has_log_grown(context) || self.has_replayed_archive(context))
+        {
             self.remaining_snapshot_count = SNAPSHOT_COUNT;
         } else if self.remaining_snapshot_count > 0 && snapshot_height > self.snapshot_height {
             self.remaining_snapshot_count -= 1;
@@ -48,6 +55,15 @@ impl ArchiveWindow {
         } else {
             context.settlements.get_stores().1.request_run();
         }
+    }
+
+    /// Returns true at most once, at the end of the replay. An unreadable record may be an archived one.
+    fn has_replayed_archive(&mut self, context: &ScanContext) -> bool {
+        let certified_height = context.settlements.get_certified_height();
+        (self.replay_end_height)
+            .take_if(|height| *height <= certified_height)
+            .is_some()
+            && is_archive_read_at_restart(&context.directory).unwrap_or(true)
     }
 
     /// After a failed measurement, the next segment causes another.
