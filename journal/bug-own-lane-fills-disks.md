@@ -6,7 +6,7 @@
 
 **Cause.** Holders limited a lane only in the last tenth of the free space. On a small disk that is where the API already refuses every member. The lanes' totals also ignored archiving, so on a network that archives the same rule would in time have stopped an honest hot lane.
 
-**Fix.** `crates/lanes/src/disk_share.rs` measures against the space above `min_free_disk_mib`. A lane beyond an equal part is not held once it has recently stored 1.5 times what remains of that space, or once the log has taken nine tenths of it. One lane thus takes three fifths at once, and never the last tenth. Archiving reduces the totals. The ratio exceeds a member's, so one member's clients cannot stop an honest lane.
+**Fix.** `crates/lanes/src/disk_share.rs` measures against the space above `min_free_disk_mib`. A lane beyond an equal part is not held once it has recently stored 1.5 times what remains of that space, or once the log has taken nine tenths of it. One lane thus takes three fifths at once, and alone never the last tenth. Archiving reduces the totals. The ratio exceeds a member's, so one member's clients cannot stop an honest lane.
 
 The flood can be signed by an honest member's customer, which exhausts that member's share at every API. So a member's approvals of changes, freezes and key replacements are exempt from the quotas, up to [a small allowance](bug-exempt-transactions-fill-disks.md).
 
@@ -18,4 +18,4 @@ A fixed rate per lane was rejected: any rate that serves a hot lane still fills 
 
 **Tests.** `one_lane_leaves_disk_space_to_the_others` in `crates/cli/tests/monitoring/disk_shares.rs`, `two_fifths_of_the_disk_are_reserved_for_lanes_that_used_little` in `crates/lanes/tests/attacks.rs`, those in `disk_share.rs`, and `a_member_without_disk_space_can_approve_changes_and_freeze_accounts` in `crates/node/tests/api/isolation.rs`.
 
-**Cost.** An honest lane that alone stores three fifths of the usable space within about a day, without archiving, stalls, and its clients fail over to other validators.
+**Cost.** An honest validator whose lane alone stores 55% of the usable space within about a day, without archiving, [refuses payments](bug-hot-lane-stops-with-free-disk.md), and its clients fail over to other validators.

@@ -43,6 +43,7 @@ const QUOTA_RETRY_AFTER: Duration = Duration::from_millis(250);
 const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 
 const STARTING_MESSAGE: &str = "the validator is starting";
+const DISK_SHARE_MESSAGE: &str = "the validator's lane has used its share of the disks; submit to another validator, or run vatrena archive on all validators";
 
 /// Refuses a transaction that no validator can accept.
 pub(crate) fn refuse_permanently(cause: RefusalCause, message: impl ToString) -> Refusal {
@@ -295,7 +296,14 @@ impl ApiState {
         let staleness = staleness.filter(|_| !self.context.config.anonymous_access);
         refusal
             .or_else(|| staleness.map(|status| refuse_as_unavailable(status.message())))
-            .or_else(|| self.disk_shortage.get_reason().map(refuse_over_quota))
+            .or_else(|| self.find_disk_shortage().map(refuse_over_quota))
+    }
+
+    /// Returns why the disk or the own lane has no room for payments, if it has none.
+    pub(crate) fn find_disk_shortage(&self) -> Option<String> {
+        self.disk_shortage.get_reason().or_else(|| {
+            (self.context.own_lane.is_disk_share_exhausted()).then(|| DISK_SHARE_MESSAGE.to_owned())
+        })
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -64,6 +67,7 @@ pub struct OwnLane {
     /// `None` until start-up has found the tip. Held while a batch is sealed.
     tip: Mutex<Option<BatchId>>,
     backlog: Mutex<Backlog>,
+    is_disk_share_exhausted: AtomicBool,
 }
 
 impl OwnLane {
@@ -78,6 +82,7 @@ impl OwnLane {
             stages,
             tip: Mutex::default(),
             backlog: Mutex::default(),
+            is_disk_share_exhausted: AtomicBool::new(false),
         }
     }
 
@@ -119,6 +124,14 @@ impl OwnLane {
 
     pub fn is_ready(&self) -> bool {
         self.tip.lock().is_some()
+    }
+
+    pub fn set_disk_share_exhausted(&self, is_exhausted: bool) {
+        self.is_disk_share_exhausted.store(is_exhausted, Relaxed);
+    }
+
+    pub fn is_disk_share_exhausted(&self) -> bool {
+        self.is_disk_share_exhausted.load(Relaxed)
     }
 
     pub fn get_backlog(&self) -> LaneBacklog {

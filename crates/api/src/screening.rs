@@ -96,7 +96,7 @@ impl Screener {
         let mut verdicts = Vec::with_capacity(entries.len());
         for group in entries.chunks_mut(LOCKED_GROUP_SIZE) {
             let (now, now_ms) = (api.principals.get_time(), get_unix_time_ms());
-            let disk_shortage = api.disk_shortage.get_reason();
+            let disk_shortage = api.find_disk_shortage();
             let ids = group
                 .iter()
                 .flat_map(|(transaction, _)| transaction.get_id_digests());

@@ -20,6 +20,9 @@ const USAGE_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
 /// Once the log has taken this multiple of the space that is still usable, the remainder is reserved
 /// for the lanes that have used less than an equal part.
 const DISK_RESERVE_RATIO: f64 = 9.0;
+/// An owner refuses payments as if it had only this share of its free space. The remainder is for
+/// those in flight, for exempt transactions, and for holders whose disks are a little fuller.
+const OWNER_SPACE_SHARE: f64 = 0.8;
 
 #[derive(Debug, Clone, Default)]
 struct LaneUsage {
@@ -27,6 +30,25 @@ struct LaneUsage {
     total_bytes: f64,
     /// The same, with each byte weighted down by its age.
     recent_bytes: f64,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Limits {
+    /// A lane with fewer `total_bytes` always has room.
+    equal_part_bytes: f64,
+    max_recent_bytes: f64,
+}
+
+impl Limits {
+    const UNLIMITED: Self = Self {
+        equal_part_bytes: f64::INFINITY,
+        max_recent_bytes: f64::INFINITY,
+    };
+
+    fn admits_usage(&self, usage: &LaneUsage, extra_bytes: u64) -> bool {
+        usage.total_bytes + (extra_bytes as f64) < self.equal_part_bytes
+            || usage.recent_bytes + (extra_bytes as f64) < self.max_recent_bytes
+    }
 }
 
 #[derive(Debug)]
@@ -37,9 +59,8 @@ pub(crate) struct DiskShares {
     /// The part of the log that no lane is charged for, such as what preceded this node's start.
     unattributed_bytes: f64,
     measured_at: Duration,
-    /// A lane with fewer `total_bytes` always has room.
-    equal_part_bytes: f64,
-    max_recent_bytes: f64,
+    holder_limits: Limits,
+    owner_limits: Limits,
     round_robin: RoundRobin,
 }
 
@@ -50,8 +71,8 @@ impl DiskShares {
             active_count,
             unattributed_bytes: 0.0,
             measured_at: Duration::ZERO,
-            equal_part_bytes: f64::INFINITY,
-            max_recent_bytes: f64::INFINITY,
+            holder_limits: Limits::UNLIMITED,
+            owner_limits: Limits::UNLIMITED,
             round_robin: RoundRobin::new(lane_count, fault_limit),
         }
     }
@@ -65,9 +86,15 @@ impl DiskShares {
 
     /// `pending_bytes` are the held or ordered bytes of `lane` that [`Self::add_bytes`] may not have charged yet.
     pub fn has_room(&self, lane: ValidatorIndex, pending_bytes: u64) -> bool {
-        let usage = &self.lanes[lane];
-        usage.total_bytes < self.equal_part_bytes
-            || usage.recent_bytes < self.max_recent_bytes
+        self.holder_limits.admits_usage(&self.lanes[lane], 0)
+            || self.round_robin.admits_lane(lane, pending_bytes)
+    }
+
+    /// Like [`Self::has_room`] with a margin, for the owner of `lane`. The round robin has none, so
+    /// that the owner of the lane that every holder admits accepts payments.
+    pub fn has_room_for_payments(&self, lane: ValidatorIndex, pending_bytes: u64) -> bool {
+        self.owner_limits
+            .admits_usage(&self.lanes[lane], pending_bytes)
             || self.round_robin.admits_lane(lane, pending_bytes)
     }
 
@@ -98,12 +125,14 @@ impl DiskShares {
         totals.sort_unstable_by(|first, second| second.total_cmp(first));
         let active_count = self.active_count as f64;
         let used_part_bytes = (used_bytes / active_count).max(totals[self.active_count / 2]);
-        self.equal_part_bytes = used_part_bytes + shared_bytes / active_count;
-        let is_reserved = self.unattributed_bytes + used_bytes > DISK_RESERVE_RATIO * usable_bytes;
-        self.max_recent_bytes = match is_reserved {
-            true => 0.0,
-            false => RECENT_USAGE_RATIO * usable_bytes,
-        };
+        let log_bytes = self.unattributed_bytes + used_bytes;
+        [self.holder_limits, self.owner_limits] = [1.0, OWNER_SPACE_SHARE].map(|share| Limits {
+            equal_part_bytes: used_part_bytes + share * shared_bytes / active_count,
+            max_recent_bytes: match log_bytes > DISK_RESERVE_RATIO * share * usable_bytes {
+                true => 0.0,
+                false => RECENT_USAGE_RATIO * share * usable_bytes,
+            },
+        });
     }
 }
 
@@ -160,6 +189,22 @@ mod tests {
         while disk.try_store_mib(HOT_LANE, USAGE_LIFETIME) {}
         assert_eq!(disk.log_mib, 901);
         assert!(disk.try_store_mib(ValidatorIndex(1), Duration::ZERO));
+    }
+
+    #[test]
+    fn owner_refuses_payments_while_its_lane_still_has_room() {
+        for (delay, expected_mib) in [(Duration::ZERO, 546), (USAGE_LIFETIME, 879)] {
+            let mut disk = Disk::new();
+            while disk.shares.has_room_for_payments(HOT_LANE, 0) {
+                assert!(disk.try_store_mib(HOT_LANE, delay));
+            }
+            assert!(
+                disk.log_mib.abs_diff(expected_mib) <= 1,
+                "{} MiB",
+                disk.log_mib
+            );
+            assert!((0..20).all(|_| disk.try_store_mib(HOT_LANE, delay)));
+        }
     }
 
     #[test]
@@ -233,6 +278,7 @@ mod tests {
                 };
                 let mut lanes: Vec<_> = ValidatorIndex::iter_below(correct_count)
                     .filter(|&lane| count_holders(lane) == correct_count)
+                    .filter(|&lane| holders[lane].has_room_for_payments(lane, 0))
                     .collect();
                 assert!(
                     !lanes.is_empty(),

@@ -185,6 +185,11 @@ impl Windows {
         self.lanes[lane].recent_bytes / self.recent_bytes.max(1.0)
     }
 
+    /// Returns whether the disk shares let the owner of `lane` accept payments.
+    pub fn has_room_for_payments(&self, lane: ValidatorIndex) -> bool {
+        (self.disk_shares).has_room_for_payments(lane, self.lanes[lane].used_bytes)
+    }
+
     /// Charges an unfinalized batch to its lane's window, and returns true, unless that is full.
     /// Only the ordered batches count against one that directly follows `finalized_height`, so that a
     /// branch that its owner has lost cannot keep the window full.

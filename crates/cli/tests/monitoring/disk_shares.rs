@@ -129,6 +129,31 @@ fn one_lane_leaves_disk_space_to_the_others() {
 
 #[test]
 #[ignore = "needs a user namespace"]
+fn owner_refuses_payments_before_the_holders_stop_its_lane() {
+    const USABLE_MIB: u64 = 60;
+    let mut cluster = Cluster::create_monitored(3, DELTA_MS);
+    let names = [0, 1, 2].map(get_node_name);
+    let disk_paths = (names.each_ref()).map(|name| cluster.start_on_small_disk(name, DISK_MIB));
+    cluster.wait_until_healthy();
+    for (name, disk_path) in names.iter().zip(&disk_paths) {
+        write_filler(disk_path, get_usable_mib(&cluster, name) - USABLE_MIB);
+    }
+    let endpoint = cluster.create_endpoint(NODE);
+    wait_until("the owner refuses payments for its disk share", || {
+        let refusals = submit_payments(&cluster, &endpoint, u64::MAX).unwrap_or_default();
+        refusals.iter().any(|text| text.contains("vatrena archive"))
+    });
+    let report = cluster.wait_for_finding(NODE, Code::ApiRefusing, &[]);
+    let message = &report.get_finding(Code::ApiRefusing).unwrap().message;
+    assert!(message.contains("vatrena archive"), "{message}");
+    wait_until("every accepted payment is ordered", || {
+        cluster.read_status(NODE).unwrap().members[0].ordering_wait_ms == 0
+    });
+    cluster.submit_payment(1).join().unwrap();
+}
+
+#[test]
+#[ignore = "needs a user namespace"]
 fn each_volume_of_the_data_directory_is_measured() {
     let mut cluster = Cluster::create_monitored(1, DELTA_MS);
     let script = format!(

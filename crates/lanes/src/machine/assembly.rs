@@ -176,6 +176,11 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
+    /// Returns whether holders with a disk like this node's are about to stop the own lane.
+    pub fn is_disk_share_exhausted(&self) -> bool {
+        (self.config.get_own_lane()).is_some_and(|lane| !self.windows.has_room_for_payments(lane))
+    }
+
     /// Holds the batches for which the peers' reports make room.
     pub(super) fn update_windows(&mut self, now: Duration) {
         if now < self.next_window_update {

@@ -400,6 +400,8 @@ impl Driver {
             };
             self.plane.handle_input(now, Input::DiskSpace(space));
         }
+        let is_exhausted = self.plane.get_lanes().is_disk_share_exhausted();
+        self.context.own_lane.set_disk_share_exhausted(is_exhausted);
         let status = &self.context.status;
         for peer in 0..self.mesh.get_peer_count() {
             let round_trip = self.mesh.get_round_trip(peer);
