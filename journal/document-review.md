@@ -12,8 +12,8 @@ A model that wrote none of the code listed where the documents of 0.4.0 contradi
 | X5 | What an absence covers | Resolved: each signer first executes what it had finalized |
 | X6 | Feed entries without receipts | Resolved: only a transaction that consumed its claims is an entry |
 | X7 | Whether a repetition is stored | Resolved: ledger.proto and api.md name the same two cases |
-| X8 | Calls without a credential; suspension | Resolved in ledger.proto and formats.md. api.md still omits suspension |
-| X9 | Lost disks, and forks with even n | protocol.md uses P7's threshold. monitoring.md still omits that empty disks alone wait |
+| X8 | Calls without a credential; suspension | Resolved in ledger.proto, api.md and formats.md |
+| X9 | Lost disks, and forks with even n | Resolved: empty disks wait, and monitoring.md says which ones fork. protocol.md uses P7's threshold |
 | X10 | When a new validator votes | Resolved: epochs.md and storage.md give the same two conditions |
 | X11 | Feeds at the full rate | Resolved: feeds.md cites the measurement |
 | X12 | Exit status 5 | Resolved: the alert names both causes |
