@@ -10,6 +10,7 @@ use vatrena_types::{AbsenceNonce, Assertion, FinalizedBlock, Height, Predicate, 
 
 use crate::{
     absence::{create_quorum_error, parse_nonce, run_with_permit},
+    monitor::Freshness,
     reads::Read,
 };
 
@@ -23,19 +24,32 @@ pub(crate) async fn read_head(
     let (nonce, recent_blocks) = (parse_nonce(&request.nonce)?, &read.api.recent_blocks);
     let heights = recent_blocks.subscribe_head_height();
     (read.wait_for_height(heights, Height(request.minimum_height.max(1)), "finalized")).await?;
-    let (head, later_blocks) = match nonce {
-        Some(nonce) => {
-            let (head, absence) = certify_head(read, nonce).await?;
-            (head, Some(absence))
-        }
-        None => (get_head(read), None),
+    let head = get_head(read);
+    let timestamp_ms = head.header.timestamp_ms;
+    let prove_head = async {
+        let Some(nonce) = nonce else {
+            return Ok((head, None));
+        };
+        let (head, absence) = certify_head(read, nonce).await?;
+        Ok((head, Some(absence)))
     };
-    (read.api.freshness).check_timestamp(head.header.timestamp_ms)?;
+    let (head, later_blocks) = run_if_fresh(&read.api.freshness, timestamp_ms, prove_head).await?;
     Ok(GetHeadResponse {
         certificate: encode(&head.certificate.expect("a head is certified")).into(),
         block: encode(&head.header.get_summary()).into(),
         later_blocks,
     })
+}
+
+/// Checks the age of `timestamp_ms` before `round` starts. A certified head is at least one bulk round
+/// trip old, which may exceed the age limit on a node that is current.
+async fn run_if_fresh<T>(
+    freshness: &Freshness,
+    timestamp_ms: u64,
+    round: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    freshness.check_timestamp(timestamp_ms)?;
+    round.await
 }
 
 fn get_head(read: &Read<'_>) -> FinalizedBlock {
@@ -95,4 +109,31 @@ async fn certify_head(
         remaining_signatures,
     };
     Ok((head, absence))
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_client::get_max_state_age_ms;
+    use vatrena_runtime::get_unix_time_ms;
+    use vatrena_types::Parameters;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn head_that_exceeds_the_age_limit_during_its_round_is_served() {
+        let parameters = Parameters::recommend_values(50, 4);
+        let freshness = Freshness::new(&parameters);
+        let timestamp_ms = get_unix_time_ms() - get_max_state_age_ms(&parameters) + 3_000;
+        let slow_round = async {
+            while freshness.check_timestamp(timestamp_ms).is_ok() {
+                sleep(Duration::from_millis(50)).await;
+            }
+            Ok(())
+        };
+        let result = run_if_fresh(&freshness, timestamp_ms, slow_round).await;
+        result.expect("the head was within the age limit when its round started");
+
+        let result = run_if_fresh(&freshness, timestamp_ms, async { Ok(()) }).await;
+        assert!(result.unwrap_err().message().contains("is behind"));
+    }
 }

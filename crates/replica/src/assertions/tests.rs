@@ -415,3 +415,25 @@ fn certificate_of_a_head_answers_the_other_attempts_with_its_nonce() {
         ["certified", "earlier"]
     );
 }
+
+#[test]
+#[should_panic(expected = "earlier head attempts have exhausted the follower's quota")]
+fn head_attempts_of_a_follower_leave_capacity_for_its_absences() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let mut collector = create_collector(&network, Role::Follower);
+    // One member's 128 concurrent calls, with 7 attempts each.
+    for height in 1..=7 {
+        let requests = (0..128).map(|nonce| create_head_request(height, nonce).0);
+        collector.handle_message(START, FOLLOWER, Message::Collect(requests.collect()));
+    }
+    drain_actions(&mut collector, START);
+
+    let later = START + SEND_INTERVAL;
+    let message = Message::Collect(vec![create_request(0, 7, 0)]);
+    collector.handle_message(later, FOLLOWER, message);
+    assert_eq!(
+        drain_actions(&mut collector, later).0,
+        [0, 1],
+        "earlier head attempts have exhausted the follower's quota"
+    );
+}

@@ -1,0 +1,14 @@
+# Concurrent head proofs exhaust the quota of a distant follower
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A follower of a follower is 1 s from the validators each way, and receives 300 concurrent `GetHead` calls with nonces. The 128 admitted calls fail after 10 s with `fewer than 2 validators have confirmed`,
+at times twice in a row, and a `lookup` there takes 15 to 22 s instead of 2. At 0.5 s, no call failed. No answer is wrong.
+
+**Cause.** Each call opens about 7 attempts. Validators never sign the early ones, which hold their slots in the upstream's `RequestQuota` until the nonce is certified, or for 10 s.
+One requester gets 512 slots, and a node relays all requests of a follower as one requester. The attempt that could succeed is then dropped, as are the absences of that follower's other clients.
+The test shows the exhaustion in one collector; the finder's network was not instrumented.
+
+**Open.** No fix was attempted, for lack of time. A later attempt could take the slot of its nonce's earlier one, but it must not cancel an attempt whose signatures are in flight.
+
+**Test.** `head_attempts_of_a_follower_leave_capacity_for_its_absences` in `crates/replica/src/assertions/tests.rs` is expected to fail.
