@@ -13,4 +13,4 @@ Encoding the action as one that 0.4.0 decodes and rejects at the majority would 
 
 **Test.** `approval_of_a_stored_log_with_the_new_action_stays_invalid` in `crates/ledger`.
 
-**Cost.** Clients before 0.5.0 cannot decode a batch with the operation, which any submitter can put into the log of an upgraded network. Their payments and lookups are not affected.
+**Cost.** Clients before 0.5.0 cannot decode a batch with the operation, which [a member or a Byzantine validator](bug-new-operation-stops-old-log-readers.md) can put into the log of an upgraded network. Their payments and lookups are not affected.

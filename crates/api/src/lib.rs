@@ -134,7 +134,7 @@ pub fn start_threads(
         principals: Principals::new(context.genesis.clone()),
         connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
         buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),
-        freshness: Freshness::new(&context.timing),
+        freshness: Freshness::new(&context.genesis.parameters),
         volume_quotas: VolumeQuotas::new(context.genesis.clone(), config.member_quota_mib_s << 20),
         disk_shortage: DiskShortage::default(),
         read_pool: ReadPool::new(config.api_threads),

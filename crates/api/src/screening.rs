@@ -40,6 +40,8 @@ enum Forecast {
     OverDefaultLimit,
     /// See [`Ledger::is_unprotected_credit`].
     UnprotectedCredit,
+    /// See [`is_extended_approval_of_non_member`].
+    NonMemberApproval,
     Authorized {
         payer: Role,
         is_failure_expected: bool,
@@ -110,6 +112,12 @@ impl Screener {
                             Forecast::Replay if ticket.is_replay_stored => Forecast::Unauthorized,
                             forecast => forecast,
                         };
+                    let is_refused = forecast != Forecast::Replay
+                        && is_extended_approval_of_non_member(ledger, transaction);
+                    let forecast = match is_refused {
+                        true => Forecast::NonMemberApproval,
+                        false => forecast,
+                    };
                     (
                         forecast,
                         is_unverified && !principal.can_read_own(ledger, &body.payer),
@@ -203,6 +211,14 @@ fn find_exhaustion(
         refusal.set_cause(RefusalCause::ExpectedRejection);
         return Some(refusal);
     }
+    if forecast == Forecast::NonMemberApproval {
+        let mut refusal = refuse_over_quota(
+            "ApproveExtendedChange needs a member's account as the payer, and that account's key"
+                .to_owned(),
+        );
+        refusal.set_cause(RefusalCause::ExpectedRejection);
+        return Some(refusal);
+    }
     let usable_bytes = api.disk_shortage.get_usable_bytes();
     if let Forecast::Authorized { payer, .. } = forecast
         && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
@@ -268,6 +284,15 @@ fn forecast_outcome(
     }
 }
 
+/// The ledger rejects such a transaction, but clients before 0.5.0 cannot decode the batch that stores it.
+fn is_extended_approval_of_non_member(ledger: &Ledger, transaction: &Transaction) -> bool {
+    let body = transaction.get_body();
+    matches!(body.operation, Operation::ApproveExtendedChange)
+        && !ledger.find_account(&body.payer).is_some_and(|(_, payer)| {
+            matches!(payer.role, Role::Member { .. }) && payer.key == body.key
+        })
+}
+
 /// Recognizes the usual rejections. Any other is charged once it has happened.
 fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Transaction) -> bool {
     match transaction.get_body().operation {
@@ -289,7 +314,7 @@ mod tests {
     use vatrena_ledger::MAX_REVOKED_CREDENTIALS;
     use vatrena_types::{
         ValidatorIndex,
-        testing::{TestNetwork, parse_account},
+        testing::{TestNetwork, derive_key, parse_account},
     };
 
     use super::*;
@@ -306,6 +331,29 @@ mod tests {
             }
         }
         assert!(stored_bytes < 2 << 20, "{stored_bytes} bytes are exempt");
+    }
+
+    #[test]
+    fn extended_approval_needs_the_account_and_the_key_of_a_member() {
+        let network = TestNetwork::new(1);
+        let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
+        let is_refused = |ledger: &Ledger, payer, operation| {
+            is_extended_approval_of_non_member(ledger, &network.sign_operation(payer, 1, operation))
+        };
+        let extended = Operation::ApproveExtendedChange;
+        assert!(!is_refused(&ledger, "member-0", extended));
+        assert!(is_refused(&ledger, "issuer", extended));
+        assert!(is_refused(&ledger, "unknown", extended));
+        assert!(!is_refused(&ledger, "issuer", Operation::ApproveChange));
+
+        let rotation = Operation::RotateKey {
+            account: parse_account("member-0"),
+            key: derive_key("replacement").get_public_key(),
+        };
+        let rotation = network.sign_operation("member-0", 0, rotation);
+        let execution = ledger.execute_transaction(&rotation, 1, &mut UsedIds::default());
+        assert_eq!(execution.outcome, Outcome::Settled);
+        assert!(is_refused(&ledger, "member-0", extended));
     }
 
     #[test]

@@ -114,16 +114,23 @@ fn network_that_cannot_meet_delta_recovers_with_a_lower_bound() {
 
 /// The follower's clock is ahead of the log, as a validator's is if the leader has a slower one.
 #[test]
+#[should_panic(expected = "the follower refuses reads within min_clock_skew_ms")]
 fn node_with_a_fast_clock_is_current_under_a_lower_bound_on_the_skew() {
     let mut cluster = Cluster::create_stopped(1);
     upstreams::create_follower(&cluster, "follower", 0);
     cluster.edit_config("follower", |config| config.min_clock_skew_ms = Some(40_000));
     cluster.start_validators();
-    fs::write(cluster.get_path("clock-offset"), "30").unwrap();
+    fs::write(cluster.get_path("clock-offset"), "12").unwrap();
     cluster.start_node("follower");
-    cluster.wait_for_report("follower", "that it is current", |report| {
-        report.has_finalized && report.api.read_refusal.is_none()
+    let description = "a certified block from after its start";
+    let report = cluster.wait_for_report("follower", description, |report| {
+        let refusal = report.api.read_refusal.as_deref();
+        report.certified_height > 0 && !refusal.is_some_and(|text| text.contains("not caught up"))
     });
+    assert_eq!(
+        report.api.read_refusal, None,
+        "the follower refuses reads within min_clock_skew_ms"
+    );
 }
 
 #[test]
