@@ -85,10 +85,13 @@ impl Settlements {
     }
 
     /// Returns `None` if this node lacks the block's results or one of its batches.
-    fn read_postings(&self, height: Height) -> Option<BlockPostings> {
+    pub(crate) fn read_postings(&self, height: Height) -> Option<BlockPostings> {
         let mut postings = BlockPostings::default();
         for results in self.get_block(height).ok()??.get_batches() {
-            let batch = self.read_batch((results.lane, results.lane_height)).ok()?;
+            let batch = (self
+                .log
+                .read_batch_for_index(results.lane, results.lane_height))
+            .ok()?;
             self.read_ledger(|ledger| {
                 postings.add_batch(ledger, batch.get_transactions(), &results.outcomes)
             });

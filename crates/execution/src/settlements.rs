@@ -48,7 +48,7 @@ pub enum LookupError {
 /// milliseconds, on the executor.
 #[derive(Clone)]
 pub struct Settlements {
-    log: Arc<FinalizedLog>,
+    pub(super) log: Arc<FinalizedLog>,
     pub(super) shared: Arc<Shared>,
     id_retention: IdRetention,
     /// The batches of the latest lookups, newest first.

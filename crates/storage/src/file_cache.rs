@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::archive_timeout::call_with_timeout;
+use crate::cached_file::CachedFile;
 use crate::error::{IoContext, Result, StorageError};
 
 /// Open descriptors per directory, not counting those that reads in progress still hold.
@@ -20,7 +21,7 @@ const MAX_DESCRIPTOR_AGE: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 struct OpenFile {
     number: u32,
-    file: Arc<File>,
+    file: Arc<CachedFile>,
     opened_at: Instant,
 }
 
@@ -71,7 +72,7 @@ impl FileCache {
     }
 
     /// Returns a descriptor for file `number`. A missing file is reported as corruption.
-    pub(crate) fn open_file(&self, number: u32) -> Result<Arc<File>> {
+    pub(crate) fn open_file(&self, number: u32) -> Result<Arc<CachedFile>> {
         self.close_expired();
         if let Some(open) = self
             .open_files
@@ -89,16 +90,18 @@ impl FileCache {
         };
         let file = call_with_timeout(&path, open_file)
             .map_err(|cause| StorageError::from_failed_read(&path, cause))??;
-        let file = Arc::new(file);
+        let file = Arc::new(CachedFile::new(file, &path));
         let mut open_files = self.open_files.lock();
-        if open_files.len() == MAX_OPEN_FILES {
-            open_files.pop_front();
-        }
+        let is_full = open_files.len() == MAX_OPEN_FILES;
+        let evicted = is_full.then(|| open_files.pop_front());
         open_files.push_back(OpenFile {
             number,
             file: file.clone(),
             opened_at: Instant::now(),
         });
+        // A close can block, so the lock is released first.
+        drop(open_files);
+        drop(evicted);
         Ok(file)
     }
 

@@ -165,17 +165,31 @@ impl FinalizedLog {
         lane: ValidatorIndex,
         height: u64,
     ) -> Result<Arc<Batch>, LogError> {
-        let error = match self.read_batch(lane, height) {
+        match self.read_batch_for_index(lane, height) {
             Err(LogError::Storage(error)) if error.is_archive_unavailable() => {
-                self.request_repair(lane, height)
+                let error = self.request_repair(lane, height);
+                self.mark_required(lane, height);
+                Err(error)
             }
-            Err(error) => error,
-            batch => return batch,
-        };
+            result => result,
+        }
+    }
+
+    /// Like [`Self::read_batch`], for an index that can wait for an unavailable archive. A corrupt batch is
+    /// fetched from peers even without spare disk space.
+    pub fn read_batch_for_index(
+        &self,
+        lane: ValidatorIndex,
+        height: u64,
+    ) -> Result<Arc<Batch>, LogError> {
+        (self.read_batch(lane, height)).inspect_err(|_| self.mark_required(lane, height))
+    }
+
+    /// Has no effect unless a repair of the batch is pending.
+    fn mark_required(&self, lane: ValidatorIndex, height: u64) {
         if let Some(is_required) = self.corrupt_batches.lock().get_mut(&(lane, height)) {
             *is_required = true;
         }
-        Err(error)
     }
 
     /// Returns the encoding of [`FinalizedLog::read_batch`], without parsing or hashing it.
@@ -205,7 +219,7 @@ impl FinalizedLog {
     }
 
     /// Returns the ordered batches that reads found corrupt since the last call, each with whether
-    /// [`Self::read_required_batch`] did.
+    /// [`Self::read_required_batch`] or [`Self::read_batch_for_index`] did.
     pub fn take_corrupt_batches(&self) -> BTreeMap<LanePosition, bool> {
         std::mem::take(&mut self.corrupt_batches.lock())
     }

@@ -29,6 +29,7 @@ mod bad_sector;
 mod batch_store;
 mod block_store;
 mod bounded_read;
+mod cached_file;
 mod direct_reader;
 mod error;
 pub mod feed_index;

@@ -148,7 +148,7 @@ impl RecordLog {
         let writable_number = last_number.filter(|&number| !reader.is_archived(number));
         if let Some(number) = writable_number {
             discard_cached_pages(
-                &*reader.files.open_file(number)?,
+                reader.files.open_file(number)?.as_ref(),
                 &reader.files.get_path(number),
             )?;
         }

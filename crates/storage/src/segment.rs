@@ -23,6 +23,7 @@ use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
 use crate::archive_timeout::call_with_timeout;
 use crate::bad_sector::{PAGE_BYTES, PageReader, ReadExactAt, iter_page_parts};
+use crate::cached_file::CachedFile;
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::files::{check_version, replace_file};
 use crate::open_syncs::track_sync;
@@ -161,7 +162,7 @@ fn write_slices(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<(
 /// Reads the payload at `extent` of the segment at `path`. Returns `None` if it is truncated or altered, or has
 /// a bad sector.
 pub(crate) fn read_payload(
-    file: &Arc<File>,
+    file: &Arc<CachedFile>,
     path: &Path,
     extent: Extent,
 ) -> io::Result<Option<Bytes>> {
@@ -181,7 +182,12 @@ pub(crate) fn read_payload(
     }
 }
 
-fn read_range(file: &Arc<File>, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+fn read_range(
+    file: &Arc<CachedFile>,
+    path: &Path,
+    offset: u64,
+    length: usize,
+) -> io::Result<Vec<u8>> {
     let file = file.clone();
     call_with_timeout(path, move || {
         let mut bytes = vec![0; length];
@@ -191,7 +197,7 @@ fn read_range(file: &Arc<File>, path: &Path, offset: u64, length: usize) -> io::
 
 /// Returns `None` if the range has a bad sector.
 fn read_range_by_page(
-    file: &Arc<File>,
+    file: &Arc<CachedFile>,
     path: &Path,
     offset: u64,
     length: usize,

@@ -2,6 +2,7 @@
 
 mod assertions;
 pub mod cluster;
+mod feed_repair;
 mod payment_ids;
 mod retention;
 
