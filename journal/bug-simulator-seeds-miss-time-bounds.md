@@ -22,5 +22,5 @@ which ledger time follows after 1/100 of its size. Until then it deferred every 
 its silent peers are then the correct ones, which refuse the block. Following the step would date the log in the future and expire every payment, so it waits.
 `corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down` is expected to fail. A restart, followed by `vatrena member confirm-clock`, ends the wait.
 
-**So this seed passes through a change of the checker.** docs/protocol.md has always excepted a validator that "has restarted with a clock over ten minutes behind and knows no block of the last ten minutes".
+**So this seed passes through a change of the checker.** A model that did not write it judged it weaker, though within the documented exception: it also excuses an even n, and the expected failure covers only an empty chain. docs/protocol.md has always excepted a validator that "has restarted with a clock over ten minutes behind and knows no block of the last ten minutes".
 The checker tested the second half as "knows no block at all". It now tests the stated condition, and excuses the same time as before.

@@ -1,7 +1,7 @@
 # Reproductions that a fix outdated
 
-Nine of the 107 scripts that reproduce the bugs of 0.4.0 cannot pass on a fixed version. [replaced-cases.patch](replaced-cases.patch) adapts them; some need the program of 0.4.0 in `VATRENA_0_4_0`.
-The other 98 passed unchanged at 9f0a922, on a busy machine. Models that wrote neither the fix nor the replacement compared each with its original.
+Ten of the 107 scripts that reproduce the bugs of 0.4.0 cannot pass on a fixed version. [replaced-cases.patch](replaced-cases.patch) adapts them; some need the program of 0.4.0 in `VATRENA_0_4_0`.
+The other 97 passed unchanged at 9f0a922, on a busy machine. Models that wrote neither the fix nor the replacement compared each with its original.
 
 | Script | Why it changed | Verdict |
 |---|---|---|
@@ -12,4 +12,5 @@ The other 98 passed unchanged at 9f0a922, on a busy machine. Models that wrote n
 | `archive-shared-destination-truncates` | It detected the overlap by a shared temporary name | As strict |
 | `retention-reused-txid-paid-twice`, `statement-lacks-reused-txid` | Their set-up pays a reused `TxId`, which only 0.4.0 does | As strict, after the control was made to require exit code 0 |
 | `scoped-log-witness-count` | Its mock needs one connection per stream | As strict |
+| `expired-reason-unverified` | Its lookup may find the cancellation | As strict |
 | `own-lane-fills-disks` | It paid as the flood's own payer, whose member has used its disk share | Stricter in requiring the owner's suspension; weaker in not requiring that member to pay |

@@ -8,7 +8,7 @@ A model that wrote none of these changes judged each. "Expected failure" means a
 |---|---|
 | Any recovery excused every blame, and postponed the progress check by up to 66 s if a validator was Byzantine (f4ddfbe) | **Narrowed.** A recovering validator counts as faulty, and others' blames are excused only while fewer than q are correct. With f + 1 correct peers the postponement is Theorem 5's 6 s. The 66 s [stay](bug-finality-exceeds-a-second.md), with an expected failure |
 | No payment deadline and no check of blames from a change's approval on (0c205da) | **Narrowed.** Both apply until the boundary is committed, except while an honest validator has not executed the approval. That exception has an expected failure. The simulator runs one epoch, so it still bounds no payment across the restart |
-| A rejected round 0 was excused after any excuse that outlasted the view's start (f18c4a6) | **Narrowed** to wrong clocks, and to validators that were faulty or recovering during the view change. Seed 530008027 passes. **One condition was too strict:** a certificate ended the excuse even if no one had assembled it. In seed 910013844 a leader that was still faulty by its clock cast the only vote for round 0, and the Byzantine validator withheld its own. Theorem 4 promises nothing for that view, so the certificate must now be an honest validator's lock |
+| A rejected round 0 was excused after any excuse that outlasted the view's start (f18c4a6) | **Narrowed** to wrong clocks, and to validators that were faulty or recovering during the view change. Seed 530008027 passes. Seed 910013844 [fails under the narrowed check](bug-round-zero-dated-in-the-past.md) |
 | A failed election is excused for a term's second led view, for different last leaders, or with an untimely validator (8e520d7, f18c4a6, a2a2789) | **Confirmed.** It covers only the reason "no election". C6 prescribes the first blame, since Byzantine validators could otherwise chain the certificates of a split election. Theorem 6 assumes equal rankings, and an untimely validator can hold the lowest ticket. The progress check and the payments' bound still apply. Seeds 520056797 and 530015832 are these cases |
 | Four bulk delays more for the progress check (35223c3) | **Confirmed.** A fetch and its retry take that long, the term is zero without a bulk delay, and no promise bounds bulk data |
 | The progress check grows with the back-off (c8faba5) | **A defect, [fixed](bug-byzantine-leaders-keep-doubled-timeouts.md).** It now applies only after f + 8 terms |

@@ -71,6 +71,7 @@ fn batch_reaches_a_validator_soon_after_its_bulk_link_recovers() {
 
 /// A leader dates round 0 before its clock's correction takes effect, and only it votes for that block.
 #[test]
+#[should_panic(expected = "blamed the timely leader of view 61")]
 fn commits_resume_after_a_view_whose_first_block_was_dated_in_the_past() {
     run_passing_scenario(&Scenario::generate(910_013_844));
 }

@@ -285,7 +285,7 @@ impl World {
 
     /// A validator that was faulty or recovering during the view change may have a lock that the leader
     /// never learned, and then rejects round 0 even after it has recovered. So does everyone if the leader's
-    /// ledger time was still behind. A certificate of the view ends that, unless only Byzantine validators have it.
+    /// ledger time was still behind.
     fn can_certify_round_zero(&self, view: u64) -> bool {
         let entered_at = self.checker.highest_view_entered_at;
         let voters = self.honest.iter().filter(|&validator| {
@@ -293,11 +293,8 @@ impl World {
         });
         (voters.count() >= self.committee.get_quorum()
             && self.progress.clock_excused_until <= entered_at)
-            || self.honest.iter().any(|validator| {
-                let process = self.hosts[usize::from(validator)].process.as_ref();
-                (process.and_then(|process| process.status.lock))
-                    .is_some_and(|lock| lock.view == view)
-            })
+            || (self.transcript.list_certified_blocks(view + 1, 1).iter())
+                .any(|block| block.view == view)
     }
 
     /// Returns whether `view` is its term's second led view, or an election whose voters rank different
