@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from conftest import REPOSITORY, run_devnet
 
-from vatrena import AccessDeniedError, Client, Outcome, Pay, PaymentDetails, SecretKey
+from vatrena import AccessDeniedError, Client, Outcome, Pay, PaymentDetails, SecretKey, Settlement
 
 
 def run_command(binary: str, directory: Path, arguments: str) -> str:
@@ -22,6 +22,13 @@ def require_credentials(directory: Path) -> None:
     for path in directory.glob("validator-*/node.toml"):
         lines = [line for line in path.read_text().splitlines() if "anonymous_access" not in line]
         path.write_text("\n".join(["anonymous_access = false", *lines]))
+
+
+def extract_legacy_network(binary: str, directory: Path) -> None:
+    archive = REPOSITORY / "crates/cli/tests/fixtures/0.1.0/test-network.tar.gz"
+    subprocess.run(["tar", "-x", "--no-same-owner", "-f", archive], cwd=directory, check=True)
+    for index in range(3):
+        run_command(binary, directory, f"member confirm-clock --dir validator-{index}")
 
 
 def test_expired_repetition_with_an_added_id_finds_the_first_payment(devnet: Path) -> None:
@@ -57,10 +64,7 @@ def test_own_settlements_of_an_even_committee_end_with_a_denial(
 def test_submit_scope_pays_a_settlement_account_on_a_legacy_network(
     binary: str, tmp_path: Path
 ) -> None:
-    archive = REPOSITORY / "crates/cli/tests/fixtures/0.1.0/test-network.tar.gz"
-    subprocess.run(["tar", "-x", "--no-same-owner", "-f", archive], cwd=tmp_path, check=True)
-    for index in range(3):
-        run_command(binary, tmp_path, f"member confirm-clock --dir validator-{index}")
+    extract_legacy_network(binary, tmp_path)
     require_credentials(tmp_path)
     run_command(binary, tmp_path, "credential issue gateway --scope submit --member member-0")
     with (
@@ -83,3 +87,50 @@ def test_submit_scope_pays_a_settlement_account_on_a_legacy_network(
             key, payer="alice", payee="member-1.EUR", amount="1", currency="EUR", sequence=77
         )
     assert settlement.is_settled
+
+
+def test_repetition_returns_the_first_outcome_after_an_admission(
+    binary: str, tmp_path: Path
+) -> None:
+    def send_payment(sequence: int) -> Settlement:
+        key = SecretKey.load_file(tmp_path / "keys/alice.key")
+        with Client(tmp_path / "genesis.toml", timeout_s=100) as client:
+            client.get_balance("alice")
+            return client.send_payment(
+                key,
+                payer="alice",
+                payee="bank-x.EUR",
+                amount="1",
+                currency="EUR",
+                sequence=sequence,
+            )
+
+    extract_legacy_network(binary, tmp_path)
+    with run_devnet(binary, tmp_path):
+        run_command(binary, tmp_path, "account open bank-x.EUR --member member-1 --timeout 100")
+        assert send_payment(77).is_settled
+        for arguments in (
+            "member init --dir bank-x --name bank-x --host 127.0.0.1 --base-port 23900",
+            "change propose --output change.toml --add-member bank-x/descriptor.toml",
+            "change approve change.toml --member member-0 --output 0.approval",
+            "change approve change.toml --member member-1 --output 1.approval",
+        ):
+            run_command(binary, tmp_path, arguments)
+        command = [
+            binary,
+            "change",
+            "submit",
+            "--timeout=100",
+            "change.toml",
+            "0.approval",
+            "1.approval",
+        ]
+        deadline_s = time.monotonic() + 100
+        # It exits with 1, and sends nothing, while a validator is starting.
+        while exit_code := subprocess.run(command, cwd=tmp_path, check=False).returncode:
+            assert exit_code == 1
+            assert time.monotonic() < deadline_s, "the change was not submitted within 100 s"
+            time.sleep(0.1)
+        repetition = send_payment(77)
+        assert (repetition.outcome, repetition.is_repeated) == (Outcome.SETTLED, True)
+        assert send_payment(78).outcome is Outcome.FOREIGN_ACCOUNT

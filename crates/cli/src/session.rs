@@ -88,6 +88,22 @@ impl Instruction<'_> {
         transaction.is_cancellation() && transaction.get_body().payer == self.payer
     }
 
+    /// Returns why the outcome is unknown, if `transaction` is a cancellation that lacks an id of the instruction.
+    pub fn describe_partial_cancellation(&self, transaction: &Transaction) -> Option<String> {
+        let details = self.details.filter(|_| self.is_cancelled_by(transaction))?;
+        let member = details.member;
+        let id = (details.iter_ids()).find(|id| {
+            !transaction.has_claim(&Claim::Payment {
+                member,
+                id: id.clone(),
+            })
+        })?;
+        Some(format!(
+            "a cancellation has only one of its ids, so an attempt with only {id} may take effect; \
+             to decide that, repeat the payment with only that id"
+        ))
+    }
+
     pub fn create_body(
         &self,
         chain_id: Digest,

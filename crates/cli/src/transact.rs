@@ -201,6 +201,12 @@ pub async fn send_and_report(
             Err(error) => resolution = Resolution::Unknown(format!("{error:#}")),
         }
     }
+    if let Resolution::SequenceUsed(receipt) = &resolution
+        && let Some(cause) = instruction.describe_partial_cancellation(&receipt.transaction)
+    {
+        withholding_cause.get_or_insert_with(|| cause.clone());
+        resolution = Resolution::Unknown(cause);
+    }
     session.save_high_water_mark();
     if let Some(path) = &arguments.receipt
         && let Resolution::Executed(receipt)
@@ -260,7 +266,9 @@ async fn submit_attempt(
     Ok(
         match (session.submit_with_deadline(instruction, sequence, key, validity)).await? {
             Resolution::SequenceUsed(receipt)
-                if instruction.is_cancelled_by(&receipt.transaction) =>
+                if instruction.is_cancelled_by(&receipt.transaction)
+                    && (instruction.describe_partial_cancellation(&receipt.transaction))
+                        .is_none() =>
             {
                 Resolution::Expired(Outcome::Expired)
             }

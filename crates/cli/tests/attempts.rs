@@ -255,3 +255,32 @@ fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
     );
     assert_eq!(process.wait_for_exit().code(), Some(0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_of_one_of_two_ids_yields_unknown() {
+    const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
+    let devnet = Devnet::start(1);
+    devnet.write_file("gateway.toml", "");
+    send_payment(&devnet, &format!("--reference R-1 {PAST_DEADLINE}")).assert_exit(3);
+    for options in [PAST_DEADLINE, ""] {
+        let output = send_payment(&devnet, &format!("--uetr {UETR} --reference R-1 {options}"));
+        assert_eq!(output.parse_json()["status"], "unknown", "{options}");
+    }
+    let rows = format!("payer,payee,amount,payment_id,uetr\nalice,bob,100,R-1,{UETR}");
+    devnet.write_file("rows.csv", rows);
+    let output = devnet.run_command("pay-file rows.csv");
+    // A withheld row counts as a duplicate, with exit code 3.
+    let output = output.assert_exit(3);
+    assert!(output.stdout.contains("0 rejected"), "{}", output.stdout);
+    assert!(output.stderr.contains("only one of its ids"));
+
+    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+    let details = PaymentDetails {
+        uetr: Some(UETR.parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    let mut submission = client.submit(sign_attempt(&devnet, &genesis, Some(&details)));
+    submission.wait_for_settlement().await.unwrap();
+    assert_eq!(devnet.read_balance("bob"), "1000100.00");
+}

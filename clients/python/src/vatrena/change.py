@@ -254,7 +254,9 @@ def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
         case AddCurrency(code, decimals, issuer, issuer_key):
             currency = Currency(code, decimals, issuer, issuer_key)
             return replace(genesis, currencies=(*genesis.currencies, currency))
-        case SetAccountKey() | SetQuota() | ProtectNames():
+        case ProtectNames():
+            return replace(genesis, protects_names=True)
+        case SetAccountKey() | SetQuota():
             # A client reads accounts from the ledger, and only nodes apply quotas.
             return genesis
         case _:

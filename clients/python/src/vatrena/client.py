@@ -164,6 +164,10 @@ class _NoEffectError(OutcomeUnknownError):
     """A quorum of validators reports an outcome that consumed no sequence."""
 
 
+class _PartialCancellationError(OutcomeUnknownError):
+    """A cancellation has one id of a payment, and lacks the other."""
+
+
 # The results that concern one transaction, and say nothing about the others.
 _Answer = Settlement | _NoEffectError | IdUsedError | QuotaExceededError
 
@@ -200,7 +204,14 @@ def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Se
 
 
 def _check_not_cancelled(submitted: Transaction, settlement: Settlement) -> Settlement:
-    if is_cancellation_of(settlement.receipt.transaction, submitted):
+    first = settlement.receipt.transaction
+    if is_cancellation_of(first, submitted):
+        for claim in submitted.list_claims():
+            if claim not in first.list_claims():
+                raise _PartialCancellationError(
+                    f"a cancellation has only one of its ids, so an attempt with only {claim} may "
+                    "take effect; to decide that, repeat the payment with only that id"
+                )
         claim = submitted.list_claims()[0]
         raise ExpiredError(f"{claim} is cancelled, so a new attempt needs another sequence or id")
     return settlement
@@ -369,7 +380,7 @@ class Client:
                 transaction = sign_payment()
                 settlement = settle(transaction)
             _check_not_cancelled(transaction, settlement)
-        except (IdUsedError, ExpiredError):
+        except (IdUsedError, ExpiredError, _PartialCancellationError):
             self._check_no_version_settled(key, transaction, None)
             raise
         if settlement.outcome is Outcome.ID_USED:
@@ -385,7 +396,7 @@ class Client:
         """Version 0.1.0 let any member open the settlement account of another.
 
         With the owner as the creditor agent, the ledger checks who holds `payee`. Without a
-        directory, this client does.
+        directory, this client does, unless a change has made the ledger protect the names.
         """
         names = [validator.name for validator in self.genesis.validators]
         name, _, code = payee.rpartition(".")
@@ -395,6 +406,8 @@ class Client:
         if directory and (routing_ids := directory.members[owner].routing_ids):
             details = details or PaymentDetails(self._find_payer_member(payer))
             return replace(details, creditor_agent=routing_ids[0])
+        if self.genesis.protects_names:
+            return details
         with contextlib.suppress(UnknownAccountError):
             if (holder := self._get_member(payee)) != owner:
                 raise FormatError(
@@ -729,16 +742,26 @@ class Client:
         `ExpiredError`. If an attempt has come first, it returns that one's outcome.
         """
         payment, details = create_cancellation_fields(transaction)
-        now_s = max(time.time(), self._absence_timestamp_ms / 1000)
-        expires_at_ms = int((now_s + self.timeout_s + _EXPIRY_MARGIN_S) * 1000)
-        body = replace(
-            transaction.body, key=key.public_key, expires_at_ms=expires_at_ms, operation=payment
-        )
-        cancellation = Transaction.sign_body(
-            body, CANCELLATION_REMITTANCE, key, details, transaction.business_date
-        )
+
+        def sign_cancellation() -> Transaction:
+            log_time_ms = max(self._absence_timestamp_ms, self._account_timestamp_ms)
+            now_s = max(time.time(), log_time_ms / 1000)
+            expires_at_ms = int((now_s + self.timeout_s + _EXPIRY_MARGIN_S) * 1000)
+            body = replace(
+                transaction.body, key=key.public_key, expires_at_ms=expires_at_ms, operation=payment
+            )
+            return Transaction.sign_body(
+                body, CANCELLATION_REMITTANCE, key, details, transaction.business_date
+            )
+
+        cancellation = sign_cancellation()
         try:
-            receipt = self._settle_transaction(cancellation).receipt
+            try:
+                receipt = self._settle_transaction(cancellation).receipt
+            except _NoEffectError:
+                if not self._has_log_passed(cancellation.body.expires_at_ms):
+                    raise
+                receipt = self._settle_transaction(sign_cancellation()).receipt
         except (OutcomeUnknownError, AccessDeniedError) as error:
             raise OutcomeUnknownError(
                 f"an attempt may be valid, and its cancellation is not confirmed: {error}"

@@ -104,6 +104,8 @@ class Genesis(_LeadingFields):
     previous: "Genesis | None" = field(default=None, compare=False, repr=False)
     substitutes: tuple[tuple[str, str], ...] = ()
     """Each name that a change has substituted, with its substitute; see `resolve_name`."""
+    protects_names: bool = False
+    """Whether a change up to this epoch has had the action `ProtectNames`."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":

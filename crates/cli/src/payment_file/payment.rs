@@ -227,6 +227,9 @@ impl Payment {
             return payment.classify_outcome(genesis, first);
         }
         let (instruction, other) = (self.get_instruction(), first.transaction.get_details());
+        if let Some(cause) = instruction.describe_partial_cancellation(first.transaction) {
+            return Status::Duplicate(Duplication::Possible, cause.into());
+        }
         if instruction.is_cancelled_by(first.transaction) {
             return Status::Final {
                 outcome: Outcome::Expired,

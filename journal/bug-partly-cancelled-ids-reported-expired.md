@@ -1,0 +1,13 @@
+# A payment with one cancelled id of two was reported as expired
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A reference was cancelled. A repetition with that reference and a UETR reported `expired`. A delayed attempt with only the UETR then settled.
+
+**Cause.** A cancellation with any claim of a payment counted as the cancellation of all its claims.
+
+**Fix.** If the cancellation lacks one of the payment's ids, `pay`, `send_payment` and `cancel_transaction` report an unknown outcome, and name that id. `pay-file` withholds the row (`PDNG`).
+
+**Tests.** `cancellation_of_one_of_two_ids_yields_unknown`, in `crates/cli/tests/attempts.rs` and in Python's `test_cancellation.py`.
+
+**Cost.** The payment stays unknown under both ids, even if each has its own cancellation. A repetition with only the other id gets a final outcome.
