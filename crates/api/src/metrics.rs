@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tonic::Code;
 use vatrena_client::proto::RefusalCause;
 
+use crate::monitor::NOT_CAUGHT_UP_MESSAGE;
+
 /// Counts start with the process.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiReport {
@@ -45,11 +47,26 @@ pub struct CredentialExpiry {
     pub serial: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct ApiMetrics {
     /// Apart from the report, since every payment increments it.
     submitted_count: AtomicU64,
     report: Mutex<ApiReport>,
+}
+
+impl Default for ApiMetrics {
+    /// The API starts only after a state transfer, or after the decision against one.
+    fn default() -> Self {
+        let refusal = Some(NOT_CAUGHT_UP_MESSAGE.to_owned());
+        Self {
+            submitted_count: 0.into(),
+            report: Mutex::new(ApiReport {
+                submission_refusal: refusal.clone(),
+                read_refusal: refusal,
+                ..ApiReport::default()
+            }),
+        }
+    }
 }
 
 impl ApiMetrics {

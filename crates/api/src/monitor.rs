@@ -25,6 +25,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// bytes, or this fraction of a small file system. It takes what other validators still order.
 const DEFAULT_MIN_FREE_BYTES: u64 = 2 << 30;
 const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
+pub(crate) const NOT_CAUGHT_UP_MESSAGE: &str = "the node has not caught up since it started";
 
 /// Whether the node's state is recent enough to answer from. The age is computed at each check, so
 /// a process that resumes after a pause is not mistaken for current.
@@ -47,9 +48,7 @@ impl Freshness {
     pub fn check_node(&self) -> Result<(), Status> {
         let certified_at_ms = self.certified_at_ms.load(Acquire);
         if certified_at_ms == 0 {
-            return Err(Status::unavailable(
-                "the node has not caught up since it started",
-            ));
+            return Err(Status::unavailable(NOT_CAUGHT_UP_MESSAGE));
         }
         self.check_timestamp(certified_at_ms)
     }

@@ -125,3 +125,12 @@ fn follower_drops_a_removed_upstream_an_epoch_later() {
         .map(|upstream| upstream.name.as_str());
     assert_eq!(Vec::from_iter(names), ["member-0"]);
 }
+
+#[test]
+fn first_status_of_a_follower_without_an_upstream_reports_refused_reads() {
+    let mut cluster = Cluster::create_stopped(1);
+    create_follower(&cluster, "follower", 0);
+    cluster.start_node("follower");
+    let report = cluster.wait_for_report("follower", "its status", |_| true);
+    assert!(report.api.read_refusal.is_some());
+}
