@@ -17,6 +17,7 @@ use crate::{
 pub(super) struct Recovery {
     /// Whether the validator has also lost its memory.
     is_startup: bool,
+    follows_interruption: bool,
     pub nonce: u64,
     started_at: Duration,
     /// By then, a connection that is still open has delivered what waited in its sender's kernel.
@@ -40,6 +41,7 @@ impl Recovery {
     pub fn new(is_startup: bool, nonce: u64, expected_peers: ValidatorSet, now: Duration) -> Self {
         Self {
             is_startup,
+            follows_interruption: false,
             nonce,
             started_at: now,
             drained_at: now,
@@ -96,6 +98,7 @@ impl Consensus {
         let now = self.clock.now;
         self.nonce = self.nonce.wrapping_add(1);
         let mut recovery = Recovery {
+            follows_interruption: true,
             drained_at: now + drain_time,
             intact_peers: self.peers.get_connected(),
             ..Recovery::new(self.is_starting(), self.nonce, expected_peers, now)
@@ -103,6 +106,12 @@ impl Consensus {
         if let Some(earlier) = &self.recovery {
             recovery.drained_at = recovery.drained_at.max(earlier.drained_at);
             recovery.intact_peers = earlier.intact_peers;
+            // An input backlog interrupts repeatedly. Answers would add to it, and each interruption
+            // invalidates them.
+            if earlier.follows_interruption {
+                recovery.next_request_at =
+                    (earlier.next_request_at).max(now + 2 * self.settings.delta);
+            }
             recovery.expected_peers =
                 (expected_peers.iter().chain(earlier.expected_peers.iter())).collect();
         }

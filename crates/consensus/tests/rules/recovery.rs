@@ -207,3 +207,21 @@ fn correcting_a_clock_that_was_ahead_ends_start_up_and_leaves_no_trust_in_the_fu
     subject.receive_proposal(&block);
     assert!(!subject.has_echoed(&block));
 }
+
+#[test]
+fn repeated_interruptions_request_no_states_until_they_end() {
+    let (mut subject, _) = propose_first_block();
+    for _ in 0..100 {
+        subject.apply_input(Input::InputInterrupted);
+        subject.advance_time(10);
+    }
+    subject.advance_time(100);
+    let requested_nonces: Vec<u64> = (1..=100)
+        .filter(|&nonce| subject.has_sent(|message| *message == Message::StateRequest { nonce }))
+        .collect();
+    assert_eq!(requested_nonces, [1, 100]);
+
+    let source = StateSource::Current;
+    subject.receive_from_peers(6, &Message::StateEnd { nonce: 100, source });
+    assert_eq!(measure_recovery_s(&mut subject), Some(0));
+}
