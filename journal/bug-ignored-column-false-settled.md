@@ -6,7 +6,7 @@
 
 **Cause.** Without a batch id, a file is named by the digest of its rows, which lacked the ignored columns.
 
-**Fix.** The source of each payment also has a digest of the ignored cells, in any order. A source without one still matches, so that the files of earlier versions stay settled.
+**Fix.** The source of each payment also has a digest of the ignored cells, in any order. At first a source without one still matched, so that the files of earlier versions stayed settled; that was [a bug](bug-empty-comment-false-settled.md).
 
 **Test.** `an_ignored_column_tells_the_files_of_two_months_apart` in `crates/cli/tests/payment_cases`.
 

@@ -10,8 +10,8 @@
 
 `pay` and Python's `send_payment` read it before every payment with a reference, with the payer's key as authorization. The ledger cannot decide this without a read: if the file consumed the `InstrId` itself, other transfers could not have it as their `TxId`.
 
-**Limits.** A client of 0.4.0 that sends a payer's first `InstrId` after that read is not noticed by large files, and two concurrent runs can each miss the other.
+**Limits.** The two markers [missed a client of 0.4.0](bug-old-client-instrid-after-feed-check.md) and are removed, so every row is checked. Two concurrent runs can each miss the other.
 
 **Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again`, `an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id` and `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again` in `crates/cli/tests/payment_cases`, and `clients/python/tests/test_instruction_ids.py`.
 
-**Cost.** One read for each row with a reference, or two for each skipped payer. A payer whose feed takes over 3 s to read at its first large file is never skipped. One transaction for each payer of a file with `InstrId`s. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.
+**Cost.** One read for each row with a reference. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.

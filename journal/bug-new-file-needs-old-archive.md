@@ -8,6 +8,8 @@
 
 **Fix.** That marker only saves reads, so a payer counts as marked if the read fails or takes over 3 s. The marker of [a checked feed](bug-old-batch-resent-with-ids.md) must be proven, so then an expired reservation of it is submitted, which validators answer from their index.
 
+The marker of a payer of `InstrId`s was [removed later](bug-old-client-instrid-after-feed-check.md).
+
 **Test.** `a_new_transaction_settles_although_the_marker_of_its_payer_is_archived` in `crates/cli/tests/payment_cases`. The second marker was checked by hand, on a network that 0.3.0 launched.
 
 **Cost.** Without the archive, 3 s for every 128 payers.

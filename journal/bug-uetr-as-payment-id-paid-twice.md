@@ -8,7 +8,9 @@
 
 **Fix.** A row whose `payment_id` is a UUID first reserves it as a UETR. The ledger executes either that reservation or a payment with the UETR, so concurrent runs are covered, and no row needs a read.
 
-**Limits.** Earlier versions, `pay --reference` and Python make no such reservation. A dry run does not compare the two columns of one file.
+[A later fix](bug-unhyphenated-uuid-paid-twice.md) covers other spellings, fields and commands.
+
+**Limits of this fix.** Earlier versions, `pay --reference` and Python make no such reservation. A dry run does not compare the two columns of one file.
 
 **Test.** `a_uuid_is_paid_once_under_either_heading` in `crates/cli/tests/payment_cases`.
 

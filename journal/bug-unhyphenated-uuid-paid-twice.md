@@ -1,5 +1,19 @@
-# A UUID without hyphens is paid again under another column
+# A UUID without hyphens was paid again under another column
 
-**Found by** a model that wrote none of the code, at f416cba. **Open;** no fix has been tried, and it has no test yet.
+**Found by** a model that wrote none of the code, at f416cba.
 
-**Symptom.** A paid CSV file has UUIDs of 32 hexadecimal digits. With its column renamed between `uetr` and `payment_id`, it is paid again.
+**Symptom.** A paid CSV file had UUIDs of 32 hexadecimal digits. With its column renamed between `uetr` and `payment_id`, it was paid again.
+
+**Cause.** [The first fix](bug-uetr-as-payment-id-paid-twice.md) exempted references without hyphens, `InstrId`s, `vatrena pay`, and the payments of earlier versions.
+
+**Invariant.** No transfer is paid or rejected if an equal one that was paid or withheld has one of its ids. An id is the same in every field, and a UUID in every spelling.
+
+**Fix.** Each UUID of a payment is looked up under its aliases: the UETR, and the reference with and without hyphens in lower and upper case. That also finds the payments of clients that reserve nothing.
+A file reserves each UUID that is not the row's UETR as a UETR, which covers the other spellings and concurrent files. `vatrena pay` reserves only the other spellings.
+
+**Limits.** `vatrena pay` can miss a concurrent payment under another alias. A reference that an earlier version paid in another spelling, such as in braces, is found only under that spelling.
+
+**Tests.** In `crates/cli/tests/payment_cases`: `a_uuid_is_paid_once_in_any_spelling`, `a_uuid_that_an_earlier_version_paid_as_a_reference_is_not_paid_again_as_a_uetr`, and `id_model.rs`.
+The model sends 200 seeded sequences of edits through CSV files and pacs.008 messages, 30 of them also through `pay`, with and without retention. It checks each report against the invariant, and the balance after each step.
+
+**Cost.** Up to four reads for each UUID, also for a UETR, which needed none. If one fails, nothing is sent.

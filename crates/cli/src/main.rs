@@ -24,6 +24,7 @@ mod survey;
 mod table;
 mod transact;
 mod unreadable_payer;
+mod uuid_aliases;
 
 use std::io::Write;
 

@@ -21,7 +21,7 @@ pub enum IdState {
 }
 
 impl IdState {
-    fn into_receipt(self) -> Option<SettlementReceipt> {
+    pub fn into_receipt(self) -> Option<SettlementReceipt> {
         match self {
             Self::Used(receipt) => Some(*receipt),
             Self::Unused | Self::Unreadable => None,
@@ -54,7 +54,7 @@ impl Instruction<'_> {
 }
 
 impl Session {
-    /// Returns a receipt under an id of `instruction`, or under a marker, that may be that of a version of it.
+    /// Returns a receipt under an id of `instruction`, an alias or a marker, that may be that of a version of it.
     /// Unless the instruction `has_outcome`, any use of a marker is one. The payer's `key` lets a credential
     /// with only the scope `submit` read that payer's receipts.
     pub async fn find_version(
@@ -72,11 +72,11 @@ impl Session {
                 return Ok(Some(receipt));
             }
         }
-        Ok(None)
+        self.find_alias_version(instruction, key).await
     }
 
     /// Returns whether the ledger would execute `instruction`, although an equal transfer has its reference
-    /// as an `InstrId`, or has the marker of one of its ids.
+    /// as an `InstrId`, one of its aliases, or the marker of one of its ids.
     pub async fn must_withhold_payment(
         &self,
         instruction: Instruction<'_>,
@@ -88,7 +88,11 @@ impl Session {
         else {
             return Ok(false);
         };
-        let mut is_marked = (self.find_instruction_holder(instruction, key).await?).is_some();
+        let (holder, version) = tokio::try_join!(
+            self.find_instruction_holder(instruction, key),
+            self.find_alias_version(instruction, key)
+        )?;
+        let mut is_marked = holder.is_some() || version.is_some();
         // Only on a network that forgets ids can a marker outlast the other use of its id.
         for marker in instruction.iter_markers().filter(|_| date.is_some()) {
             let state = self.find_id_state(instruction, marker, key).await?;

@@ -243,12 +243,10 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
-    loop {
+    let is_withheld = loop {
         let retry_at = Instant::now() + MIN_READ_INTERVAL;
         match session.must_withhold_payment(instruction, key).await {
-            Ok(false) => break,
-            // `reconcile_ids` then reports the other version.
-            Ok(true) => return Ok(Resolution::IdUsed),
+            Ok(is_withheld) => break is_withheld,
             Err(error)
                 if deadline.is_some_and(|deadline| Timestamp::now() < deadline.time)
                     && (error.downcast_ref::<ReadError>())
@@ -258,6 +256,13 @@ async fn submit_attempt(
             }
             Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
         }
+    };
+    if let Err(error) = session.reserve_uncommon_uuid(instruction, key).await {
+        return Ok(Resolution::NotSent(format!("{error:#}")));
+    }
+    // `reconcile_ids` then reports the other version.
+    if is_withheld {
+        return Ok(Resolution::IdUsed);
     }
     let validity = Validity {
         expires_at_ms: deadline.map_or(session.compute_default_expiry_ms()?, Deadline::get_unix_ms),

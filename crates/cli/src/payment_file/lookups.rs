@@ -17,6 +17,7 @@ use super::plan::MAX_READS_IN_FLIGHT;
 use crate::added_ids::AddedIds;
 use crate::output::print_diagnostic;
 use crate::session::{Instruction, Session};
+use crate::uuid_aliases::OwnIds;
 
 /// The transaction that has consumed an id.
 pub struct IdUse {
@@ -161,12 +162,20 @@ pub async fn look_up_payment(
         (session.get_business_date(&payment.details)).is_some_and(|date| date < today);
     let forgets_ids = !genesis.parameters.id_retention_days.is_unlimited();
     let (mut version, mut rejection): (_, Option<Status>) = (None, None);
+    let (own_ids, mut reservation) = (OwnIds::from_payment(instruction, None), None);
     for id in instruction.iter_ids() {
         let Some(used) = find_use(session, &payment.details, id).await? else {
             continue;
         };
         may_have_derived_ids = true;
         match classify_use(genesis, payment, &used) {
+            // It names another id of the row, whose use may be the row's own outcome.
+            status
+                if !used.is_lapsed
+                    && own_ids.is_own_reservation(instruction, &used.receipt.transaction) =>
+            {
+                reservation = Some(status);
+            }
             status if status.may_be_paid() && (used.is_lapsed || !forgets_ids) => {
                 return Ok(Some(status));
             }
@@ -177,8 +186,8 @@ pub async fn look_up_payment(
             _ => {}
         }
     }
-    if version.is_some() {
-        return Ok(version);
+    if let Some(status) = version.or(reservation) {
+        return Ok(Some(status));
     }
     if !may_have_derived_ids {
         return Ok(None);

@@ -158,7 +158,8 @@ pub async fn pay_rows(
     if uses_markers {
         transfer_markers::withhold_marked_rows(session, &mut plan.entries, &file.messages).await?;
     }
-    uuid_references::reserve_uuid_references(session, &mut plan, is_dry_run).await?;
+    uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, is_dry_run)
+        .await?;
     instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options).await?;
     if !is_dry_run {
         if matches!(scheme, Scheme::Batch(_)) {
@@ -179,7 +180,7 @@ pub async fn pay_rows(
         if uses_markers {
             transfer_markers::mark_paid_rows(session, &mut plan, &file.messages).await;
         }
-        send::reserve_added_ids(session, &mut plan).await;
+        send::reserve_added_ids(session, &mut plan, &file.messages).await;
     }
     Ok(plan.entries)
 }

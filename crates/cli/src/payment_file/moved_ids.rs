@@ -1,15 +1,14 @@
 //! Withholds a row whose `TxId` or `payment_id` is the `InstrId` of an equal transfer.
 //!
-//! That takes a read for each row. So a payer's first `InstrId` that is not also its transaction's reference
-//! marks the payer on the ledger. The rows of an unmarked payer are not checked, provided that its feed has
-//! shown that no earlier version has reserved one either.
+//! That takes a read for each row. No payer is exempt, since a client of version 0.4.0 can reserve an `InstrId`
+//! at any time, and records nothing else.
 
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_payment_file::Message;
-use vatrena_types::{AccountId, Digest, Reference};
+use vatrena_types::{Digest, Reference};
 
 use super::RunOptions;
 use super::identity::is_row_reference;
@@ -17,28 +16,9 @@ use super::instruction_holders::{TransferReservation, derive_transfer_reference}
 use super::instruction_ids::is_refused;
 use super::lookups::{find_by_id, look_up_payment};
 use super::payment::{Entry, Payment, Status};
-use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
-use super::withholding::{
-    MARKER_READ_TIMEOUT, PayerMarker, filter_payers, has_used_reference, mark_payers,
-    try_read_marker,
-};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan};
 use crate::added_ids::AddedIds;
 use crate::session::Session;
-
-const INSTRUCTION_ID_MARKER: PayerMarker = PayerMarker {
-    reference_kind: "payer-instrid",
-    remittance: b"a payer of transactions with an InstrId",
-    day: None,
-};
-
-/// The payer's feed had no reservation of an `InstrId` when a run read it.
-const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
-    reference_kind: "payer-no-instrid",
-    remittance: b"a payer for which no earlier version reserved an InstrId",
-    day: None,
-};
-/// Checking this many rows of a payer costs no more than showing that it is unnecessary.
-const MAX_DIRECTLY_CHECKED_ROWS: usize = 16;
 
 /// Iterates over the `InstrId` of each row, without end.
 pub fn iter_instruction_ids(messages: &[Message]) -> impl Iterator<Item = Option<Reference>> {
@@ -155,67 +135,6 @@ pub async fn withhold_ids_moved_within_file(
     Ok(())
 }
 
-/// Marks the payers whose `InstrId`s this run reserves. A network that forgets ids would forget the marker
-/// too, so every row is checked there.
-pub async fn mark_instruction_id_payers(
-    session: &Session,
-    plan: &Plan,
-    messages: &[Message],
-) -> Result<()> {
-    if !session.genesis.parameters.id_retention_days.is_unlimited() {
-        return Ok(());
-    }
-    let mut payers = HashMap::new();
-    for (entry, instruction_id) in plan.entries.iter().zip(iter_instruction_ids(messages)) {
-        if let Some(payment) = &entry.payment
-            && !is_refused(entry)
-            && instruction_id.is_some()
-            && instruction_id != payment.details.reference
-            && get_payer_key(&plan.payers, payment.payer).is_ok()
-        {
-            payers.insert(payment.payer, payment.details.member);
-        }
-    }
-    mark_payers(session, plan, payers, INSTRUCTION_ID_MARKER).await
-}
-
-/// Returns the payers of many rows that are proven to have reserved no `InstrId`. That only saves reads, so a
-/// payer is left out if a marker or its feed cannot be read in time.
-async fn find_payers_without_instruction_ids(
-    session: &Session,
-    plan: &Plan,
-    messages: &[Message],
-    is_dry_run: bool,
-) -> Result<HashSet<AccountId>> {
-    let mut row_counts = HashMap::new();
-    for (entry, instruction_id) in plan.entries.iter().zip(iter_instruction_ids(messages)) {
-        if let Some((payment, _)) = get_unchecked_reference(session, entry, instruction_id) {
-            *row_counts
-                .entry((payment.payer, payment.details.member))
-                .or_insert(0) += 1;
-        }
-    }
-    row_counts.retain(|_, row_count| *row_count > MAX_DIRECTLY_CHECKED_ROWS);
-    let has_no_instruction_id = async |payer @ (name, _)| {
-        if try_read_marker(session, payer, INSTRUCTION_ID_MARKER).await != Some(false) {
-            return anyhow::Ok(false);
-        }
-        if try_read_marker(session, payer, CHECKED_FEED_MARKER).await == Some(true) {
-            return Ok(true);
-        }
-        let scan = has_used_reference(session, name, |id| id.as_str().starts_with("instrid-"));
-        let has_none = matches!(
-            tokio::time::timeout(MARKER_READ_TIMEOUT, scan).await,
-            Ok(Ok(false))
-        );
-        if has_none && !is_dry_run && get_payer_key(&plan.payers, name).is_ok() {
-            mark_payers(session, plan, HashMap::from([payer]), CHECKED_FEED_MARKER).await?;
-        }
-        Ok(has_none)
-    };
-    filter_payers(row_counts.into_keys().collect(), has_no_instruction_id).await
-}
-
 /// Sets the status of each row whose reference is reserved as the `InstrId` of an equal transfer.
 pub async fn withhold_moved_ids(
     session: &Session,
@@ -224,15 +143,8 @@ pub async fn withhold_moved_ids(
     options: RunOptions<'_>,
 ) -> Result<()> {
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
-    let skipped_payers = match forgets_ids {
-        true => HashSet::new(),
-        false => {
-            find_payers_without_instruction_ids(session, plan, messages, options.is_dry_run).await?
-        }
-    };
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         if let Some((payment, reference)) = get_unchecked_reference(session, entry, instruction_id)
-            && !skipped_payers.contains(&payment.payer)
         {
             let reservation = TransferReservation {
                 payment,

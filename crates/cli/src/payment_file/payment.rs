@@ -258,9 +258,20 @@ impl Payment {
         let may_hide_payment = other.is_some_and(|other| {
             is_undated_message(other) && other.uetr.is_some() && other.uetr != self.details.uetr
         });
+        // Whether `other` has the source of this payment, except that it lacks the part with `prefix`.
+        let extends_source = |prefix, strip_part: fn(&str) -> &str| {
+            get_attribute(&self.details, SOURCE_ATTRIBUTE).is_some_and(|own| {
+                let other = other.and_then(|other| get_attribute(other, SOURCE_ATTRIBUTE));
+                own.contains::<&str>(prefix) && Some(strip_part(own)) == other
+            })
+        };
         let subject = match instruction.may_be_version(first.transaction, first.outcome) {
             true if is_reservation => "a version of a payment, which may be this one",
-            true if other.is_some_and(|other| self.has_unrecorded_title(other)) => {
+            true if extends_source(IGNORED_CELLS_PREFIX, strip_ignored_cells) => {
+                "a payment of a file with these rows, whose ignored columns are empty or not recorded, \
+                 as by a version before 0.5.0 (if that was this file, rerun it without its ignored columns)"
+            }
+            true if extends_source(TITLE_PREFIX, strip_title) => {
                 "a payment of a file with these rows, whose title is not recorded, as by version 0.4.0 \
                  with --ignore-title (if that was this file, rerun it without its title)"
             }
@@ -307,13 +318,6 @@ impl Payment {
         )
     }
 
-    /// Returns whether `other` has the source of this payment, except that it lacks the title.
-    fn has_unrecorded_title(&self, other: &PaymentDetails) -> bool {
-        let [own, other] =
-            [&*self.details, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
-        own.is_some_and(|own| own.contains(TITLE_PREFIX)) && own.map(strip_title) == other
-    }
-
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
     /// this very payment. A UETR is unique by itself. Any other id may be a counter that starts again in
     /// each file, so it needs the same source, or an `EndToEndId` and the same settlement date.
@@ -321,9 +325,7 @@ impl Payment {
         let own = &*self.details;
         let [own_source, other_source] =
             [own, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
-        // Versions before 0.5.0 did not record the ignored cells.
         let has_same_source = own_source == other_source
-            || own_source.map(strip_ignored_cells) == other_source
             || self.accepts_any_title
                 && own_source.map(strip_title) == other_source.map(strip_title);
         let [own_date, other_date] =

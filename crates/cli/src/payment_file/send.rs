@@ -8,14 +8,17 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
-use vatrena_types::{PaymentId, encode};
+use vatrena_payment_file::Message;
+use vatrena_types::{PaymentId, Reference, encode};
 
-use super::lookups::find_use;
+use super::lookups::{find_use, look_up_payment};
+use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use crate::added_ids::AddedIds;
 use crate::output::{create_progress_bar, print_diagnostic};
 use crate::session::{Resolution, Session, Validity};
+use crate::uuid_aliases::OwnIds;
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may
 /// leave a gap.
@@ -90,29 +93,52 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
     Ok(())
 }
 
+/// Returns the reservations that the row of `entry` needs before it is reported, each with whether its ids
+/// are known to be those of the original payment.
+fn list_reservations(entry: &Entry, instruction_id: Option<Reference>) -> Vec<(AddedIds, bool)> {
+    let added_ids = entry.status.get_added_ids();
+    let mut reservations = Vec::from_iter(
+        (added_ids.filter(|added| !added.ids.is_empty()))
+            .map(|added| (added.clone(), entry.status.is_final())),
+    );
+    // A row that this run has paid reserved its UUIDs before it was sent.
+    let is_repeated = matches!(entry.status, Status::Final { is_repeated, .. } if is_repeated);
+    if let Some(payment) = &entry.payment
+        && (added_ids.is_some() || is_repeated && entry.status.may_be_paid())
+    {
+        let own_ids = OwnIds::from_payment(payment.get_instruction(), instruction_id);
+        reservations.extend((own_ids.list_reservations().into_iter()).map(|ids| (ids, false)));
+    }
+    reservations
+}
+
 /// Reserves the unused ids of the settled and the withheld rows. After a failure, the remaining such rows
 /// are reported as unknown, so that the command is repeated.
-pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
+pub async fn reserve_added_ids(session: &Session, plan: &mut Plan, messages: &[Message]) {
     let (payers, stop_cause) = (&plan.payers, std::sync::OnceLock::new());
-    let reserve_ids = async |entry: &mut Entry| {
-        let (Some(payment), Some(added_ids)) = (&entry.payment, entry.status.get_added_ids())
-        else {
+    let reserve_ids = async |(entry, instruction_id): (&mut Entry, _)| {
+        let reservations = list_reservations(entry, instruction_id);
+        let Some(payment) = entry.payment.as_ref().filter(|_| !reservations.is_empty()) else {
             return;
         };
         if stop_cause.get().is_none() {
-            let (instruction, is_confirmed) = (payment.get_instruction(), entry.status.is_final());
+            let instruction = payment.get_instruction();
             let reserve_row_ids = async {
-                let mut added_ids = added_ids.clone();
-                if !is_confirmed {
-                    replace_lapsed_ids(session, payment, &mut added_ids).await?;
-                }
-                match get_payer_key(payers, payment.payer) {
-                    Ok(key) => {
-                        (session.reserve_added_ids(instruction, &added_ids, is_confirmed, key))
-                            .await
+                for (mut added_ids, is_confirmed) in reservations {
+                    if !is_confirmed {
+                        replace_lapsed_ids(session, payment, &mut added_ids).await?;
                     }
-                    Err(cause) => check_ids_are_used(session, payment, &added_ids, cause).await,
+                    match get_payer_key(payers, payment.payer) {
+                        Ok(key) => {
+                            (session.reserve_added_ids(instruction, &added_ids, is_confirmed, key))
+                                .await?;
+                        }
+                        Err(cause) => {
+                            check_ids_are_used(session, payment, &added_ids, cause).await?;
+                        }
+                    }
                 }
+                anyhow::Ok(())
             };
             match reserve_row_ids.await {
                 Ok(()) => return,
@@ -121,9 +147,8 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
         }
         entry.status = Status::Unknown;
     };
-    let entries = (plan.entries.iter_mut())
-        .filter(|entry| (entry.status.get_added_ids()).is_some_and(|added| !added.ids.is_empty()));
-    (stream::iter(entries).for_each_concurrent(MAX_PAYMENTS_IN_FLIGHT, reserve_ids)).await;
+    let rows = plan.entries.iter_mut().zip(iter_instruction_ids(messages));
+    (stream::iter(rows).for_each_concurrent(MAX_PAYMENTS_IN_FLIGHT, reserve_ids)).await;
     if let Some(cause) = stop_cause.get() {
         print_diagnostic(format_args!("stopped: {cause}"));
     }
@@ -203,7 +228,17 @@ async fn send_payment(
             added_ids: None,
         }),
         Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
-            Ok(payment.classify_outcome(&session.genesis, &FirstOutcome::from_receipt(&receipt)))
+            let first = FirstOutcome::from_receipt(&receipt);
+            let mut status = None;
+            // The reservation names another id of the row, whose use may be the row's own outcome.
+            if OwnIds::from_payment(instruction, None)
+                .is_own_reservation(instruction, first.transaction)
+            {
+                let _permit = LOOKUP_PERMITS.acquire().await;
+                let lookup = look_up_payment(&session, &payment).await;
+                status = lookup.map_err(|error| (Status::Unknown, error.to_string()))?;
+            }
+            Ok(status.unwrap_or_else(|| payment.classify_outcome(&session.genesis, &first)))
         }
         // The identity is still unused, so a rerun may settle the row: that is not a rejection.
         Resolution::Expired(reason) => Err((

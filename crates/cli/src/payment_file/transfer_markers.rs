@@ -23,23 +23,32 @@ use super::withholding::get_today;
 use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids};
 use crate::output::{format_timestamp, print_diagnostic};
 use crate::session::{Instruction, Resolution, Session};
+use crate::uuid_aliases::parse_uuid;
 
 /// The remittances of the two kinds of marker, which names an id of the original. They are stored on the ledger.
 const PAID_KIND: &[u8] = b"an id of a transfer that may be paid";
 /// This kind does not withhold the original itself.
 const PENDING_KIND: &[u8] = b"an id of a row that is withheld for an unsent one";
 
-/// Returns the markers of the UETR, the reference and the `InstrId` of `payment`.
+/// Returns the markers of the UETR, the reference and the `InstrId` of `payment`. A UUID has one marker
+/// in every field and spelling.
 fn list_markers(payment: &Payment, instruction_id: Option<Reference>) -> Vec<Reference> {
     let operation = payment.get_instruction().operation;
-    let instruction_id = instruction_id.filter(|id| payment.details.reference.as_ref() != Some(id));
     let ids = (payment.details.iter_ids()).chain(instruction_id.map(PaymentId::Reference));
-    Vec::from_iter(ids.map(|id| {
+    let derive_marker = |id: PaymentId| {
+        let id = parse_uuid(&id).map_or(id, PaymentId::Uetr);
         derive_reference(
             "id-transfer",
             &encode(&(id.to_string(), payment.payer, operation)),
         )
-    }))
+    };
+    let mut markers = Vec::new();
+    for marker in ids.map(derive_marker) {
+        if !markers.contains(&marker) {
+            markers.push(marker);
+        }
+    }
+    markers
 }
 
 /// Withholds each row without an outcome that has a marker.

@@ -1,108 +1,103 @@
-//! Keeps a transfer from being paid both with a UUID as its `payment_id` and with that UUID as its UETR.
+//! Keeps a transfer from being paid under two [aliases](crate::uuid_aliases) of one UUID.
 //!
-//! The two are different claims. So such a row first reserves the UETR, and the ledger executes either that
-//! reservation or a payment with the UETR.
+//! Every row without an outcome looks up its aliases, whether it would be sent or rejected. A row that is sent
+//! with a UUID as its reference or `InstrId` also reserves that UETR first. The ledger executes either the
+//! reservation or a payment with the UETR, so that decides between concurrent runs.
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
-use vatrena_types::{PaymentId, Uetr};
+use vatrena_payment_file::Message;
+use vatrena_types::PaymentId;
 
 use super::identity::convert_reservation;
+use super::instruction_ids::is_refused;
 use super::lookups::{IdUse, create_withheld_status, find_use, look_up_payment};
+use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, Payment, Status};
 use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
-use crate::added_ids::parse_original_id;
 use crate::session::Session;
+use crate::uuid_aliases::OwnIds;
 
-/// Returns the reference of `payment` and the UETR that it spells, unless that is the payment's own.
-fn parse_uuid_reference(payment: &Payment) -> Option<(PaymentId, PaymentId)> {
-    // A `TxId` is too short for the hyphens, and often is its transaction's UETR without them.
-    let reference = (payment.details.reference.as_ref()).filter(|id| id.as_str().contains('-'))?;
-    let uetr = Uetr::parse_input(reference.as_str()).ok()?;
-    (payment.details.uetr != Some(uetr)).then(|| {
-        (
-            PaymentId::Reference(reference.clone()),
-            PaymentId::Uetr(uetr),
-        )
-    })
-}
-
-/// Returns the use of `uetr`, or else of its marker, if it belongs to another version of `payment`. With
-/// `key`, the payment reserves the first of them that is unused.
+/// Returns the use of `alias`, or else of its marker, if it may belong to another version of `payment`. With
+/// `key`, the payment reserves the first of them that is unused, provided that `alias` is a UETR.
 async fn find_other_version(
     session: &Session,
     payment: &Payment,
-    (reference, uetr): (PaymentId, PaymentId),
+    own_ids: &OwnIds,
+    alias: PaymentId,
     key: Option<&SigningKey>,
 ) -> Result<Option<IdUse>> {
     let instruction = payment.get_instruction();
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
-    let marker = PaymentId::Reference(instruction.derive_marker(&uetr));
-    let is_own = |used: &IdUse| {
-        parse_original_id(&used.receipt.transaction).as_ref() == Some(&reference)
-            && instruction.matches_reservation(&used.receipt.transaction)
-    };
-    for id in [uetr, marker] {
+    let marker = PaymentId::Reference(instruction.derive_marker(&alias));
+    let reservation = own_ids.find_spelling(&alias).zip(key);
+    for (id, is_marker) in [(alias, false), (marker, true)] {
         let mut used = None;
         // A reservation would hide a use that has lapsed.
-        if key.is_none() || forgets_ids {
+        if reservation.is_none() || forgets_ids {
             let _permit = LOOKUP_PERMITS.acquire().await?;
             used = find_use(session, &payment.details, id.clone()).await?;
         }
-        let is_free = |used: &IdUse| used.is_lapsed && !used.may_be_version(instruction);
-        if let Some(key) = key.filter(|_| used.as_ref().is_none_or(is_free)) {
-            let resolution = session.submit_added_id(instruction, &id, &reference, false, key);
+        if let Some((spelling, key)) = reservation.filter(|_| used.is_none()) {
+            let resolution = session.submit_added_id(instruction, &id, spelling, false, key);
             used = convert_reservation(resolution.await?, "UETR")?.map(|receipt| IdUse {
                 receipt,
                 is_lapsed: false,
                 may_hide_use: false,
             });
         }
-        match used.filter(|used| !is_own(used)) {
-            Some(used) if used.may_be_version(instruction) => return Ok(Some(used)),
-            Some(_) => {}
-            None => break,
+        let Some(used) = used else { break };
+        if own_ids.is_own_reservation(instruction, &used.receipt.transaction) && !used.is_lapsed {
+            break;
+        }
+        // All payers share a marker, so that of another may stand for a version that could not reserve it.
+        if is_marker || used.may_be_version(instruction) {
+            return Ok(Some(used));
         }
     }
     Ok(None)
 }
 
-/// Reserves the UETR of each unsent row whose reference is a UUID, or withholds the row. A dry run only looks.
+/// Withholds each row without an outcome if an equal payment has one of its aliases, and reserves the UETRs of
+/// the rows that will be sent. A dry run only looks.
 pub async fn reserve_uuid_references(
     session: &Session,
     plan: &mut Plan,
+    messages: &[Message],
     is_dry_run: bool,
 ) -> Result<()> {
     let payers = &plan.payers;
-    let check_entry = async |entry: &mut Entry| {
-        let Some(payment) = entry.payment.as_ref().filter(|_| entry.is_unsent()) else {
+    let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
+        let Some(payment) = entry.payment.as_ref().filter(|payment| {
+            entry.is_unsent() || is_refused(entry) && session.can_read_ids(payment.details.member)
+        }) else {
             return Ok(());
         };
-        let key = (get_payer_key(payers, payment.payer).ok()).filter(|_| !is_dry_run);
-        if let Some(ids) = parse_uuid_reference(payment)
-            && let Some(used) = find_other_version(session, payment, ids, key).await?
-        {
-            let _permit = LOOKUP_PERMITS.acquire().await?;
-            // The row may have an outcome of its own.
-            let is_own = |own: &Status| own.is_final() || own.may_be_paid();
-            let own_status = look_up_payment(session, payment).await?.filter(is_own);
-            let subject = "an equal payment has its payment_id as a UETR, and may be this one";
-            entry.status = own_status.unwrap_or_else(|| {
-                create_withheld_status(&session.genesis, payment, &used, subject)
-            });
+        let key = (get_payer_key(payers, payment.payer).ok())
+            .filter(|_| entry.is_unsent() && !is_dry_run);
+        let own_ids = OwnIds::from_payment(payment.get_instruction(), instruction_id);
+        // The UETRs come last, so a row that a lookup withholds takes none from a payment that is not yet sent.
+        let mut aliases = own_ids.list_aliases();
+        aliases.sort_by_key(|alias| matches!(alias, PaymentId::Uetr(_)));
+        for alias in aliases {
+            if let Some(used) = find_other_version(session, payment, &own_ids, alias, key).await? {
+                let _permit = LOOKUP_PERMITS.acquire().await?;
+                // The row may have an outcome of its own.
+                let is_own = |own: &Status| own.is_final() || own.may_be_paid();
+                let own_status = look_up_payment(session, payment).await?.filter(is_own);
+                let subject = "an equal payment has one of its UUIDs in another field or spelling, \
+                    and may be this one";
+                entry.status = own_status.unwrap_or_else(|| {
+                    create_withheld_status(&session.genesis, payment, &used, subject)
+                });
+                break;
+            }
         }
         Ok(())
     };
-    let entries = (plan.entries.iter_mut()).filter(|entry| {
-        entry
-            .payment
-            .as_ref()
-            .and_then(parse_uuid_reference)
-            .is_some()
-    });
-    (stream::iter(entries).map(check_entry))
+    (stream::iter(plan.entries.iter_mut().zip(iter_instruction_ids(messages))).map(check_entry))
         .buffer_unordered(MAX_PAYMENTS_IN_FLIGHT)
         .try_collect()
         .await

@@ -26,11 +26,11 @@ use crate::session::{Instruction, Resolution, Session, Validity};
 
 /// A reservation that records a fact about a payer. Both fields are stored on the ledger.
 #[derive(Clone, Copy)]
-pub struct PayerMarker {
-    pub reference_kind: &'static str,
-    pub remittance: &'static [u8],
+struct PayerMarker {
+    reference_kind: &'static str,
+    remittance: &'static [u8],
     /// Set for a marker that is reserved anew on each day.
-    pub day: Option<Day>,
+    day: Option<Day>,
 }
 
 const BATCH_MARKER: PayerMarker = PayerMarker {
@@ -48,7 +48,7 @@ const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
 /// No version before 0.4.0, which began to mark payers, can use a network with this genesis version.
 const MARKED_PAYERS_GENESIS_VERSION: u32 = 4;
 /// A marker is among its payer's oldest records, so its receipt may be in an archive that is not mounted.
-pub const MARKER_READ_TIMEOUT: Duration = Duration::from_secs(3);
+const MARKER_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node serves few feed pages at a time to one member.
 const MAX_FEEDS_IN_FLIGHT: usize = 8;
 
@@ -132,7 +132,7 @@ fn create_marker_details(
 }
 
 /// Reserves `marker` for each of `payers`, at its member.
-pub async fn mark_payers(
+async fn mark_payers(
     session: &Session,
     plan: &Plan,
     payers: HashMap<AccountId, ValidatorIndex>,
@@ -172,7 +172,7 @@ async fn has_marker(
 }
 
 /// Like [`has_marker`], but returns `None` after [`MARKER_READ_TIMEOUT`] or an error.
-pub async fn try_read_marker(
+async fn try_read_marker(
     session: &Session,
     payer: (AccountId, ValidatorIndex),
     marker: PayerMarker,
@@ -182,7 +182,7 @@ pub async fn try_read_marker(
 }
 
 /// Returns those of `payers` for which `predicate` holds.
-pub async fn filter_payers<E>(
+async fn filter_payers<E>(
     payers: HashMap<AccountId, ValidatorIndex>,
     predicate: impl AsyncFn((AccountId, ValidatorIndex)) -> Result<bool, E>,
 ) -> Result<HashSet<AccountId>, E> {
@@ -228,7 +228,7 @@ async fn has_checked_feed(
 }
 
 /// Returns whether `payer` has settled a transaction whose reference satisfies `predicate`.
-pub async fn has_used_reference(
+async fn has_used_reference(
     session: &Session,
     payer: AccountId,
     predicate: fn(&Reference) -> bool,

@@ -13,7 +13,6 @@ fn a_new_transaction_settles_although_the_marker_of_its_payer_is_archived() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     let send_transaction = |cluster: &Cluster, number: u64| {
-        // A smaller file reads no marker.
         let ids = Vec::from_iter((0..30).map(|row| {
             format!("<InstrId>I-{number}-{row}</InstrId><TxId>T-{number}-{row}</TxId>")
         }));

@@ -275,7 +275,6 @@ fn an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id()
         let rows = (1..=count).map(|number| format!("ID-{number},{payer},emma,1\n"));
         format!("payment_id,payer,payee,amount\n{}", String::from_iter(rows))
     };
-    // The rows of a small file are checked directly, and a large one reads the payer's feed.
     for count in [1, 30] {
         (network
             .pay_text(&format_rows("acme", count), "")
@@ -284,7 +283,7 @@ fn an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id()
     }
     network.assert_credits(&[("emma", 29)]);
 
-    // A payer whose feed has been checked is marked by its first InstrId.
+    // An earlier file of the payer exempts no later one from the check.
     let rows = format_rows("acme2", 30).replace("ID-", "A-");
     network.pay_text(&rows, "").assert_exit(0);
     let message = create_message(&[("<InstrId>B-1</InstrId><TxId>T-1</TxId>", 1)]);
@@ -295,4 +294,33 @@ fn an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id()
         .pay_text(&rows.replace("A-", "B-"), "")
         .assert_exit(3);
     network.assert_credits(&[("emma", 60)]);
+}
+
+#[test]
+fn an_instruction_id_that_version_0_4_0_sends_after_a_large_file_is_not_paid_again() {
+    let mut network = Network::start();
+    let format_rows = |prefix: &str| {
+        let rows = (1..=30).map(|number| format!("{prefix}-{number},acme,emma,1\n"));
+        format!("payment_id,payer,payee,amount\n{}", String::from_iter(rows))
+    };
+    network.pay_text(&format_rows("A"), "").assert_exit(0);
+    let reference = derive_reference("instrid-transfer", &encode(&("B-1", create_payment(1))));
+    let kind = "transactions with a UETR or a TxId";
+    network.settle_transaction(Operation::ReserveId, &create_details(reference, &[]), kind);
+    (network.pay_text(&format_rows("B"), "").assert_exit(3))
+        .assert_contains("a version before 0.5.0");
+    network.assert_credits(&[("emma", 59)]);
+}
+
+#[test]
+fn a_uuid_that_an_earlier_version_paid_as_a_reference_is_not_paid_again_as_a_uetr() {
+    let mut network = Network::start();
+    for number in 0..4 {
+        let reference = crate::uuid_references::format_uuid(number, number as usize);
+        let details = create_details(reference.parse().ok(), &[]);
+        network.settle_transaction(create_payment(1), &details, "");
+        let rows = format!("uetr,payer,payee,amount\n{reference},acme,emma,1");
+        (network.pay_text(&rows, "").assert_exit(3)).assert_contains("may be this one");
+    }
+    network.assert_credits(&[("emma", 4)]);
 }

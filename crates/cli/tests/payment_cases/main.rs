@@ -4,6 +4,7 @@ mod added_ids;
 mod archives;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod id_model;
 mod identity;
 mod instruction_ids;
 mod lapsed_ids;

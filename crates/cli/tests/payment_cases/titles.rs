@@ -83,9 +83,19 @@ fn an_ignored_column_tells_the_files_of_two_months_apart() {
         pay_rows(rows).assert_exit(0);
     }
     (pay_rows(&january.replace("January", "February")).assert_exit(3)).assert_contains("0 settled");
-    // Earlier versions recorded no ignored cells, as this one does for a file without any.
-    for rows in [",C,acme,emma,4,", "1,C,acme,emma,4,January"] {
-        pay_rows(rows).assert_exit(0);
-    }
-    network.assert_credits(&[("emma", 7)]);
+    network.assert_credits(&[("emma", 3)]);
+}
+
+/// Earlier versions recorded no ignored cells, as this one does for a file whose ignored cells are empty.
+#[test]
+fn a_file_with_a_comment_is_not_settled_by_one_without() {
+    let mut network = Network::start();
+    let pay_row = |comment: &str| {
+        let text = format!("payment_id,payer,payee,amount,comment\nA,acme,emma,1,{comment}");
+        network.pay_text(&text, "")
+    };
+    pay_row("").assert_exit(0);
+    (pay_row("February").assert_exit(3)).assert_contains("without its ignored columns");
+    pay_row("").assert_exit(0);
+    network.assert_credits(&[("emma", 1)]);
 }

@@ -1,6 +1,66 @@
-//! A UUID that moves between the columns `uetr` and `payment_id`.
+//! A UUID that moves between fields and spellings.
 
 use crate::{Network, create_uetr};
+
+pub const SPELLING_COUNT: usize = 7;
+
+/// Returns the UETR with `number` in one of the spellings that the column `uetr` accepts.
+pub fn format_uuid(number: u64, spelling_index: usize) -> String {
+    let uetr = create_uetr(number);
+    let spellings: [_; SPELLING_COUNT] = [
+        uetr.clone(),
+        uetr.replace('-', ""),
+        uetr.to_uppercase(),
+        uetr.replace('-', "").to_uppercase(),
+        uetr.replacen('a', "A", 1),
+        format!("{{{uetr}}}"),
+        format!("urn:uuid:{uetr}"),
+    ];
+    spellings[spelling_index].clone()
+}
+
+impl Network {
+    /// Pays `amount` under the batch id `uuids`. The row has those of the two ids that are not empty.
+    fn pay_uuid_row(&self, amount: u64, uetr: &str, payment_id: &str) -> crate::harness::Output {
+        let cells = [("uetr", uetr), ("payment_id", payment_id)].into_iter();
+        let (headings, ids): (Vec<_>, Vec<_>) = cells.filter(|(_, id)| !id.is_empty()).unzip();
+        let (headings, ids, today) = (headings.join(","), ids.join(","), self.devnet.get_today());
+        self.pay_text(
+            &format!("payer,payee,amount,{headings}\nacme,emma,{amount},{ids}"),
+            &format!("--batch-id uuids --business-date {today}"),
+        )
+    }
+}
+
+#[test]
+fn a_uuid_is_paid_once_in_any_spelling() {
+    let mut network = Network::start();
+    for spelling_index in 0..SPELLING_COUNT {
+        let [first, second] =
+            [0, 1].map(|offset| format_uuid(2 * spelling_index as u64 + offset, spelling_index));
+        network.pay_uuid_row(1, &first, "").assert_exit(0);
+        network.pay_uuid_row(1, "", &first).assert_exit(3);
+        network.pay_uuid_row(1, "", &second).assert_exit(0);
+        network.pay_uuid_row(1, &second, "").assert_exit(3);
+        // A resending that keeps the reference and adds it as the UETR is the same payment.
+        network.pay_uuid_row(1, &second, &second).assert_exit(0);
+        network.assert_credits(&[("emma", 2)]);
+    }
+}
+
+#[test]
+fn a_row_with_a_used_id_has_its_uuid_checked_and_reserved() {
+    let mut network = Network::start_with_retention();
+    let [first, added, shared] = [1, 2, 3].map(create_uetr);
+    for payment_id in ["", &added] {
+        network.pay_uuid_row(1, &first, payment_id).assert_exit(0);
+    }
+    network.pay_uuid_row(1, &added, "").assert_exit(3);
+    network.pay_uuid_row(20, &shared, "").assert_exit(0);
+    network.pay_uuid_row(30, "", &shared).assert_exit(0);
+    (network.pay_uuid_row(20, "", &shared).assert_exit(3)).assert_contains("may be this one");
+    network.assert_credits(&[("emma", 51)]);
+}
 
 #[test]
 fn a_uuid_is_paid_once_under_either_heading() {

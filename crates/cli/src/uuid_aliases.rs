@@ -1,0 +1,141 @@
+//! The claims under which one UUID can be paid.
+//!
+//! A UETR and each spelling of it as a reference are different claims, and one id for the sender. So a payment
+//! looks up the *aliases* of each of its UUIDs: the UETR, and the references in the four common spellings. A
+//! UUID that those lookups would miss is reserved as a UETR before its payment is sent.
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use vatrena_keys::SigningKey;
+use vatrena_types::{PaymentId, Reference, SettlementReceipt, Transaction, Uetr};
+
+use crate::added_ids::{AddedIds, parse_original_id};
+use crate::payment_versions::IdState;
+use crate::session::{Instruction, Session};
+
+/// Returns the UUID that `id` is or spells.
+pub fn parse_uuid(id: &PaymentId) -> Option<Uetr> {
+    match id {
+        PaymentId::Uetr(uetr) => Some(*uetr),
+        PaymentId::Reference(reference) => Uetr::parse_input(reference.as_str()).ok(),
+    }
+}
+
+/// Returns `uuid` as a reference with and without hyphens, in lower and in upper case.
+fn list_common_spellings(uuid: Uetr) -> [PaymentId; 4] {
+    let (hyphenated, digits) = (uuid.to_string(), uuid.to_string().replace('-', ""));
+    let texts = [
+        hyphenated.to_uppercase(),
+        digits.to_uppercase(),
+        hyphenated,
+        digits,
+    ];
+    texts.map(|text| PaymentId::Reference(text.parse().expect("a UUID is short ASCII")))
+}
+
+/// The UETR and the reference of a payment, and its `InstrId`.
+pub struct OwnIds {
+    ids: Vec<PaymentId>,
+    /// The number of leading `ids` that the payment claims, which the `InstrId` is not among.
+    claim_count: usize,
+}
+
+impl OwnIds {
+    pub fn from_payment(payment: Instruction, instruction_id: Option<Reference>) -> Self {
+        let mut ids = Vec::from_iter(payment.iter_ids());
+        let claim_count = ids.len();
+        ids.extend((instruction_id.map(PaymentId::Reference)).filter(|id| !ids.contains(id)));
+        Self { ids, claim_count }
+    }
+
+    /// Returns the aliases of the UUIDs, except for the ids themselves.
+    pub fn list_aliases(&self) -> Vec<PaymentId> {
+        let mut aliases = Vec::new();
+        for uuid in self.ids.iter().filter_map(parse_uuid) {
+            for alias in std::iter::once(PaymentId::Uetr(uuid)).chain(list_common_spellings(uuid)) {
+                if !self.ids.contains(&alias) && !aliases.contains(&alias) {
+                    aliases.push(alias);
+                }
+            }
+        }
+        aliases
+    }
+
+    /// Returns the id that spells `alias`, if `alias` is a UETR.
+    pub fn find_spelling(&self, alias: &PaymentId) -> Option<&PaymentId> {
+        (self.ids.iter()).find(|id| parse_uuid(id).map(PaymentId::Uetr).as_ref() == Some(alias))
+    }
+
+    /// Returns the reservation of each UUID that is not claimed as an alias, and so is found by no lookup.
+    pub fn list_reservations(&self) -> Vec<AddedIds> {
+        let (claims, mut reservations) = (&self.ids[..self.claim_count], Vec::new());
+        for id in &self.ids {
+            if let Some(uuid) = parse_uuid(id)
+                && !claims.contains(&PaymentId::Uetr(uuid))
+                && !(list_common_spellings(uuid).iter()).any(|spelling| claims.contains(spelling))
+            {
+                reservations.push(AddedIds {
+                    original_id: id.clone(),
+                    ids: vec![PaymentId::Uetr(uuid)],
+                });
+            }
+        }
+        reservations
+    }
+
+    /// Returns whether `transaction` reserves an id for the transfer of `payment`, and names one of these ids
+    /// as the original. The use of that id then decides whether `payment` is sent.
+    pub fn is_own_reservation(&self, payment: Instruction, transaction: &Transaction) -> bool {
+        parse_original_id(transaction).is_some_and(|id| self.ids.contains(&id))
+            && payment.matches_reservation(transaction)
+    }
+}
+
+impl Session {
+    /// Returns a receipt under an alias of `payment`, or under its marker, that may be that of another version.
+    pub async fn find_alias_version(
+        &self,
+        payment: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<Option<SettlementReceipt>> {
+        let own_ids = OwnIds::from_payment(payment, None);
+        let forgets_ids = !self.genesis.parameters.id_retention_days.is_unlimited();
+        let is_other = |receipt: &SettlementReceipt| {
+            !own_ids.is_own_reservation(payment, &receipt.transaction)
+        };
+        let find_version = async |alias: PaymentId| {
+            let marker = PaymentId::Reference(payment.derive_marker(&alias));
+            match self.find_id_state(payment, alias, key).await? {
+                IdState::Used(receipt)
+                    if payment.may_be_version(&receipt.transaction, receipt.proof.outcome) =>
+                {
+                    anyhow::Ok(Some(*receipt).filter(is_other))
+                }
+                // Only on a network that forgets ids can a marker outlast the other use of its id.
+                IdState::Unused if !forgets_ids => Ok(None),
+                _ => {
+                    let state = self.find_id_state(payment, marker, key).await?;
+                    Ok(state.into_receipt().filter(is_other))
+                }
+            }
+        };
+        let versions = try_join_all(own_ids.list_aliases().into_iter().map(find_version)).await?;
+        Ok(versions.into_iter().flatten().next())
+    }
+
+    /// Reserves the reference of `payment` as a UETR, if it is a UUID in an uncommon spelling.
+    pub async fn reserve_uncommon_uuid(
+        &self,
+        payment: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<()> {
+        // The submission reports an invalid date.
+        if (payment.details).is_some_and(|details| self.select_business_date(details).is_err()) {
+            return Ok(());
+        }
+        for added_ids in OwnIds::from_payment(payment, None).list_reservations() {
+            (self.reserve_added_ids(payment, &added_ids, false, key)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,264 @@
+//! Sends seeded random versions of payments, whose ids move between all fields, spellings and commands, and
+//! checks each result against the invariant in `docs/payment-files.md`. The model shares no code with the product.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::resending::create_message;
+use crate::retention::RETENTION_DAYS;
+use crate::uuid_references::{SPELLING_COUNT, format_uuid};
+use crate::{Network, create_uetr};
+use Interface::{Command, Csv, Pacs008};
+
+/// Each case has its own ids and its own two amounts, so the cases share each file.
+const CASE_COUNT: u64 = 200;
+/// Only these cases take part in a step of `vatrena pay`, which needs a process for each.
+const COMMAND_CASE_COUNT: u64 = 30;
+/// The id values below this one are UUIDs, and the others are plain text.
+const UUID_COUNT: u64 = 2;
+const VALUE_COUNT: u64 = 4;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Interface {
+    Pacs008,
+    Csv,
+    Command,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Report {
+    Paid,
+    /// Settled in an earlier step, or withheld.
+    NotPaidAgain,
+    Rejected,
+}
+
+#[derive(Debug)]
+struct Version {
+    interface: Interface,
+    day: u16,
+    amount: u64,
+    /// The values of the UETR, the reference and the `InstrId`, and the texts that spell them.
+    values: [Option<u64>; 3],
+    texts: [Option<String>; 3],
+}
+
+impl Version {
+    fn generate_version(
+        generator: &mut StdRng,
+        case_index: u64,
+        (interface, day): (Interface, u16),
+        forgets_ids: bool,
+    ) -> Self {
+        let values = loop {
+            let values @ [uetr, reference, instruction_id] = [
+                (UUID_COUNT, true),
+                (VALUE_COUNT, true),
+                (VALUE_COUNT, interface == Pacs008),
+            ]
+            .map(|(value_count, has_field)| {
+                (has_field && generator.random_bool(0.6))
+                    .then(|| generator.random_range(0..value_count))
+            });
+            // A network that forgets ids pays no transaction with only an `InstrId`.
+            if uetr.or(reference).is_some() || instruction_id.is_some() && !forgets_ids {
+                break values;
+            }
+        };
+        let texts = std::array::from_fn(|field_index| {
+            let number = VALUE_COUNT * case_index + values[field_index]?;
+            Some(match (field_index, number % VALUE_COUNT < UUID_COUNT) {
+                (0, _) => create_uetr(number),
+                (_, true) => format_uuid(number, generator.random_range(0..SPELLING_COUNT)),
+                (_, false) => format!("ID-{number}"),
+            })
+        });
+        Self {
+            interface,
+            day,
+            amount: 2 * case_index + [1, 1, 2].choose(generator).unwrap(),
+            values,
+            texts,
+        }
+    }
+
+    fn shares_id(&self, other: &Self) -> bool {
+        (self.values.iter()).any(|value| value.is_some() && other.values.contains(value))
+    }
+
+    /// Only files write and read the markers that outlast the ledger's range of dates.
+    fn is_retained(&self, later: &Self) -> bool {
+        let has_command = [self.interface, later.interface].contains(&Command);
+        later.day - self.day <= (RETENTION_DAYS + 1) * if has_command { 1 } else { 2 }
+    }
+
+    fn join_ids(&self, names: [&str; 3], format_id: fn(&str, &str) -> String) -> String {
+        (names.into_iter().zip(&self.texts))
+            .filter_map(|(name, text)| Some(format_id(name, text.as_ref()?)))
+            .collect()
+    }
+}
+
+fn send_message(network: &Network, versions: &[Version]) -> Vec<Report> {
+    let ids = Vec::from_iter(versions.iter().map(|version| {
+        version.join_ids(["UETR", "TxId", "InstrId"], |name, id| {
+            format!("<{name}>{id}</{name}>")
+        })
+    }));
+    let amounts = versions.iter().map(|version| version.amount);
+    let message = create_message(&Vec::from_iter(ids.iter().map(String::as_str).zip(amounts)));
+    let today = network.devnet.get_today().to_string();
+    network.pay_text(&message.replace("2024-01-08", &today), "");
+    let parse_status = |text: &str| match &text[..4] {
+        "ACSC" if !text.contains("<AddtlInf>") => Report::Paid,
+        "RJCT" => Report::Rejected,
+        status => {
+            assert!(status == "ACSC" || text.contains("AM05"), "{text}");
+            Report::NotPaidAgain
+        }
+    };
+    let report = network.devnet.read_file("report");
+    report.split("<TxSts>").skip(1).map(parse_status).collect()
+}
+
+/// Sends one file for the rows with a `payment_id`, and one for the others. Each step has the same batch ids,
+/// so that an equal row is settled, and its added ids are confirmed.
+fn send_rows(network: &Network, versions: &[Version]) -> Vec<Report> {
+    let today = network.devnet.get_today();
+    let mut reports = [false, true].map(|has_reference| {
+        let versions =
+            (versions.iter()).filter(|version| version.texts[1].is_some() == has_reference);
+        let rows = String::from_iter(versions.map(|Version { amount, texts, .. }| {
+            let uetr = texts[0].as_deref().unwrap_or_default();
+            let reference = String::from_iter(texts[1].iter().map(|id| format!(",{id}")));
+            format!("acme,emma,{amount},{uetr}{reference}\n")
+        }));
+        let heading = if has_reference { ",payment_id" } else { "" };
+        let output = network.pay_text(
+            &format!("payer,payee,amount,uetr{heading}\n{rows}"),
+            &format!("--batch-id model --business-date {today}"),
+        );
+        assert!(matches!(output.exit_code, Some(0 | 3)), "{}", output.stderr);
+        let report = network.devnet.read_file("report");
+        let mut reader = csv::Reader::from_reader(report.as_bytes());
+        let headings = reader.headers().unwrap();
+        let repeated_index = headings.iter().position(|name| name == "repeated").unwrap();
+        let parse_status = |record: csv::StringRecord| match &record[1] {
+            "settled" if &record[repeated_index] != "true" => Report::Paid,
+            "duplicate" if record[2].contains("needs a new id") => Report::Rejected,
+            status => {
+                assert!(["settled", "duplicate"].contains(&status), "{record:?}");
+                Report::NotPaidAgain
+            }
+        };
+        Vec::from_iter(reader.records().map(Result::unwrap).map(parse_status)).into_iter()
+    });
+    (versions.iter())
+        .filter_map(|version| reports[usize::from(version.texts[1].is_some())].next())
+        .collect()
+}
+
+fn send_command(network: &Network, version: &Version) -> Report {
+    let output = network.devnet.run_command(&format!(
+        "pay --from acme --to emma --json --business-date {} --amount {}{}",
+        network.devnet.get_today(),
+        version.amount,
+        version.join_ids(["uetr", "reference", ""], |name, id| format!(
+            " --{name} {id}"
+        )),
+    ));
+    match output.exit_code {
+        Some(0) if output.stdout.contains("\"repeated\":true") => Report::NotPaidAgain,
+        Some(0) => Report::Paid,
+        Some(3) => Report::Rejected,
+        _ => {
+            output.assert_exit(4).assert_contains("under new ids");
+            Report::NotPaidAgain
+        }
+    }
+}
+
+/// Returns the part of the invariant that `report` for `version` breaks after `history`.
+fn find_violation(
+    history: &[(Version, Report)],
+    version: &Version,
+    report: Report,
+) -> Option<&'static str> {
+    let mut related = (history.iter()).filter(|(earlier, _)| earlier.shares_id(version));
+    let is_new = related.clone().next().is_none();
+    let has_equal_version = related.any(|(earlier, report)| {
+        *report != Report::Rejected
+            && earlier.amount == version.amount
+            && earlier.is_retained(version)
+    });
+    match report {
+        Report::Paid => has_equal_version.then_some("paid after a paid or withheld version"),
+        Report::Rejected if has_equal_version => Some("rejected after a paid or withheld version"),
+        _ => is_new.then_some("a new payment was not paid"),
+    }
+}
+
+/// Runs `steps`, each of which has an interface and the number of its day.
+fn check_invariant(mut network: Network, seed: u64, steps: &[(Interface, u16)]) {
+    let seed = std::env::var("VATRENA_ID_MODEL_SEED").map_or(seed, |text| text.parse().unwrap());
+    (network.devnet.run_command("issue acme --amount 1000000")).assert_exit(0);
+    let (mut generator, mut today) = (StdRng::seed_from_u64(seed), 0);
+    let forgets_ids = steps.iter().any(|&(_, day)| day > 0);
+    let mut histories = Vec::from_iter((0..CASE_COUNT).map(|_| Vec::new()));
+    let mut violation_count = 0;
+    for &step @ (interface, day) in steps {
+        if day > today {
+            network.devnet.advance_days(day - today);
+            today = day;
+        }
+        let case_count = match interface {
+            Command => COMMAND_CASE_COUNT,
+            Pacs008 | Csv => CASE_COUNT,
+        };
+        let versions = Vec::from_iter((0..case_count).map(|case_index| {
+            Version::generate_version(&mut generator, case_index, step, forgets_ids)
+        }));
+        let reports = match interface {
+            Pacs008 => send_message(&network, &versions),
+            Csv => send_rows(&network, &versions),
+            Command => Vec::from_iter(versions.iter().map(|own| send_command(&network, own))),
+        };
+        assert_eq!(reports.len(), versions.len());
+        let mut credit = 0;
+        for ((version, report), history) in versions.into_iter().zip(reports).zip(&mut histories) {
+            credit += u64::from(report == Report::Paid) * version.amount;
+            let violation = find_violation(history, &version, report);
+            history.push((version, report));
+            if let Some(violation) = violation {
+                println!("{violation}:");
+                history.iter().for_each(|entry| println!("  {entry:?}"));
+                violation_count += 1;
+            }
+        }
+        network.assert_credits(&[("emma", credit)]);
+    }
+    assert_eq!(violation_count, 0, "violations with the seed {seed}");
+}
+
+#[test]
+fn no_move_of_an_id_pays_or_rejects_a_paid_transfer() {
+    let interfaces = [Command, Pacs008, Csv, Command, Pacs008, Csv, Pacs008];
+    let steps = interfaces.map(|interface| (interface, 0));
+    check_invariant(Network::start(), 1, &steps);
+}
+
+#[test]
+fn no_move_of_an_id_pays_or_rejects_a_paid_transfer_within_the_retention() {
+    let steps = [
+        (Command, 0),
+        (Csv, 0),
+        (Pacs008, 0),
+        (Command, 1),
+        (Csv, RETENTION_DAYS + 1),
+        (Pacs008, RETENTION_DAYS + 2),
+        (Csv, RETENTION_DAYS + 2),
+        (Pacs008, 2 * RETENTION_DAYS + 2),
+    ];
+    check_invariant(Network::start_with_retention(), 2, &steps);
+}
