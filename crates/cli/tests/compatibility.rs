@@ -70,6 +70,14 @@ fn old_receipts_verify() {
         ("0.4.0", "settlement", settlement),
         ("0.4.0", "rejection", rejection),
         ("0.4.0", "details", "settled: alice pays 10.00 EUR to carol"),
+        (
+            "0.5.0",
+            "commit",
+            "does not prove the outcome: alice pays 1.00 EUR",
+        ),
+        ("0.5.0", "settlement", settlement),
+        ("0.5.0", "rejection", rejection),
+        ("0.5.0", "details", "settled: alice pays 10.00 EUR to carol"),
     ] {
         let arguments = format!("verify --genesis genesis.toml {name}.receipt");
         run_command(&get_fixture_directory(version), &arguments)
@@ -85,6 +93,7 @@ fn old_data_directories_pass_the_audit() {
         ("0.2.0", "11 transactions (10 settled)"),
         ("0.3.0", "12 transactions (10 settled)"),
         ("0.4.0", "(11 settled)"),
+        ("0.5.0", "(11 settled)"),
     ] {
         let directory = extract_network(version);
         for index in 0..VALIDATOR_COUNT {
@@ -162,6 +171,11 @@ fn network_of_0_3_0_resumes_without_rebuilding_anything() {
 #[test]
 fn network_of_0_4_0_resumes_without_rebuilding_anything() {
     assert_network_resumes("0.4.0");
+}
+
+#[test]
+fn network_of_0_5_0_resumes_without_rebuilding_anything() {
+    assert_network_resumes("0.5.0");
 }
 
 #[test]
