@@ -153,9 +153,7 @@ pub async fn pay_rows(
         "the file names banks, which cannot be checked until the network has a directory of \
          routing ids (vatrena member approve); nothing was sent"
     );
-    // The batch id stands for the ids of rows without any, and stays bound for as long as lookups find it.
-    let uses_markers = forgets_ids && !matches!(scheme, Scheme::Batch(_));
-    if uses_markers {
+    if forgets_ids {
         transfer_markers::withhold_marked_rows(session, &mut plan.entries, &file.messages).await?;
     }
     uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, is_dry_run)
@@ -177,7 +175,7 @@ pub async fn pay_rows(
     }
     lookups::withhold_rejections(session, &mut plan.entries).await;
     if !is_dry_run {
-        if uses_markers {
+        if forgets_ids {
             transfer_markers::mark_paid_rows(session, &mut plan, &file.messages).await;
         }
         send::reserve_added_ids(session, &mut plan, &file.messages).await;

@@ -133,3 +133,19 @@ fn a_withheld_resending_does_not_hide_the_payment_from_lookups() {
     network.devnet.run_command(&arguments).assert_exit(4);
     network.assert_credits(&[("emma", 1)]);
 }
+
+#[test]
+fn a_late_rerun_that_renews_a_batch_id_also_renews_its_rows() {
+    let mut network = Network::start_with_retention();
+    for (day_count, exit_code) in [(0, 0), (RETENTION_DAYS + 2, 3), (RETENTION_DAYS + 2, 3)] {
+        if day_count > 0 {
+            network.devnet.advance_days(day_count);
+        }
+        let options = format!(
+            "--batch-id late --business-date {}",
+            network.devnet.get_today()
+        );
+        (network.pay_text("payer,payee,amount\nacme,emma,1", &options)).assert_exit(exit_code);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
