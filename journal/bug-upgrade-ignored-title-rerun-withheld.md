@@ -10,6 +10,6 @@
 
 **Fix of the attainable part.** The reason called it another file, and only advised new ids, which pay again. It names the missing title, and the rerun without the title that reports the rows as settled.
 
-**Test.** `a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it` in `crates/cli/tests/payment_cases`.
+**Test.** `a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it` in `crates/cli/tests/payment_cases`. There, `a_file_that_version_0_4_0_paid_with_an_ignored_title_is_settled_in_a_rerun` is expected to fail. The two have the same input, and stand for the two histories.
 
 **Cost.** None.

@@ -101,3 +101,14 @@ def test_a_payer_whose_name_is_verbatim_pays_with_an_id(devnet: Path, binary: st
             details=PaymentDetails(0, reference="INV-1"),
         )
         assert settlement.is_settled
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-python-moved-uuid-paid-twice.md"
+)
+def test_a_uetr_is_not_paid_again_as_a_reference(binary: str, tmp_path: Path) -> None:
+    with run_devnet(binary, tmp_path, 1, ()), Client(tmp_path / "genesis.toml") as client:
+        uetr = uuid.uuid4()
+        assert send_payment(client, tmp_path, "alice", PaymentDetails(0, uetr=uetr)).is_settled
+        with pytest.raises(OutcomeUnknownError):
+            send_payment(client, tmp_path, "alice", PaymentDetails(0, reference=str(uetr)))

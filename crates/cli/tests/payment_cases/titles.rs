@@ -99,3 +99,21 @@ fn a_file_with_a_comment_is_not_settled_by_one_without() {
     pay_row("").assert_exit(0);
     network.assert_credits(&[("emma", 1)]);
 }
+
+/// Open bug: see `journal/bug-upgrade-ignored-title-rerun-withheld.md`. The first run records the same details
+/// as version 0.4.0 does for the titled file.
+#[test]
+#[should_panic(expected = "the exit code of the rerun with its title")]
+fn a_file_that_version_0_4_0_paid_with_an_ignored_title_is_settled_in_a_rerun() {
+    let network = Network::start();
+    network.pay_text(ROWS_WITH_IDS, "").assert_exit(0);
+    let output = network.pay_text(
+        &format!("Monthly allowances\n{ROWS_WITH_IDS}"),
+        "--ignore-title",
+    );
+    assert_eq!(
+        output.exit_code,
+        Some(0),
+        "the exit code of the rerun with its title"
+    );
+}
