@@ -9,6 +9,8 @@ at times twice in a row, and a `lookup` there takes 15 to 22 s instead of 2. At 
 One requester gets 512 slots, and a node relays all requests of a follower as one requester. The attempt that could succeed is then dropped, as are the absences of that follower's other clients.
 The test shows the exhaustion in one collector; the finder's network was not instrumented.
 
-**Open.** No fix was attempted, for lack of time. A later attempt could take the slot of its nonce's earlier one, but it must not cancel an attempt whose signatures are in flight.
+**Fix.** Up to 10 attempts with one nonce share a slot. Replacing the earlier attempt instead could cancel one whose signatures are in flight. The finder's network was not run again.
 
-**Test.** `head_attempts_of_a_follower_leave_capacity_for_its_absences` in `crates/replica/src/assertions/tests.rs` is expected to fail.
+**Tests.** `head_attempts_of_a_follower_leave_capacity_for_its_absences` and `attempts_with_one_nonce_are_bounded_and_release_their_slots` in `crates/replica/src/assertions/tests.rs`.
+
+**Cost.** A follower can keep 10,240 rounds open at its upstream instead of 1,024, and so take half of that node's capacity at a witness instead of a quarter.

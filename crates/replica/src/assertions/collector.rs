@@ -14,7 +14,7 @@ use vatrena_types::{
 
 use super::{
     MAX_FOLLOWER_REQUESTS, MAX_MESSAGE_ITEMS, Message, Query, REQUEST_TIMEOUT, Request,
-    SEND_INTERVAL, quota::RequestQuota,
+    SEND_INTERVAL, quota::FollowerQuota,
 };
 use crate::{Peer, Role};
 
@@ -58,7 +58,7 @@ pub struct Collector<R> {
     /// The rounds in order of expiry. Those that have ended remain until then.
     expiries: VecDeque<(Duration, Digest)>,
     /// For each peer, the uncertified rounds in which it is a follower.
-    quotas: Vec<RequestQuota>,
+    quotas: Vec<FollowerQuota>,
     unsent_requests: Vec<Request>,
     next_send_at: Duration,
     actions: VecDeque<Action<R>>,
@@ -84,7 +84,7 @@ impl<R> Collector<R> {
             quotas: Vec::from_iter(
                 peers
                     .iter()
-                    .map(|_| RequestQuota::new(MAX_FOLLOWER_REQUESTS)),
+                    .map(|_| FollowerQuota::new(MAX_FOLLOWER_REQUESTS)),
             ),
             unsent_requests: Vec::new(),
             next_send_at: Duration::ZERO,
@@ -201,13 +201,13 @@ impl<R> Collector<R> {
 
     fn add_follower(&mut self, now: Duration, peer: PeerIndex, request: Request) {
         let Request { requester, query } = request;
-        if !self.quotas[peer].has_slot(requester) {
+        if !self.quotas[peer].has_slot(requester, &query) {
             return;
         }
         // A follower could otherwise take a share for each member that it names.
         let request = Request {
             requester: ValidatorIndex::from_usize(peer.0),
-            query,
+            query: query.clone(),
         };
         let (digest, round) = self.open_round(now, request);
         let is_new = round.followers.iter().all(|(other, _)| *other != peer);
@@ -222,7 +222,7 @@ impl<R> Collector<R> {
             let payload = encode_certificate(digest, certificate);
             self.actions.push_back(Action::Send(peer, payload));
         } else if is_new {
-            self.quotas[peer].acquire_slot(requester);
+            self.quotas[peer].acquire_slot(requester, &query);
         }
     }
 
@@ -292,7 +292,7 @@ impl<R> Collector<R> {
         }
         if !matches!(round.state, RoundState::Certified(_)) {
             for &(peer, requester) in &round.followers {
-                self.quotas[peer].release_slot(requester);
+                self.quotas[peer].release_slot(requester, &round.query);
             }
         }
         round

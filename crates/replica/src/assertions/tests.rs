@@ -417,7 +417,6 @@ fn certificate_of_a_head_answers_the_other_attempts_with_its_nonce() {
 }
 
 #[test]
-#[should_panic(expected = "earlier head attempts have exhausted the follower's quota")]
 fn head_attempts_of_a_follower_leave_capacity_for_its_absences() {
     let network = TestNetwork::new(VALIDATOR_COUNT);
     let mut collector = create_collector(&network, Role::Follower);
@@ -435,5 +434,37 @@ fn head_attempts_of_a_follower_leave_capacity_for_its_absences() {
         drain_actions(&mut collector, later).0,
         [0, 1],
         "earlier head attempts have exhausted the follower's quota"
+    );
+}
+
+#[test]
+fn attempts_with_one_nonce_are_bounded_and_release_their_slots() {
+    // One requester gets half of the capacity.
+    let mut quota = quota::FollowerQuota::new(4);
+    let Request { requester, query } = create_head_request(1, 1).0;
+    for _ in 0..2 {
+        for _ in 0..2 * quota::HEAD_ATTEMPTS_PER_SLOT {
+            assert!(quota.has_slot(requester, &query));
+            quota.acquire_slot(requester, &query);
+        }
+        assert!(!quota.has_slot(requester, &query));
+        for _ in 0..2 * quota::HEAD_ATTEMPTS_PER_SLOT {
+            quota.release_slot(requester, &query);
+        }
+    }
+}
+
+/// Open bug: see `journal/bug-read-misses-newest-block.md`.
+#[test]
+#[should_panic(expected = "a correct validator signs a head below a finalized block")]
+fn head_is_not_signed_while_the_finality_of_a_later_block_is_in_flight() {
+    // Another validator has finalized height 6 before the request, which this one learns 1 ms after it.
+    let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+    push_request(&mut queue, 0, create_head_request(5, 1).0, 5);
+    let later = START + Duration::from_millis(1);
+    queue.release_requests(later, create_progress(6));
+    assert!(
+        drain_heights(&mut queue, later).is_empty(),
+        "a correct validator signs a head below a finalized block"
     );
 }
