@@ -1,4 +1,4 @@
-# A refused transaction is reported as `RJCT` while an earlier attempt is valid
+# A refused transaction was reported as `RJCT` while an earlier attempt was valid
 
 **Found by** a model that wrote none of the code.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A refused transaction is `RJCT` if its ids are unused. That is true when it is read, and not final.
 
-**Open.** A delayed attempt leaves nothing on the ledger, and [a local record of attempts](bug-retry-expired-then-settles.md) misses other machines and killed runs. Only a cancellation makes the rejection final.
-That consumes the ids, so the corrected message could not be sent under them, as the manual promises and as a sender needs for one wrong `CtrlSum` or date. Reporting every refusal as `PDNG` would leave invalid transactions without an end.
-Finish a run that ended as unknown before sending another version of its file.
+**Fix.** A pacs.008 transaction is sent only once each of its ids has a marker on the ledger. A refused transaction with an id that is marked and unused is withheld (`PDNG`). A valid version under the same ids gives it an outcome.
+[A local record of attempts](bug-retry-expired-then-settles.md) misses other machines and killed runs. A cancellation would consume the ids, which the corrected message needs.
 
-**Test.** `a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid` in `crates/cli/tests/payment_cases` is expected to fail.
+**Still open.** CSV files, `vatrena pay`, the libraries and earlier versions write no marker. Their delayed attempt can still settle after a refused message with its id was reported as `RJCT`.
+
+**Tests.** `a_transaction_is_sent_after_the_markers_of_its_ids` and `a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid` in `crates/cli/tests/payment_cases`.
+`a_refused_transaction_is_not_rejected_while_an_unmarked_attempt_is_valid` is expected to fail.
+
+**Cost.** One `ReserveId` per `UETR` and `TxId`, so up to two further transactions and index entries per payment, and one further settlement before it is sent.

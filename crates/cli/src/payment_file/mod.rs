@@ -4,6 +4,7 @@
 //! reports. It keeps no local state. The ledger executes each identity at most once, and answers a
 //! repetition with the first receipt. Reads decide only which rows to withhold.
 
+mod attempt_markers;
 mod first_outcomes;
 mod identity;
 mod instruction_holders;
@@ -105,6 +106,7 @@ pub async fn pay_rows(
             identities?
         }
     };
+    let pending_ids = attempt_markers::find_pending_ids(session, &plan.entries).await?;
     if !session.genesis.has_only_checked_ids() && !is_unpaid_before_upgrade {
         lookups::find_by_substitute_id(session, &mut plan.entries, &file.messages).await?;
     }
@@ -171,9 +173,10 @@ pub async fn pay_rows(
                 payment.details.creditor_agent = session.find_settling_agent(payment.payee).await?;
             }
         }
-        send::send_payments(session, &mut plan).await?;
+        send::send_payments(session, &mut plan, !is_csv).await?;
     }
     lookups::withhold_rejections(session, &mut plan.entries).await;
+    attempt_markers::withhold_pending_rows(&mut plan.entries, pending_ids);
     if !is_dry_run {
         if forgets_ids {
             transfer_markers::mark_paid_rows(session, &mut plan, &file.messages).await;

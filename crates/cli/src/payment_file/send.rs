@@ -11,13 +11,14 @@ use vatrena_node::signals::StopSignals;
 use vatrena_payment_file::Message;
 use vatrena_types::{PaymentId, Reference, encode};
 
+use super::attempt_markers::mark_attempt;
 use super::lookups::{find_use, look_up_payment};
 use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use crate::added_ids::AddedIds;
 use crate::output::{create_progress_bar, print_diagnostic};
-use crate::session::{Resolution, Session, Validity};
+use crate::session::{Resolution, Session};
 use crate::uuid_aliases::OwnIds;
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may
@@ -30,8 +31,13 @@ pub static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_READS_IN_FLIGHT)
 /// Sends every payment that has no status yet, and records what became of it.
 ///
 /// After a payment without an outcome nothing more is started, as each would wait for its own
-/// timeout. SIGINT or SIGTERM ends the waiting too.
-pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()> {
+/// timeout. SIGINT or SIGTERM ends the waiting too. With `marks_attempts`, a payment waits for its
+/// [markers](super::attempt_markers).
+pub async fn send_payments(
+    session: &Arc<Session>,
+    plan: &mut Plan,
+    marks_attempts: bool,
+) -> Result<()> {
     let Plan {
         entries, payers, ..
     } = plan;
@@ -58,11 +64,15 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
             && let Some(index) = indexes.next()
         {
             let (_, payment, key, status) = &mut queue[index];
-            let expires_at_ms = session.compute_default_expiry_ms()?;
             **status = Status::Unknown;
             let payload_bytes = payment.remittance.len() + encode(&payment.details).len();
             bytes_in_flight += payload_bytes;
-            let result = send_payment(session.clone(), payment.clone(), key.clone(), expires_at_ms);
+            let result = send_payment(
+                session.clone(),
+                payment.clone(),
+                key.clone(),
+                marks_attempts,
+            );
             tasks.spawn(async move { (index, payload_bytes, result.await) });
         }
         let (index, payload_bytes, result) = tokio::select! {
@@ -212,14 +222,14 @@ async fn send_payment(
     session: Arc<Session>,
     payment: Payment,
     key: SigningKey,
-    expires_at_ms: u64,
+    marks_attempt: bool,
 ) -> Result<Status, (Status, String)> {
     let (instruction, sequence) = (payment.get_instruction(), payment.sequence.unwrap_or(0));
-    let validity = Validity {
-        expires_at_ms,
-        is_deadline: false,
-    };
-    let resolution = (session.submit_with_deadline(instruction, sequence, &key, validity)).await;
+    if marks_attempt {
+        (mark_attempt(&session, &payment, &key).await)
+            .map_err(|error| (Status::NotSent, format!("{error:#}")))?;
+    }
+    let resolution = (session.submit_instruction(instruction, sequence, &key)).await;
     match resolution.map_err(|error| (Status::Unknown, error.to_string()))? {
         Resolution::Executed(receipt) => Ok(Status::Final {
             outcome: receipt.proof.outcome,

@@ -247,7 +247,7 @@ fn a_file_that_version_0_2_0_paid_without_ids_is_not_paid_again_with_ids_and_wit
 /// Open bug: see `journal/bug-pending-attempt-reported-rjct.md`.
 #[test]
 #[should_panic(expected = "a transaction that was reported as RJCT has settled")]
-fn a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid() {
+fn a_refused_transaction_is_not_rejected_while_an_unmarked_attempt_is_valid() {
     let network = Network::start();
     let message = create_message(&[("<TxId>T-1</TxId><Unsupported>1</Unsupported>", 1)]);
     network.pay_text(&message, "");
@@ -263,6 +263,48 @@ fn a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid() {
         ["RJCT"],
         "a transaction that was reported as RJCT has settled"
     );
+}
+
+/// Returns the marker of an attempt with the first id of `details`.
+fn derive_attempt_marker(details: &PaymentDetails) -> Option<Reference> {
+    derive_reference("attempt", &encode(&details.iter_ids().next()?))
+}
+
+#[test]
+fn a_transaction_is_sent_after_the_markers_of_its_ids() {
+    let network = Network::start();
+    network.assert_message(&[(&format_ids("T-1", 1), 1)], "", &["ACSC"]);
+    let read_height = |reference: &str| {
+        let command = format!("lookup --payer acme --reference {reference} --json");
+        let output = network.devnet.run_command(&command).assert_exit(0);
+        output.parse_json()["height"].as_u64().unwrap()
+    };
+    let uetr_details = PaymentDetails {
+        uetr: create_uetr(1).parse().ok(),
+        ..PaymentDetails::default()
+    };
+    for details in [create_details("T-1".parse().ok(), &[]), uetr_details] {
+        let marker = derive_attempt_marker(&details).unwrap();
+        assert!(read_height(&marker.to_string()) < read_height("T-1"));
+    }
+}
+
+#[test]
+fn a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid() {
+    let mut network = Network::start();
+    // This is the ledger's state while the payment of a run is delayed.
+    let marker = derive_attempt_marker(&create_details("T-1".parse().ok(), &[]));
+    network.settle_transaction(Operation::ReserveId, &create_details(marker, &[]), "");
+    let transactions = [
+        ("<TxId>T-1</TxId><Unsupported>1</Unsupported>", 1),
+        ("<TxId>T-2</TxId><Unsupported>1</Unsupported>", 2),
+    ];
+    for options in ["--dry-run", ""] {
+        network.assert_message(&transactions, options, &["PDNG", "RJCT"]);
+    }
+    let corrected = [("<TxId>T-1</TxId>", 1), ("<TxId>T-2</TxId>", 2)];
+    network.assert_message(&corrected, "", &["ACSC", "ACSC"]);
+    network.assert_credits(&[("emma", 3)]);
 }
 
 #[test]
