@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ const STATE_VERSION: u32 = 1;
 const MAX_STATE_BYTES: u64 = 16 << 20;
 /// Its files are in memory only, so no copy or snapshot of a disk has them.
 const TOKEN_DIRECTORY: &str = "/dev/shm";
+/// A run that is idle for longer may end, which costs its account at most 53 ranges a year.
+const MAX_TOKEN_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A sequence is taken to belong to a run if it is at most this far below the run's next one.
 const MAX_SEQUENCES_IN_FLIGHT: u64 = 1 << 20;
 
@@ -83,7 +86,10 @@ impl StateFile {
         self.update_state(|state| {
             let sequence = (state.next_sequences.get(&payer).copied())
                 .filter(|&sequence| std::fs::remove_file(self.get_token_path(sequence)).is_ok())
-                .unwrap_or_else(|| derive_first_sequence(rand::random()));
+                .unwrap_or_else(|| {
+                    remove_stale_tokens(Path::new(TOKEN_DIRECTORY));
+                    derive_first_sequence(rand::random())
+                });
             state.next_sequences.insert(payer, sequence + 1);
             let path = self.get_token_path(sequence + 1);
             warn_on_error(File::create_new(&path).map(drop).with_context(|| {
@@ -150,6 +156,27 @@ impl StateFile {
     }
 }
 
+/// Removes the tokens of any network that are older than [`MAX_TOKEN_AGE`]. Errors are ignored: a token may
+/// belong to another user, or a concurrent command may have removed it.
+fn remove_stale_tokens(directory: &Path) {
+    let is_token_name = |name: &str| {
+        (name
+            .strip_prefix("vatrena-")
+            .and_then(|rest| rest.split_once('-')))
+        .is_some_and(|(chain_id, sequence)| {
+            chain_id.parse::<Digest>().is_ok() && sequence.parse::<u64>().is_ok()
+        })
+    };
+    for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
+        if entry.file_name().to_str().is_some_and(is_token_name)
+            && let Ok(modified_at) = entry.metadata().and_then(|metadata| metadata.modified())
+            && modified_at.elapsed().is_ok_and(|age| age > MAX_TOKEN_AGE)
+        {
+            _ = std::fs::remove_file(entry.path());
+        }
+    }
+}
+
 fn read_state_text(path: &Path) -> std::io::Result<String> {
     let content = vatrena_storage::read_bounded(path, MAX_STATE_BYTES)?;
     String::from_utf8(content).map_err(std::io::Error::other)
@@ -162,6 +189,25 @@ mod tests {
     use vatrena_types::testing::parse_account;
 
     use super::*;
+
+    #[test]
+    fn only_stale_tokens_are_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = [
+            (format!("vatrena-{}-1", Digest::ZERO), 2 * MAX_TOKEN_AGE),
+            (format!("vatrena-{}-2", Digest::ZERO), MAX_TOKEN_AGE / 2),
+            ("vatrena-run-3".to_owned(), 2 * MAX_TOKEN_AGE),
+        ]
+        .map(|(name, age)| {
+            let path = directory.path().join(name);
+            let file = File::create(&path).unwrap();
+            file.set_modified(std::time::SystemTime::now() - age)
+                .unwrap();
+            path
+        });
+        remove_stale_tokens(directory.path());
+        assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    }
 
     #[test]
     fn concurrent_updates_lose_nothing() {
