@@ -5,7 +5,7 @@ The other 97 passed unchanged at 9f0a922, on a busy machine. Models that wrote n
 
 | Script | Why it changed | Verdict |
 |---|---|---|
-| `fork-in-ended-epoch` | Its growth is refused, so 0.4.0 makes it, and the network is then upgraded | As strict |
+| `fork-in-ended-epoch` | Its growth is refused, so 0.4.0 makes it, and the network is then upgraded. A second network shows the refusal, since `change propose` needs upgraded nodes | As strict |
 | `fork-across-change-leaves-no-evidence` | No fork happens unless `known-changes` is restored too | As strict |
 | `fork-recovery-hangs` | The manual's steps changed | Stricter |
 | `resume-after-disk-replacement` | Resuming needs a new key, and a suspended member reports its suspension | Stricter |
