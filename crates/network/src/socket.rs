@@ -62,7 +62,7 @@ pub struct Socket {
     pub(crate) is_readable: bool,
     is_writable: bool,
     /// The peer has closed or reset the stream, so no further readiness event will come.
-    is_closing: bool,
+    pub(crate) is_closing: bool,
     pub(crate) sent_bytes: u64,
     pub(crate) received_bytes: u64,
 }

@@ -42,6 +42,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 #[derive(Clone, Debug)]
 pub struct Identity {
     public_key: PublicKey,
+    pub(crate) secret_key: SecretKey,
     certified_key: Arc<CertifiedKey>,
 }
 
@@ -57,6 +58,7 @@ impl Identity {
         let chain = vec![CertificateDer::from(encode_public_key(&public_key))];
         Self {
             public_key,
+            secret_key: secret_key.clone(),
             certified_key: Arc::new(CertifiedKey::new(chain, signing_key)),
         }
     }
@@ -290,6 +292,7 @@ mod tests {
         Identity {
             public_key: victim.public_key,
             certified_key: Arc::new(certified_key),
+            ..create_identity(99)
         }
     }
 

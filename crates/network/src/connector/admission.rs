@@ -1,20 +1,25 @@
-//! Fair division of handshake slots and of CPU time among source addresses.
+//! Fair division of handshake slots and of CPU time among sources.
 //!
 //! A preface proves nothing, since the members' keys are public. So an unfinished handshake is
-//! attributed to its source, and a source competes only with itself once it has more than others.
+//! attributed to its address, or to a key once its ClientHello has a dial proof. A source competes only
+//! with itself once it has more than others.
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use mio::Token;
 
-/// An IPv4 address, or the /64 prefix of an IPv6 address, which one host can own entirely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Source(IpAddr);
+pub(super) enum Source {
+    /// An IPv4 address, or the /64 prefix of an IPv6 address, which one host can own entirely.
+    Address(IpAddr),
+    /// The key of the peer with this index.
+    Key(usize),
+}
 
 impl From<SocketAddr> for Source {
     fn from(address: SocketAddr) -> Self {
-        Self(match address.ip().to_canonical() {
+        Self::Address(match address.ip().to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         })
@@ -43,6 +48,8 @@ impl SourceState {
 pub(super) struct Admission {
     sources: HashMap<Source, SourceState>,
     peer_sources: HashMap<usize, Source>,
+    /// By peer, the highest serial number of a valid dial proof.
+    serial_numbers: HashMap<usize, u64>,
     handshake_count: usize,
 }
 
@@ -71,6 +78,17 @@ impl Admission {
             self.update_source(previous, |state| state.peer_count -= 1);
         }
         self.update_source(source, |state| state.peer_count += 1);
+    }
+
+    pub(super) fn is_new_serial_number(&self, peer: usize, serial_number: u64) -> bool {
+        (self.serial_numbers.get(&peer)).is_none_or(|highest| *highest < serial_number)
+    }
+
+    /// Records a valid dial proof of `peer`, and returns the source of its handshake.
+    pub(super) fn record_dial_proof(&mut self, peer: usize, serial_number: u64) -> Source {
+        self.serial_numbers.insert(peer, serial_number);
+        self.update_source(Source::Key(peer), |state| state.peer_count = 1);
+        Source::Key(peer)
     }
 
     /// Treats `source` as the address of `peer`, unless that has already authenticated.

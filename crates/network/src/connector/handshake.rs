@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 use rustls::{ClientConnection, ServerConnection};
 
+use super::admission::Source;
+use super::dial_proof::{DialProof, HelloState, encode_dial_proof, parse_client_hello};
 use crate::config::MeshConfig;
 use crate::error::ConnectionError;
 use crate::hooks::LinkLayer;
@@ -35,7 +37,7 @@ const VERDICT_RECORD_BYTES: usize = 5 + 1 + 1 + 16;
 
 pub(super) enum Progress {
     Pending,
-    /// The preface is valid, and TLS starts once `is_admitted` is set.
+    /// The preface is valid and the ClientHello has arrived. TLS starts once `is_admitted` is set.
     AwaitingAdmission,
     Complete,
 }
@@ -80,6 +82,7 @@ enum Stage {
         preface: [u8; PREFACE_BYTES],
         received_bytes: usize,
     },
+    AwaitingHello,
     AwaitingAdmission,
     AwaitingVerdict(Box<rustls::Connection>),
     Authenticating(Box<rustls::Connection>),
@@ -130,6 +133,10 @@ pub(crate) struct Handshake {
     pub(crate) peer: Option<usize>,
     pub(crate) is_outbound: bool,
     pub(crate) is_admitted: bool,
+    /// What an inbound handshake is attributed to.
+    pub(super) source: Source,
+    /// From the ClientHello; not verified.
+    pub(super) dial_proof: Option<DialProof>,
     started_at: Instant,
     stage: Stage,
     reader: RecordReader,
@@ -147,6 +154,8 @@ impl Handshake {
         };
         let is_outbound = dialed_peer.is_some();
         Self {
+            source: transport.remote_address.into(),
+            dial_proof: None,
             transport,
             peer: dialed_peer,
             is_outbound,
@@ -190,6 +199,7 @@ impl Handshake {
             }
             _ => {}
         }
+        self.peek_client_hello()?;
         self.receive_preface_verdict()?;
         if self.exchange_records()? {
             return Ok(Progress::Complete);
@@ -253,7 +263,10 @@ impl Handshake {
             .write_all(&preface::encode_preface(config))?;
         let mut tls_config =
             tls::build_mutual_client_config(&config.identity, &config.peers[peer].key);
-        tls_config.alpn_protocols = vec![preface::encode_protocol_name(config)];
+        tls_config.alpn_protocols = vec![
+            preface::encode_protocol_name(config),
+            encode_dial_proof(config, peer),
+        ];
         let tls = ClientConnection::new(Arc::new(tls_config), tls::get_server_name())?;
         self.stage = Stage::AwaitingVerdict(Box::new(tls.into()));
         Ok(())
@@ -277,6 +290,29 @@ impl Handshake {
         let verdict = preface::check_preface(config, preface);
         socket.write_all(&[verdict.map_or_else(|refusal| refusal as u8, |_| ACCEPTED)])?;
         self.peer = Some(verdict.map_err(ConnectionError::Refused)?);
+        self.stage = Stage::AwaitingHello;
+        Ok(())
+    }
+
+    /// Takes the dial proof from the ClientHello, which stays in the socket until the admission.
+    fn peek_client_hello(&mut self) -> Result<(), ConnectionError> {
+        if !matches!(self.stage, Stage::AwaitingHello) {
+            return Ok(());
+        }
+        let buffer = &mut [0; MAX_HANDSHAKE_BYTES];
+        let Some(byte_count) = check_read(self.transport.get_stream().peek(buffer))? else {
+            return Ok(());
+        };
+        self.dial_proof = match parse_client_hello(&buffer[..byte_count]) {
+            HelloState::Complete(proof) => proof,
+            HelloState::Incomplete if byte_count == MAX_HANDSHAKE_BYTES => {
+                return Err(ConnectionError::HandshakeTooLong);
+            }
+            HelloState::Incomplete if self.transport.socket.is_closing => {
+                return Err(ConnectionError::ClosedByPeer);
+            }
+            HelloState::Incomplete => return Ok(()),
+        };
         self.stage = Stage::AwaitingAdmission;
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod address;
 mod admission;
+mod dial_proof;
 mod handshake;
 mod worker;
 

@@ -209,9 +209,7 @@ impl Worker {
         let dialed_peer = peer.filter(|_| handshake.is_outbound);
         let result = match handshake.advance_stage(now, &self.config, &mut self.link_layer) {
             Ok(Progress::Pending) => return,
-            Ok(Progress::AwaitingAdmission) => {
-                return self.admission.mark_waiting(address.into(), token);
-            }
+            Ok(Progress::AwaitingAdmission) => return self.queue_handshake(token),
             Ok(Progress::Complete) => self.transfer_stream(token),
             Err(error) => Err(error),
         };
@@ -222,6 +220,24 @@ impl Worker {
                 self.report_dial_failure(peer, error);
             }
         }
+    }
+
+    /// Queues a handshake for TLS, under its peer's key if it has a new and valid dial proof.
+    fn queue_handshake(&mut self, token: Token) {
+        let handshake = self.handshakes.get_mut(&token);
+        let (handshake, admission) = (
+            handshake.expect("the handshake exists"),
+            &mut self.admission,
+        );
+        if let Some((peer, proof)) = handshake.peer.zip(handshake.dial_proof.take())
+            && admission.is_new_serial_number(peer, proof.serial_number)
+            && proof.verify_signature(&self.config, peer)
+        {
+            admission.remove_handshake(handshake.source, token);
+            handshake.source = admission.record_dial_proof(peer, proof.serial_number);
+            admission.add_handshake(handshake.source, token);
+        }
+        admission.mark_waiting(handshake.source, token);
     }
 
     /// Passes a complete handshake to the mesh.
@@ -247,7 +263,7 @@ impl Worker {
         // Other traffic yields afterwards, since a peer's reconnection must not wait for the budget.
         let sent_bytes = handshake.transport.socket.sent_bytes + HANDSHAKE_HEADER_BYTES;
         (self.config.usage_meter.get_link_budget()).charge_peers(Direction::Egress, sent_bytes);
-        (self.admission).remove_handshake(handshake.transport.remote_address.into(), token);
+        self.admission.remove_handshake(handshake.source, token);
         Some(handshake)
     }
 

@@ -1,7 +1,7 @@
 //! The limits on handshakes and reconnections.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
@@ -125,10 +125,74 @@ fn published_address_outranks_strangers_before_its_first_connection() {
     assert_handshake_survives("127.0.0.1:1", get_distinct_source);
 }
 
+const PREFACE_BYTES: usize = 73;
+const PROTOCOL_NAME_BYTES: usize = 41;
+
+/// Reads the preface and the record of the ClientHello.
+fn read_first_flight(stream: &mut TcpStream) -> Vec<u8> {
+    let mut flight = vec![0; PREFACE_BYTES + 5];
+    stream.read_exact(&mut flight).unwrap();
+    let record_bytes = u16::from_be_bytes(*flight.last_chunk().unwrap());
+    (stream.take(record_bytes.into()).read_to_end(&mut flight)).unwrap();
+    flight
+}
+
+/// Raises the serial number of the dial proof, which is the ALPN name after the protocol name.
+fn forge_serial_number(flight: &[u8], increment: u16) -> Vec<u8> {
+    let name_offset = memchr::memmem::rfind(flight, &flight[..PROTOCOL_NAME_BYTES]).unwrap();
+    let mut forged = flight.to_vec();
+    let field = (forged[name_offset + PROTOCOL_NAME_BYTES + 1..].first_chunk_mut()).unwrap();
+    *field = (u64::from_le_bytes(*field).wrapping_add(increment.into())).to_le_bytes();
+    forged
+}
+
+/// Holds the first handshake of node 1 in a proxy while 300 strangers connect from the addresses that
+/// `get_source` returns. They replay its first flight, half of them with a higher serial number.
+fn assert_proven_handshake_survives(get_source: impl Fn(u16) -> [u8; 4]) {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut nodes = start_nodes(2, |index, config, _| {
+        config.handshake_timeout = 2 * TEST_TIMEOUT;
+        if index == 1 {
+            config.peers[0].dial_address = Some(proxy.local_addr().unwrap().to_string());
+        }
+    });
+    let (mut dialer, _) = proxy.accept().unwrap();
+    let flight = read_first_flight(&mut dialer);
+    let connect = |source, flight: &[u8]| {
+        let stream = connect_from(source, &nodes[0], flight);
+        // The second byte is that of the ServerHello.
+        while stream.peek(&mut [0; 2]).unwrap() < 2 {
+            std::thread::yield_now();
+        }
+        stream
+    };
+    let mut member = connect([127, 0, 0, 1], &flight);
+    let _strangers: Vec<_> = (0..300)
+        .map(|index| {
+            connect(
+                get_source(index),
+                &forge_serial_number(&flight, index % 2 * index),
+            )
+        })
+        .collect();
+    let (mut dialer_input, mut member_output) =
+        (dialer.try_clone().unwrap(), member.try_clone().unwrap());
+    std::thread::spawn(move || std::io::copy(&mut dialer_input, &mut member_output));
+    let forwarder = std::thread::spawn(move || std::io::copy(&mut member, &mut dialer));
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].mesh.is_connected(1) || forwarder.is_finished()
+    });
+    assert!(nodes[0].mesh.is_connected(1), "the member was evicted");
+}
+
 #[test]
-#[should_panic(expected = "the member was evicted")]
 fn strangers_at_the_address_of_a_member_do_not_evict_its_handshake() {
-    assert_handshake_survives("127.0.0.1:1", |_| [127, 0, 0, 1]);
+    assert_proven_handshake_survives(|_| [127, 0, 0, 1]);
+}
+
+#[test]
+fn strangers_at_many_addresses_do_not_evict_a_handshake_from_an_unpublished_one() {
+    assert_proven_handshake_survives(get_distinct_source);
 }
 
 /// Asserts the limit of 4 connections at once and 1 a second.
