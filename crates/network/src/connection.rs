@@ -70,6 +70,8 @@ pub(crate) struct Connection {
     pub(crate) period_start: PeriodStart,
     /// The cost of the input that was handled since `period_start`.
     pub(crate) period_cost_bytes: u64,
+    /// The count of received segments at the last start of a period with a nearly empty socket.
+    pub(crate) drained_segment_count: u32,
 }
 
 /// The counters of a connection at the start of an [`InputPeriod`](crate::window_risk::InputPeriod).
@@ -100,6 +102,7 @@ impl Connection {
             write_blocked_since: None,
             period_start: PeriodStart::default(),
             period_cost_bytes: 0,
+            drained_segment_count: 0,
         }
     }
 

@@ -13,7 +13,9 @@ use crate::decoder::Decoded;
 use crate::error::ConnectionError;
 use crate::frame::Priority;
 use crate::socket::SOCKET_INTEREST;
-use crate::window_risk::{InputPeriod, WindowState};
+use crate::window_risk::{
+    InputPeriod, WindowState, has_oversized_packets, is_nearly_empty, is_nearly_full,
+};
 
 /// Added to the wait of a throttled peer, so that it causes few wake-ups.
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(5);
@@ -132,11 +134,39 @@ impl Peer {
             && socket.get_receive_memory().is_none_or(is_at_risk)
     }
 
+    /// Like [`Self::is_window_at_risk`], without a preceding stall. With an ordinary driver, a full socket
+    /// then proves a Byzantine peer, which must not be able to interrupt the input.
+    pub(crate) fn is_window_at_risk_between_polls(
+        &self,
+        now: Instant,
+        config: &MeshConfig,
+    ) -> bool {
+        let Some(connection) = &self.connection else {
+            return false;
+        };
+        let socket = &connection.transport.socket;
+        let is_filled_by_oversized_packets = |[allocated_bytes, buffer_bytes]: [usize; 2]| {
+            is_nearly_full(allocated_bytes as u64, buffer_bytes as u64)
+                && socket.get_segment_count().is_some_and(|count| {
+                    let segment_count = count.wrapping_sub(connection.drained_segment_count);
+                    has_oversized_packets(allocated_bytes as u64, segment_count.into())
+                })
+        };
+        (socket.get_receive_memory()).is_some_and(is_filled_by_oversized_packets)
+            && self.is_window_at_risk(now, config)
+    }
+
     /// Starts a new [`InputPeriod`], so that the cost of old input covers no later segments.
     pub(crate) fn restart_input_period(&mut self) {
         if let (Some(connection), Some(_)) = (&mut self.connection, &self.receive_budget)
             && let Some(segment_count) = connection.transport.socket.get_segment_count()
         {
+            if let Some([allocated_bytes, buffer_bytes]) =
+                connection.transport.socket.get_receive_memory()
+                && is_nearly_empty(allocated_bytes as u64, buffer_bytes as u64)
+            {
+                connection.drained_segment_count = segment_count;
+            }
             connection.period_cost_bytes = 0;
             connection.period_start = PeriodStart {
                 received_bytes: connection.receiver.received_bytes,

@@ -9,6 +9,24 @@ use crate::budget::ReceiveLimit;
 const MIN_FULL_SEGMENT_BYTES: u64 = 1_200;
 /// Exceeds the chunk header, the TLS record's overhead and a probe.
 const MAX_FRAME_OVERHEAD_BYTES: u64 = 128;
+/// The most memory that a packet takes with an ordinary driver: a page, and the kernel's metadata.
+const MAX_ORDINARY_PACKET_BYTES: u64 = 5 << 10;
+
+/// Returns whether a socket is three quarters full. The kernel closes the window at 15/16.
+pub(crate) fn is_nearly_full(allocated_bytes: u64, buffer_bytes: u64) -> bool {
+    allocated_bytes >= buffer_bytes / 4 * 3
+}
+
+/// Returns whether a socket holds too little to affect [`has_oversized_packets`] once it is nearly full.
+pub(crate) fn is_nearly_empty(allocated_bytes: u64, buffer_bytes: u64) -> bool {
+    allocated_bytes < buffer_bytes / 16
+}
+
+/// Returns whether the `segment_count` segments since a socket was nearly empty take more memory than
+/// with an ordinary driver. Only then can an honest peer close the window between two polls.
+pub(crate) fn has_oversized_packets(allocated_bytes: u64, segment_count: u64) -> bool {
+    allocated_bytes > segment_count * MAX_ORDINARY_PACKET_BYTES
+}
 
 /// The input of a connection since some instant, and what the peer's budget has covered since.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +37,7 @@ pub(crate) struct InputPeriod {
     pub(crate) charged_bytes: u64,
 }
 
-/// A control socket at the end of a stall.
+/// A control socket before it is read.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WindowState {
     /// The kernel memory of the unread segments.
@@ -32,13 +50,12 @@ pub(crate) struct WindowState {
 }
 
 impl WindowState {
-    /// Whether the buffer is three quarters full, and an honest peer could have filled it. The kernel
-    /// closes the window at 15/16.
+    /// Whether the buffer is three quarters full, and an honest peer could have filled it.
     pub(crate) fn is_at_risk(&self) -> bool {
-        let threshold_bytes = self.buffer_bytes / 4 * 3;
         let covered_bytes = (self.balance_bytes).saturating_add(self.period.charged_bytes);
-        self.allocated_bytes >= threshold_bytes
-            && (self.balance_bytes >= threshold_bytes || self.compute_min_cost() <= covered_bytes)
+        is_nearly_full(self.allocated_bytes, self.buffer_bytes)
+            && (is_nearly_full(self.balance_bytes, self.buffer_bytes)
+                || self.compute_min_cost() <= covered_bytes)
     }
 
     /// Returns the least that the period's input costs if it is honest: each write then has a frame, and
@@ -89,6 +106,22 @@ mod tests {
                     * (frame_bytes + HANDLING_COST_BYTES + ReceiveLimit::FRAME_COST_BYTES as u64);
                 assert!(state.is_at_risk(), "a closed window is missed: {state:?}");
             }
+        }
+    }
+
+    /// Otherwise a Byzantine peer could interrupt the input without any stall.
+    #[test]
+    fn packets_of_a_page_are_not_oversized_whatever_a_nearly_empty_socket_held() {
+        let earlier_bytes = BUFFER_BYTES / 16 - 1;
+        assert!(is_nearly_empty(earlier_bytes, BUFFER_BYTES));
+        for (packet_memory_bytes, is_oversized) in [(2_304, false), (4_352, false), (8_448, true)] {
+            let segment_count =
+                (BUFFER_BYTES / 4 * 3 - earlier_bytes).div_ceil(packet_memory_bytes);
+            let allocated_bytes = earlier_bytes + segment_count * packet_memory_bytes;
+            assert_eq!(
+                has_oversized_packets(allocated_bytes, segment_count),
+                is_oversized
+            );
         }
     }
 

@@ -76,6 +76,14 @@ impl Mesh {
         self.peers[peer].is_closed_by_peer
     }
 
+    /// Returns whether `peer` may have met a closed window without a stall of this node. Must precede
+    /// every read of its socket, which reopens the window.
+    pub(super) fn has_window_closed(&self, peer: usize, now: Instant) -> bool {
+        let config = &self.shared.config;
+        config.stall_threshold.is_some()
+            && self.peers[peer].is_window_at_risk_between_polls(now, config)
+    }
+
     /// Empties the sockets of a backlog that outlasts a quarter of the stall threshold. A barrier
     /// cannot see behind a closed window, and Byzantine peers can slow every turn. Reporting an
     /// interruption instead would let them keep this validator from signing.
@@ -90,6 +98,7 @@ impl Mesh {
         *drained_at = now;
         let mut is_interrupted = false;
         for peer in self.read_queue.iter_indexes() {
+            is_interrupted |= self.has_window_closed(peer, now);
             is_interrupted |= self.peers[peer].spool_input(now);
         }
         if is_interrupted {

@@ -41,6 +41,9 @@ impl Mesh {
         while spent_bytes < self.shared.config.poll_budget_bytes && !self.read_queue.is_empty() {
             let now = self.detect_stall(Duration::ZERO);
             let peer = self.read_queue.pop_index().expect("the queue has a peer");
+            if self.has_window_closed(peer, now) {
+                self.pending_events.push(Event::InputInterrupted);
+            }
             let mut filter_output = FilterOutput::default();
             let deliver = |message| match &mut self.frame_filter {
                 Some(filter) => filter.filter_inbound(now, peer, message, &mut filter_output),

@@ -336,7 +336,6 @@ fn more_segments_than_the_budget_covers_do_not_interrupt_the_input() {
 
 /// The small buffer stands for a network driver that takes over 16 KiB per packet.
 #[test]
-#[should_panic(expected = "the barrier skipped a written frame")]
 fn window_that_closes_in_a_stall_below_the_threshold_is_detected() {
     let mut nodes = start_control_nodes(|config| {
         config.stall_threshold = Some(4 * TEST_TIMEOUT);
