@@ -22,5 +22,7 @@ which ledger time follows after 1/100 of its size. Until then it deferred every 
 its silent peers are then the correct ones, which refuse the block. Following the step would date the log in the future and expire every payment, so it waits.
 `corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down` is expected to fail. A restart, followed by `vatrena member confirm-clock`, ends the wait.
 
-**So this seed passes through a change of the checker.** A model that did not write it judged it weaker, though within the documented exception: it also excuses an even n, and the expected failure covers only an empty chain. docs/protocol.md has always excepted a validator that "has restarted with a clock over ten minutes behind and knows no block of the last ten minutes".
-The checker tested the second half as "knows no block at all". It now tests the stated condition, and excuses the same time as before.
+**So this seed passes through an allowance of the checker.** docs/protocol.md counts a validator as faulty that "has restarted with a clock over ten minutes behind and knows no block of the last ten minutes".
+A first version excused every blame for 1/100 of the step, even with an even n; a model that did not write it judged it too wide. Now the allowance ends as soon as that validator finalizes a recent block.
+Blames among the others are excused, and the end of the faults is postponed, only while at most f of them are correct. The payments' time bound is suspended meanwhile, as for any faulty honest validator.
+`corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past` runs the seed without the allowance, and is expected to fail.

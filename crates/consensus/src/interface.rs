@@ -178,6 +178,8 @@ pub enum BlameReason {
     NoElection,
     #[error("the leader did not end the epoch in time")]
     NoBoundary,
+    #[error("this validator dated an uncertified proposal before its clock was corrected")]
+    StaleTimestamp,
 }
 
 /// A message that proves, to its receiver, that the sender is not honest.

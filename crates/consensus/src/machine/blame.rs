@@ -107,6 +107,9 @@ impl Consensus {
         if self.leads_view() && self.count_voters() < self.settings.quorum {
             return Some(BlameReason::Abstention);
         }
+        if self.has_stale_proposal() {
+            return Some(BlameReason::StaleTimestamp);
+        }
         // Another leader would be late as well.
         if !self.peers.has_timely_quorum() {
             return None;

@@ -24,6 +24,8 @@ struct LedRound {
     setting: VoteSetting,
     availability: Vec<Arc<AvailabilityCertificate>>,
     proposed_at: Duration,
+    /// Unlike `proposed_at`, this includes suspensions, as ledger time does.
+    proposal_uptime: Duration,
 }
 
 #[derive(Debug)]
@@ -236,6 +238,7 @@ impl Consensus {
             setting: select_vote_setting(round, parent.child_setting),
             availability: availability.clone(),
             proposed_at: now,
+            proposal_uptime: self.clock.uptime,
         };
         leadership.rounds.insert(round, led_round);
 
@@ -253,6 +256,21 @@ impl Consensus {
             self.send_availability(recipients, poll_recipients, &certificate);
         }
         self.publish_message(Message::Proposal { header, signature });
+    }
+
+    /// Returns whether the first uncertified own proposal has had the time for its votes, and was already
+    /// too old for C1.4 when it was dated, by the present ledger time. No later round can then be accepted.
+    pub(super) fn has_stale_proposal(&mut self) -> bool {
+        let Some(round) = (self.view.leadership.as_ref())
+            .and_then(|leadership| leadership.rounds.get(&self.view.get_uncertified_round()))
+        else {
+            return false;
+        };
+        let age = self.clock.uptime - round.proposal_uptime;
+        let max_time_ms = round.header.timestamp_ms
+            + age.as_millis() as u64
+            + self.settings.get_max_proposal_age_ms();
+        age >= 4 * self.settings.delta && self.read_ledger_time_ms() > max_time_ms
     }
 
     /// Returns the age up to which a poll is still valid at every correct receiver of a proposal.

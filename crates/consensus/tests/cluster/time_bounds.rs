@@ -1,9 +1,9 @@
 //! Earlier faults and Byzantine leaders must not extend the deadlines of Theorem 5, or keep a validator
 //! with a correct clock from voting.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use vatrena_consensus::{Config, Message, Phase};
+use vatrena_consensus::{BlameReason, Config, Message, Phase};
 use vatrena_types::{Parameters, ValidatorIndex};
 
 use crate::harness::{Cluster, milliseconds};
@@ -134,4 +134,29 @@ fn corrected_clock_votes_once_f_plus_one_peers_have_echoed_a_block_of_that_time(
             "{delay:?} with n = {validator_count}"
         );
     }
+}
+
+/// C1.4 makes every peer refuse the proposal, and C0 forbids a second one for its round.
+#[test]
+fn leader_resigns_once_its_corrected_clock_shows_a_proposal_to_be_stale() {
+    let mut cluster = Cluster::new(5);
+    let leader = cluster.committee.get_leader(1);
+    cluster.validators[leader].clock_offset_ms = -60_000;
+    let has_proposed = Rc::new(Cell::new(false));
+    let flag = has_proposed.clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        flag.set(flag.get() || (sender == leader && matches!(message, Message::Proposal { .. })));
+        Some(Duration::ZERO)
+    });
+    cluster.start_validators(&cluster.list_validators());
+    cluster.wait_until(milliseconds(10_000), |_| has_proposed.get());
+    let view = cluster.get_view();
+    cluster.validators[leader].clock_offset_ms = 0;
+    cluster.wait_for_new_block(MAX_FIRST_TERM);
+    let reasons = cluster.list_blame_reasons(view);
+    assert!(
+        reasons.contains(&BlameReason::StaleTimestamp)
+            && !reasons.contains(&BlameReason::NoProgress),
+        "the blames of view {view} are {reasons:?}"
+    );
 }

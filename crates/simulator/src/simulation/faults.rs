@@ -60,6 +60,8 @@ pub(super) struct Health {
     is_rejoining: bool,
     /// How far the wall clock was stepped back when the process started.
     pub startup_lag_ms: u64,
+    /// By when ledger time follows the correction of that step, or has followed it.
+    pub ledger_time_lags_until: Duration,
     /// 0 is the majority's side.
     pub partition_side: u8,
     pub reaches_byzantine: bool,
@@ -396,21 +398,26 @@ impl World {
     /// To a process that started behind, the correction is a forward step. If it knows no block
     /// of the last ten minutes, it has no reference for one of more than that, and waits for 1/100 of it.
     pub fn end_clock_step(&mut self, host: HostIndex) {
-        let committed_height = self.checker.get_committed_height();
-        let state = &mut self.hosts[host];
-        state.clock.wall_step_ms = 0;
-        let lag_ms = std::mem::take(&mut state.health.startup_lag_ms);
-        let lacks_recent_block = state.process.as_ref().is_some_and(|process| {
+        self.hosts[host].clock.wall_step_ms = 0;
+        let lag_ms = std::mem::take(&mut self.hosts[host].health.startup_lag_ms);
+        if lag_ms > ORDINARY_OUTAGE_MS
+            && self.lacks_recent_block(host)
+            && self.scenario.excuses_ledger_time_lag
+        {
+            let wait = Duration::from_millis(lag_ms / CLOCK_CONFIRMATION_FACTORS.start());
+            self.hosts[host].health.ledger_time_lags_until = self.now + wait;
+            self.review_ledger_time_lags();
+        }
+    }
+
+    /// Returns whether `host` runs, and has finalized no block of the last ten minutes.
+    pub fn lacks_recent_block(&self, host: HostIndex) -> bool {
+        self.hosts[host].process.as_ref().is_some_and(|process| {
             // The checker learns of a commit only when the votes for it are written.
-            let height = process.status.finalized_height.min(committed_height);
+            let height = (process.status.finalized_height).min(self.checker.get_committed_height());
             let tip = &self.checker.chain[height.0 as usize];
             tip.timestamp_ms + ORDINARY_OUTAGE_MS < get_true_wall_ms(self.now)
-        });
-        if lag_ms > ORDINARY_OUTAGE_MS && lacks_recent_block {
-            let wait = Duration::from_millis(lag_ms / CLOCK_CONFIRMATION_FACTORS.start());
-            self.progress.excuse_clock(self.now + wait);
-            self.progress.postpone_fault_end(self.now + wait);
-        }
+        })
     }
 
     /// Consensus follows a step that can be a correction, any step after `startup_timeout` without

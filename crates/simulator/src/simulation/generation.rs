@@ -54,6 +54,7 @@ impl Scenario {
             slow_link_delay: Duration::ZERO,
             batch_interval: delta,
             has_final_load: true,
+            excuses_ledger_time_lag: true,
             fault_model: FaultModel::Hybrid,
             fault_kinds: Vec::new(),
             fault_interval: 4 * delta,

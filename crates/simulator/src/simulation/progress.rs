@@ -161,6 +161,33 @@ impl World {
         (self.progress).postpone_fault_end(self.now.min(since + timeout * 17 / 16));
     }
 
+    /// A validator whose ledger time lags behind its corrected clock is faulty until f + 1 peers echo a
+    /// proposal. So the others' bounds are suspended only while at most f of them are correct.
+    pub fn review_ledger_time_lags(&mut self) {
+        let (mut has_lagging_host, mut correct_count) = (false, 0);
+        for host in self.honest.iter().map(usize::from) {
+            if self.hosts[host].health.ledger_time_lags_until <= self.now {
+                correct_count += usize::from(
+                    self.find_correct_since(host)
+                        .is_some_and(|time| time <= self.now),
+                );
+            } else if self.lacks_recent_block(host) {
+                has_lagging_host = true;
+            } else {
+                self.hosts[host].health.ledger_time_lags_until = self.now;
+            }
+        }
+        if !has_lagging_host {
+            return;
+        }
+        let next_review_at = self.now + self.delta;
+        self.progress.extend_disturbance(next_review_at);
+        if correct_count <= self.committee.get_fault_limit() {
+            self.progress.excuse_clock(next_review_at);
+            self.progress.postpone_fault_end(next_review_at);
+        }
+    }
+
     /// Returns since when `host` has been neither faulty nor recovering.
     fn find_correct_since(&self, host: HostIndex) -> Option<Duration> {
         let timely_since = self.hosts[host].health.timely_since?;
@@ -215,6 +242,7 @@ impl World {
             self.progress.extend_disturbance(self.now);
         }
         self.review_recoveries();
+        self.review_ledger_time_lags();
         self.review_disturbance();
         // The next epoch orders the remaining batches.
         if self.find_boundary_height().is_none() {
@@ -328,7 +356,10 @@ impl World {
             return;
         }
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
-        let is_timely = |host: HostIndex| self.find_correct_since(host).is_some_and(is_settled);
+        let is_timely = |host: HostIndex| {
+            let lag_end = self.hosts[host].health.ledger_time_lags_until;
+            (self.find_correct_since(host)).is_some_and(|time| is_settled(time.max(lag_end)))
+        };
         let may_follow_rejected_round =
             matches!(reason, BlameReason::NoProgress | BlameReason::Censorship(_));
         // A faulty validator can make an election fail if it has the lowest ticket.

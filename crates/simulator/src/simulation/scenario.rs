@@ -206,6 +206,8 @@ pub struct Scenario {
     pub batch_interval: Duration,
     /// Whether the load continues after `fault_period`. Without load, a lost wake-up stays visible.
     pub has_final_load: bool,
+    /// Whether a validator counts as faulty while its ledger time lags behind its corrected clock.
+    pub excuses_ledger_time_lag: bool,
 
     pub fault_model: FaultModel,
     pub fault_kinds: Vec<FaultKind>,
