@@ -182,3 +182,21 @@ fn ledger_runs_at_the_rate_of_a_slow_minority() {
         "the ledger is slower than the slow links: {share} of their paced rate"
     );
 }
+
+/// A known issue: an owner cannot tell a false report of lag from a true one.
+#[test]
+#[should_panic(expected = "a false report lowered the ordered bytes")]
+fn one_false_report_of_lag_does_not_slow_the_ledger() {
+    let [baseline_bytes, attack_bytes] = [Height::MAX, Height(0)].map(|reported_height| {
+        let mut load = Load::with_link(7, 25e6, 0, |_, _| 10);
+        (load.honest_count, load.cluster.muted_count) = (6, 1);
+        (load.owners[..6].iter_mut()).for_each(|owner| owner.bytes_per_second = 3e6);
+        load.cluster.set_false_height(reported_height);
+        load.run_for_ms(30_000);
+        (load.owners.iter().map(|owner| owner.ordered_bytes)).sum::<usize>()
+    });
+    assert!(
+        attack_bytes >= baseline_bytes / 10 * 9,
+        "a false report lowered the ordered bytes from {baseline_bytes} to {attack_bytes}"
+    );
+}

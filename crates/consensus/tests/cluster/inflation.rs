@@ -200,3 +200,14 @@ fn validator_near_the_byzantine_ones_does_not_blame_a_distant_honest_leader() {
         assert_eq!(blame_count, 0, "links of {delay_ms} ms");
     }
 }
+
+/// A known issue: delayed commit votes look like a slow link under a correct leader.
+#[test]
+#[should_panic(expected = "the leader sustains a latency")]
+fn byzantine_validators_do_not_extend_the_sustained_latency_bound() {
+    let latency = measure_sustained_latency(Attack::FarEcho, 150);
+    assert!(
+        latency.is_none_or(|latency| latency < milliseconds(600)),
+        "the leader sustains a latency of {latency:?}"
+    );
+}

@@ -130,3 +130,18 @@ fn byzantine_owners_at_most_double_the_control_traffic_of_a_leader_of_64() {
         "control messages of the leader grew from {baseline_bytes} to {attack_bytes} bytes"
     );
 }
+
+/// Beyond the fault model: the quorum is in a state that the network had, with f validators crashed.
+#[test]
+#[should_panic(expected = "fork at height")]
+fn quorum_that_is_restored_from_old_disks_does_not_fork() {
+    let mut cluster = Cluster::start_loaded(3);
+    let all = cluster.list_validators();
+    cluster.kill_validators(&all);
+    let mut initial_validators = Cluster::new(3).validators;
+    cluster.validators[..2].swap_with_slice(&mut initial_validators[..2]);
+    cluster.active_lanes.clear();
+    cluster.start_validators(&all[..2]);
+    // The harness compares each finalized block with the earlier one of its height.
+    cluster.run_for(milliseconds(20_000));
+}
