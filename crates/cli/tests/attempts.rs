@@ -63,12 +63,15 @@ fn state_file_has_only_the_fields_of_version_0_4_0() {
     );
 }
 
-/// Returns the paths of the state file and, `with_memory`, of the token of `next_sequence`.
+/// Returns the paths of all of the client's state files and, `with_memory`, of the token of `next_sequence`.
 fn list_state_paths(devnet: &Devnet, next_sequence: u64, with_memory: bool) -> Vec<PathBuf> {
     let state: toml::Table = devnet.read_file(STATE_FILE).parse().unwrap();
     let chain_id = state["chain_id"].as_str().unwrap();
     let token_path = format!("/dev/shm/vatrena-{chain_id}-{next_sequence}");
-    let mut paths = vec![devnet.get_directory().join(STATE_FILE)];
+    let mut paths: Vec<_> = (fs::read_dir(devnet.get_directory()).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.to_string_lossy().contains("/gateway.toml."))
+        .collect();
     paths.extend(with_memory.then(|| token_path.into()));
     paths
 }

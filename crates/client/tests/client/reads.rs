@@ -212,6 +212,21 @@ async fn concurrent_reads_share_only_proofs_of_the_height_that_start_after_them(
 }
 
 #[tokio::test]
+async fn read_ignores_a_proof_of_the_height_that_is_in_flight_at_its_start() {
+    let mock = MockNetwork::start(3, &[Behavior::ServeFirstBalance]).await;
+    mock.append_payments(1);
+    let (client, name) = (mock.create_client(), parse_account(ACCOUNT_NAME));
+    // The proof of height 1 continues after the cancellation of this read.
+    assert!(client.get_account(name).now_or_never().is_none());
+    while mock.pipeline.head_count.load(Ordering::Relaxed) == 0 {
+        tokio::task::yield_now().await;
+    }
+    mock.append_payments(2);
+    let proof = client.get_account(name).await.unwrap();
+    assert_eq!(proof.unwrap().account.balance, 3);
+}
+
+#[tokio::test]
 async fn default_client_accepts_no_old_balance_absence_or_head() {
     let mock = start_with_old_block(&[Behavior::CutOff; 3]).await;
     let client = mock.create_group().create_client(ClientOptions {
