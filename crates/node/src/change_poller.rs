@@ -137,7 +137,7 @@ pub(crate) async fn fetch_later_epoch(
     genesis: &Genesis,
 ) -> Option<Genesis> {
     let (genesis, mut requests) = (Arc::new(genesis.clone()), JoinSet::new());
-    for key in list_transport_keys(directory) {
+    for key in list_transport_keys(directory, &genesis) {
         for (member, _) in genesis.iter_active_members() {
             let (genesis, key) = (genesis.clone(), key.clone());
             requests.spawn(tokio::time::timeout(REQUEST_TIMEOUT, async move {

@@ -208,16 +208,18 @@ fn has_unused_later_key(directory: &NodeDirectory, genesis: &Genesis) -> bool {
 }
 
 /// Returns every readable key that may be, or may have been, the node's transport key.
-pub(crate) fn list_transport_keys(directory: &NodeDirectory) -> Vec<SecretKey> {
+pub(crate) fn list_transport_keys(directory: &NodeDirectory, genesis: &Genesis) -> Vec<SecretKey> {
     let read_keys = |path: PathBuf| {
         let later_keys = read_later_keys(&path).unwrap_or_default();
         later_keys.into_iter().chain(read_secret_key(&path).ok())
     };
-    let keys = Vec::from_iter(read_keys(directory.get_transport_key_path()));
-    match keys.is_empty() {
-        true => read_keys(directory.get_key_path()).collect(),
-        false => keys,
+    let mut keys = Vec::from_iter(read_keys(directory.get_transport_key_path()));
+    // The transport keys of a validator with a single key are only prepared.
+    let has_single_key = |validator: &Validator| validator.transport_key.is_none();
+    if keys.is_empty() || genesis.validators.iter().any(has_single_key) {
+        keys.extend(read_keys(directory.get_key_path()));
     }
+    keys
 }
 
 /// Returns the node's member, if it has one, and its newest voting and transport keys. Those of a
@@ -374,5 +376,30 @@ fn add_other_peers(peers: &mut Vec<Peer>, genesis: &Genesis, config: &NodeConfig
                 is_source: false,
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::{TestNetwork, derive_key};
+
+    use super::*;
+    use crate::key_file::write_secret_key;
+
+    #[test]
+    fn prepared_transport_key_does_not_hide_the_key_of_a_single_key_validator() {
+        let root = tempfile::tempdir().unwrap();
+        let expected = ["transport-2.key", "node-2.key"].map(|name| {
+            write_secret_key(&root.path().join(name), &derive_key(name)).unwrap();
+            derive_key(name).get_public_key()
+        });
+        let keys = list_transport_keys(
+            &NodeDirectory(root.path().into()),
+            &TestNetwork::new(3).genesis,
+        );
+        assert_eq!(
+            Vec::from_iter(keys.iter().map(SecretKey::get_public_key)),
+            expected
+        );
     }
 }
