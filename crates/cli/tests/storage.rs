@@ -239,10 +239,22 @@ fn segments_become_archivable_before_a_small_disk_is_full() {
 
 #[test]
 fn lost_archive_is_fetched_only_into_spare_disk_space() {
+    assert_repair_waits_for_space(false);
+}
+
+#[test]
+fn feed_rebuild_after_a_lost_archive_waits_for_disk_space() {
+    assert_repair_waits_for_space(true);
+}
+
+fn assert_repair_waits_for_space(is_feed_index_lost: bool) {
     let mut cluster = start_loaded_cluster();
     cluster.cover_payments(DAMAGED);
     cluster.archive_segments(DAMAGED, "archive");
     cluster.stop_node(DAMAGED, Signal::TERM);
+    if is_feed_index_lost {
+        fs::remove_dir_all(cluster.get_path("validator-0/data/feed-index")).unwrap();
+    }
     let segments = cluster.list_files("validator-0/data/batches/segments");
     for link in segments.iter().filter(|path| path.is_symlink()) {
         fs::remove_file(link).unwrap();

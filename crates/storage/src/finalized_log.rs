@@ -24,6 +24,18 @@ const MAX_PENDING_REPAIRS: usize = 4_096;
 /// A lane and a height in it.
 pub type LanePosition = (ValidatorIndex, u64);
 
+/// Decides how much of the free disk space the repair of a batch may take.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RepairPriority {
+    /// A client or the scan has read the batch.
+    #[default]
+    Optional,
+    /// See [`FinalizedLog::read_batch_for_index`].
+    Index,
+    /// See [`FinalizedLog::read_required_batch`].
+    Required,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
     /// The batch is not assembled yet, or it was corrupt and is being fetched again. Retry later.
@@ -38,8 +50,7 @@ pub struct FinalizedLog {
     blocks: BlockStore,
     batches: BatchReader,
     cache: Mutex<BatchCache>,
-    /// The value says whether the node cannot proceed without the batch.
-    corrupt_batches: Mutex<BTreeMap<LanePosition, bool>>,
+    corrupt_batches: Mutex<BTreeMap<LanePosition, RepairPriority>>,
     assembled_height: Mutex<Height>,
     assembled_condition: Condvar,
     assembled_watch: watch::Sender<Height>,
@@ -165,14 +176,13 @@ impl FinalizedLog {
         lane: ValidatorIndex,
         height: u64,
     ) -> Result<Arc<Batch>, LogError> {
-        match self.read_batch_for_index(lane, height) {
+        let result = match self.read_batch(lane, height) {
             Err(LogError::Storage(error)) if error.is_archive_unavailable() => {
-                let error = self.request_repair(lane, height);
-                self.mark_required(lane, height);
-                Err(error)
+                Err(self.request_repair(lane, height))
             }
             result => result,
-        }
+        };
+        result.inspect_err(|_| self.raise_priority((lane, height), RepairPriority::Required))
     }
 
     /// Like [`Self::read_batch`], for an index that can wait for an unavailable archive. A corrupt batch is
@@ -182,13 +192,14 @@ impl FinalizedLog {
         lane: ValidatorIndex,
         height: u64,
     ) -> Result<Arc<Batch>, LogError> {
-        (self.read_batch(lane, height)).inspect_err(|_| self.mark_required(lane, height))
+        (self.read_batch(lane, height))
+            .inspect_err(|_| self.raise_priority((lane, height), RepairPriority::Index))
     }
 
     /// Has no effect unless a repair of the batch is pending.
-    fn mark_required(&self, lane: ValidatorIndex, height: u64) {
-        if let Some(is_required) = self.corrupt_batches.lock().get_mut(&(lane, height)) {
-            *is_required = true;
+    fn raise_priority(&self, position: LanePosition, priority: RepairPriority) {
+        if let Some(pending) = self.corrupt_batches.lock().get_mut(&position) {
+            *pending = priority.max(*pending);
         }
     }
 
@@ -218,9 +229,9 @@ impl FinalizedLog {
         LogError::Unavailable { lane, height }
     }
 
-    /// Returns the ordered batches that reads found corrupt since the last call, each with whether
-    /// [`Self::read_required_batch`] or [`Self::read_batch_for_index`] did.
-    pub fn take_corrupt_batches(&self) -> BTreeMap<LanePosition, bool> {
+    /// Returns the ordered batches that reads found corrupt since the last call, each with the highest
+    /// priority among its readers.
+    pub fn take_corrupt_batches(&self) -> BTreeMap<LanePosition, RepairPriority> {
         std::mem::take(&mut self.corrupt_batches.lock())
     }
 

@@ -65,7 +65,7 @@ pub use files::{
     DirectoryLock, create_directory, read_checksummed, sync_directory, write_atomically,
     write_checksummed,
 };
-pub use finalized_log::{FinalizedLog, LanePosition, LogError};
+pub use finalized_log::{FinalizedLog, LanePosition, LogError, RepairPriority};
 pub use height_store::HeightStore;
 pub use log_gap::{LogCursor, LogGap, has_segments};
 pub use node_directory::NodeDirectory;

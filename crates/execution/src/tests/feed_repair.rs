@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use vatrena_storage::RepairPriority;
 use vatrena_types::Height;
 
 use super::append_payments;
@@ -26,9 +27,12 @@ fn feed_indexer_requires_a_corrupt_batch_and_a_client_does_not() {
     let take_repairs = || settlements.log.take_corrupt_batches();
 
     assert!(settlements.read_batch(position).is_err());
-    assert_eq!(take_repairs(), [(position, false)].into());
+    assert_eq!(
+        take_repairs(),
+        [(position, RepairPriority::Optional)].into()
+    );
     assert!(settlements.read_postings(Height(1)).is_none());
-    assert_eq!(take_repairs(), [(position, true)].into());
+    assert_eq!(take_repairs(), [(position, RepairPriority::Index)].into());
     cluster.stop_nodes().unwrap();
 }
 

@@ -14,11 +14,11 @@ use std::{
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_storage::{BatchSearch, FinalizedLog, LanePosition, LogGap};
+use vatrena_storage::{BatchSearch, FinalizedLog, LanePosition, LogGap, RepairPriority};
 use vatrena_types::{Height, LaneEntry, MAX_BATCH_BYTES, ValidatorIndex};
 
 use super::BulkContext;
-use crate::disk_space::measure_spare_bytes;
+use crate::disk_space::DiskSpace;
 
 /// The scan pauses while this many batches are being fetched.
 const MAX_REQUESTED_BATCHES: usize = 512;
@@ -69,13 +69,16 @@ pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) 
 }
 
 impl Repairer<'_> {
-    /// Returns whether there is spare space beyond what the requested batches may take.
-    fn has_disk_space(&self) -> bool {
+    /// Returns whether there is space for `priority` beyond what the requested batches may take.
+    fn has_disk_space(&self, priority: RepairPriority) -> bool {
         let BulkContext {
             directory, config, ..
         } = self.context;
-        measure_spare_bytes(directory, config.min_free_disk_mib)
-            > (self.requested.len() * MAX_BATCH_BYTES) as u64
+        let requested_bytes = (self.requested.len() * MAX_BATCH_BYTES) as u64;
+        DiskSpace::measure_disk(directory, config.min_free_disk_mib)
+            .map_or(priority == RepairPriority::Required, |space| {
+                space.get_repair_bytes(priority) > requested_bytes
+            })
     }
 
     /// Starts to search the segments for one unindexed batch whose request has timed out.
@@ -118,9 +121,9 @@ impl Repairer<'_> {
 
     fn request_reported(&mut self) {
         let log = &self.context.log;
-        for ((lane, lane_height), is_required) in log.take_corrupt_batches() {
+        for ((lane, lane_height), priority) in log.take_corrupt_batches() {
             if !self.requested.contains_key(&(lane, lane_height))
-                && (is_required || self.has_disk_space())
+                && self.has_disk_space(priority)
                 && let Some((next_height, entry)) = find_ordering_block(log, (lane, lane_height))
             {
                 if is_corrupt(log, (lane, lane_height)) {
@@ -140,7 +143,9 @@ impl Repairer<'_> {
         let log = &self.context.log;
         let heights = Height::iter_range(first_height..=first_height + ARCHIVE_WINDOW_BLOCKS);
         for block in heights.filter_map(|height| log.get_required_block(height).ok()?) {
-            if self.requested.len() >= MAX_REQUESTED_BATCHES {
+            if self.requested.len() >= MAX_REQUESTED_BATCHES
+                || !self.has_disk_space(RepairPriority::Required)
+            {
                 return;
             }
             for (lane, entry) in block.header.iter_advanced_lanes() {
@@ -154,7 +159,7 @@ impl Repairer<'_> {
         for _ in 0..MAX_BLOCKS_PER_STEP {
             let has_room = self.scan.is_some()
                 && self.requested.len() < MAX_REQUESTED_BATCHES
-                && self.has_disk_space();
+                && self.has_disk_space(RepairPriority::Optional);
             let Some(mut scan) = self.scan.take_if(|_| has_room) else {
                 return;
             };
