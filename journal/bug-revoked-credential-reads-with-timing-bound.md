@@ -8,6 +8,6 @@
 
 **Fix.** The age limit follows the network's parameters alone.
 
-**Test.** No test revokes a credential under the setting. `node_with_a_fast_clock_is_current_under_a_lower_bound_on_the_skew` is an expected failure, and so fails the suite if the limit follows the setting.
+**Test.** No test revokes a credential under the setting. `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads` fails if the limit follows the setting.
 
-**Cost.** [The recovery with `min_clock_skew_ms`](bug-clock-skew-recovery-refused.md) can need a workaround.
+**Cost.** During [the recovery with `min_clock_skew_ms`](bug-clock-skew-recovery-refused.md), a node with a fast clock refuses reads.

@@ -53,6 +53,14 @@ impl Freshness {
         self.check_timestamp(certified_at_ms)
     }
 
+    /// Returns whether the node would be current under `parameters`. No access may depend on this,
+    /// since a revocation waits only for the age limit of the ledger's parameters.
+    pub fn is_within_age_limit(&self, parameters: &Parameters) -> bool {
+        let certified_at_ms = self.certified_at_ms.load(Acquire);
+        let age_ms = get_unix_time_ms().saturating_sub(certified_at_ms);
+        certified_at_ms > 0 && age_ms <= get_max_state_age_ms(parameters)
+    }
+
     /// Fails with a retryable status if an answer as of `timestamp_ms` is too old.
     pub fn check_timestamp(&self, timestamp_ms: u64) -> Result<(), Status> {
         let age_ms = get_unix_time_ms().saturating_sub(timestamp_ms);

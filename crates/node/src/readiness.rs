@@ -1,47 +1,150 @@
 //! What a member's node reports to `vatrena change submit` about its ability to enter the next epoch.
+//!
+//! It is derived from the operator's diagnosis. Links are reported as measurements, since only the
+//! command knows the next committee and its bounds.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
-use vatrena_client::proto::Readiness;
+use parking_lot::Mutex;
+use vatrena_client::proto::{MemberLink, Readiness};
 use vatrena_runtime::latency::LatencyStatistics;
+use vatrena_types::ValidatorIndex;
 
-use crate::{control::StartupWait, identity::Identity, status::Status};
+use crate::{
+    config::NodeConfig,
+    identity::Identity,
+    operator::{FindingCode, MemberReport, StatusCollector, StatusReport},
+};
 
-/// Returns the source of every field but `has_complete_log`, which the API fills in.
-pub(crate) fn create_readiness_reader(
-    status: Arc<Status>,
+/// Limits how often clients can cause a diagnosis.
+const CACHE_LIFETIME: Duration = Duration::from_millis(20);
+
+/// The source of every field but `has_complete_log` and `is_caught_up`, which the API fills in.
+pub(crate) struct ReadinessReader {
+    collector: OnceLock<Weak<StatusCollector>>,
+    /// The members that a [`StatusReport`] lists, in its order.
+    voters: Vec<ValidatorIndex>,
+    own_member: Option<ValidatorIndex>,
     is_unmarked: Arc<AtomicBool>,
-    identity: &Identity,
-) -> Box<dyn Fn() -> Readiness + Send + Sync> {
-    let (lacks_key, own_index) = (identity.lacks_key, identity.role.get_validator_index());
-    let peers = Vec::from_iter(
-        (identity.committee.get_voters().iter())
-            .filter(|&voter| own_index.is_some_and(|own| own != voter)),
-    );
-    Box::new(move || {
-        let control = status.control.lock().clone().unwrap_or_default();
-        let links = control.links.iter().filter(|link| link.is_connected);
-        let delays_us = links.clone().map(|link| get_usual_delay_us(&link.delay));
-        let offsets_ms = links.filter_map(|link| link.clock_offset_ms);
-        let is_connected =
-            |peer| (control.links.get(usize::from(peer))).is_some_and(|link| link.is_connected);
-        let faults = control.storage_faults;
-        Readiness {
-            has_blocked_storage: faults.is_wal_blocked || faults.is_store_blocked,
-            disconnected_members: (peers.iter().filter(|&&peer| !is_connected(peer)))
-                .map(|peer| peer.0.into())
-                .collect(),
-            has_complete_log: false,
-            has_lost_data: is_unmarked.load(Relaxed)
-                || control.startup_wait == Some(StartupWait::DataLost),
-            lacks_key,
-            max_delay_ms: delays_us.max().unwrap_or(0).div_ceil(1_000),
-            max_clock_offset_ms: offsets_ms.map(i64::unsigned_abs).max().unwrap_or(0),
+    constant_fields: Readiness,
+    cache: Mutex<Option<(Instant, Readiness)>>,
+}
+
+impl ReadinessReader {
+    pub fn new(identity: &Identity, config: &NodeConfig, is_unmarked: Arc<AtomicBool>) -> Self {
+        Self {
+            collector: OnceLock::new(),
+            voters: identity.committee.get_voters().iter().collect(),
+            own_member: identity.member,
+            is_unmarked,
+            constant_fields: Readiness {
+                lacks_key: identity.lacks_key,
+                min_delta_ms: config.min_delta_ms.unwrap_or(0),
+                min_clock_skew_ms: config.min_clock_skew_ms.unwrap_or(0),
+                ..Readiness::default()
+            },
+            cache: Mutex::default(),
         }
-    })
+    }
+
+    /// Until this is called, the node reports that it is starting.
+    pub fn set_collector(&self, collector: Weak<StatusCollector>) {
+        self.collector.get_or_init(|| collector);
+    }
+
+    pub fn read_readiness(&self) -> Readiness {
+        let Some(collector) = self.collector.get().and_then(Weak::upgrade) else {
+            return Readiness {
+                blocking_findings: vec![FindingCode::Starting.to_string()],
+                ..self.constant_fields.clone()
+            };
+        };
+        let mut cache = self.cache.lock();
+        cache.take_if(|(created_at, _)| created_at.elapsed() > CACHE_LIFETIME);
+        let (_, readiness) = cache.get_or_insert_with(|| {
+            let readiness = self.derive_readiness(&collector.diagnose_memory());
+            (Instant::now(), readiness)
+        });
+        readiness.clone()
+    }
+
+    fn derive_readiness(&self, report: &StatusReport) -> Readiness {
+        let faults = (report.control.as_ref())
+            .map(|control| control.storage_faults)
+            .unwrap_or_default();
+        let codes = report.findings.iter().map(|finding| finding.code);
+        let is_upstream = |member: &MemberReport| {
+            (report.upstreams.iter()).any(|upstream| upstream.name == member.name)
+        };
+        let links = (self.voters.iter().enumerate())
+            .filter(|&(_, &voter)| Some(voter) != self.own_member)
+            .filter(|&(index, _)| report.control.is_some() || is_upstream(&report.members[index]))
+            .map(|(index, &voter)| describe_link(report, index, voter));
+        Readiness {
+            blocking_findings: (codes.filter(|&code| is_blocking_finding(code)))
+                .map(|code| code.to_string())
+                .collect(),
+            has_blocked_storage: faults.is_wal_blocked || report.find_blocked_sync().is_some(),
+            has_lost_data: self.is_unmarked.load(Relaxed)
+                || report.get_finding(FindingCode::DataLost).is_some(),
+            links: links.collect(),
+            ..self.constant_fields.clone()
+        }
+    }
+}
+
+/// Returns whether a node with the finding counts toward no quorum, whatever the change does.
+///
+/// The match has no wildcard, so that each new finding must be classified. A faulty minority must be
+/// unable to cause a blocking finding at a correct node, or it could prevent its own removal.
+fn is_blocking_finding(code: FindingCode) -> bool {
+    use FindingCode::*;
+    match code {
+        // The node does not vote, or does not certify results.
+        NodeRetired | NoFinality | PaymentsNotSettled | NoQuorum | ControlHung | DataLost
+        | ClockUnconfirmed | StateTransfer | LaneLag | ExecutionLag | IndexRebuild => true,
+        // `links` has their measurements.
+        OwnDeltaBreach | OwnClockOffset | UpstreamsAbsent | ValidatorsAbsent | DeltaBreach
+        | DeltaMargin | ClockOffset | BulkAbsent | InvalidMessages => false,
+        // `has_blocked_storage`, `has_complete_log` and `is_caught_up` have their lasting cases.
+        SlowDisk | IncompleteLog | ApiRefusing => false,
+        // These end without an operator, at the latest with the start-up of the next epoch.
+        Starting | Abstaining | OwnStall | MemberSuspended => false,
+        // These concern other validators, which report their own state.
+        ToleranceExceeded | ToleranceLow | Equivocation | DuplicateKey | ValidatorStall
+        | ValidatorStorage | LeaderChurn | LaneStuck | LaneFork => false,
+        // The node votes and certifies despite these, and a change of a quota may be their remedy.
+        PaymentsNotOrdered | LogDatedAhead | SlowBulk | BulkBackoff | DiskUnreadable
+        | DiskSpace | ArchiveUnavailable | DamagedData | IndexRepaired | IdFilterMemory
+        | QueueOverflow | ApiFull | ClientsRefused | CredentialExpiry => false,
+    }
+}
+
+/// Describes the links to `voter`, which has the position `index` in `report`.
+fn describe_link(report: &StatusReport, index: usize, voter: ValidatorIndex) -> MemberLink {
+    let member = &report.members[index];
+    let mut link = MemberLink {
+        member: voter.0.into(),
+        lacks_bulk: !member.is_bulk_connected,
+        clock_offset_ms: member.clock_offset_ms.map(i64::unsigned_abs),
+        ..MemberLink::default()
+    };
+    if let Some(control) = report.control.as_ref().map(|control| &control.links[index]) {
+        let is_ignored = !control.is_live && member.recent_invalid_count > 0;
+        link.lacks_control = !control.is_connected || is_ignored;
+        if control.is_connected {
+            let delays = report.summarize_recent(&control.sender_delay);
+            link.is_late = 2 * delays.breach_count > delays.count;
+            link.delay_ms = get_usual_delay_us(&control.delay).div_ceil(1_000);
+        }
+    }
+    link
 }
 
 /// Returns the median of the recent seconds' greatest delays, which a single stall does not affect.

@@ -24,7 +24,7 @@ use crate::{
     identity::Identity,
     lost_disk::track_lost_disk,
     operator::{self, OperatorContext},
-    readiness::create_readiness_reader,
+    readiness::ReadinessReader,
     scan::{self, ScanContext},
     status::Status,
     transfer::{self, TransferContext},
@@ -238,6 +238,7 @@ pub(crate) fn start_subsystems(
     )?;
     let blocks = log.get_block_store().clone();
     let is_unmarked = mark_inactive_member(supervisor, identity, blocks, finalized_height.clone())?;
+    let readiness_reader = Arc::new(ReadinessReader::new(identity, config, is_unmarked));
     let api_context = ApiContext {
         enter_epoch: execution_context.enter_epoch.clone(),
         supervisor: supervisor.clone(),
@@ -269,7 +270,10 @@ pub(crate) fn start_subsystems(
         bulk_round_trip,
         stages: status.stages.clone(),
         metrics: status.api.clone(),
-        read_readiness: create_readiness_reader(status.clone(), is_unmarked, identity),
+        read_readiness: Box::new({
+            let reader = readiness_reader.clone();
+            move || reader.read_readiness()
+        }),
     };
     let scan_directory = directory.clone();
     let handover = identity.awaits_handover.then(|| restart.clone());
@@ -311,7 +315,7 @@ pub(crate) fn start_subsystems(
         transfer_inputs,
         start_execution,
     )?;
-    operator::start_thread(&Arc::new(OperatorContext {
+    let collector = operator::start_thread(&Arc::new(OperatorContext {
         supervisor: supervisor.clone(),
         directory: directory.clone(),
         config: config.clone(),
@@ -326,5 +330,7 @@ pub(crate) fn start_subsystems(
         own_lane,
         link_budget,
         status: status.clone(),
-    }))
+    }))?;
+    readiness_reader.set_collector(collector);
+    Ok(())
 }

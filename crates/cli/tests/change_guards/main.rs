@@ -6,6 +6,7 @@ mod harness;
 mod backfill;
 mod first_start;
 mod names;
+mod readiness;
 mod submit;
 mod timing;
 mod upstreams;

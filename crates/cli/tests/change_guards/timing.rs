@@ -112,10 +112,9 @@ fn network_that_cannot_meet_delta_recovers_with_a_lower_bound() {
     cluster.assert_passes_audit("validator-0");
 }
 
-/// The follower's clock is ahead of the log, as a validator's is if the leader has a slower one.
+/// A revocation waits only for the age limit of the ledger's parameters.
 #[test]
-#[should_panic(expected = "the follower refuses reads within min_clock_skew_ms")]
-fn node_with_a_fast_clock_is_current_under_a_lower_bound_on_the_skew() {
+fn lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads() {
     let mut cluster = Cluster::create_stopped(1);
     upstreams::create_follower(&cluster, "follower", 0);
     cluster.edit_config("follower", |config| config.min_clock_skew_ms = Some(40_000));
@@ -127,10 +126,8 @@ fn node_with_a_fast_clock_is_current_under_a_lower_bound_on_the_skew() {
         let refusal = report.api.read_refusal.as_deref();
         report.uptime_ms > 12_000 && !refusal.is_some_and(|text| text.contains("not caught up"))
     });
-    assert_eq!(
-        report.api.read_refusal, None,
-        "the follower refuses reads within min_clock_skew_ms"
-    );
+    let refusal = report.api.read_refusal.unwrap();
+    assert!(refusal.contains("is behind"), "{refusal}");
 }
 
 #[test]

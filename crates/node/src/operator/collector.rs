@@ -78,7 +78,7 @@ impl OperatorContext {
 }
 
 /// Produces the status of one node.
-pub(super) struct StatusCollector {
+pub(crate) struct StatusCollector {
     context: Arc<OperatorContext>,
     started_at: Instant,
     trends: Mutex<Trends>,

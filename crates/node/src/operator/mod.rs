@@ -16,7 +16,7 @@ mod report;
 mod server;
 mod trends;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context as _, Result};
 use axum::{
@@ -28,8 +28,8 @@ use axum::{
 };
 use tokio::time::MissedTickBehavior;
 
-pub(crate) use self::collector::OperatorContext;
-use self::{collector::StatusCollector, trends::SAMPLE_INTERVAL};
+pub(crate) use self::collector::{OperatorContext, StatusCollector};
+use self::trends::SAMPLE_INTERVAL;
 pub use self::{
     diagnosis::format_milliseconds,
     finding::{Finding, FindingCode, MemberState, Party, Verdict},
@@ -46,11 +46,12 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 type HandlerResult<T> = Result<T, (StatusCode, String)>;
 
 /// Binds `operator_listen` and starts the thread that serves it.
-pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
+pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<Weak<StatusCollector>> {
     let address = context.config.operator_listen;
     let listener = vatrena_network::bind_tcp_listener(address)
         .with_context(|| format!("cannot listen on operator_listen {address}"))?;
     let collector = Arc::new(StatusCollector::new(context.clone())?);
+    let weak_collector = Arc::downgrade(&collector);
     let link_budget = context.link_budget.clone();
     context
         .supervisor
@@ -71,7 +72,8 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
             // A pending DNS lookup must not delay the stop.
             runtime.shutdown_background();
             result
-        })
+        })?;
+    Ok(weak_collector)
 }
 
 async fn sample_periodically(collector: &StatusCollector) {

@@ -335,22 +335,42 @@ class GetStatusResponse(_message.Message):
     def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ..., readiness: _Optional[_Union[Readiness, _Mapping]] = ...) -> None: ...
 
 class Readiness(_message.Message):
-    __slots__ = ("has_complete_log", "has_lost_data", "max_delay_ms", "max_clock_offset_ms", "lacks_key", "has_blocked_storage", "disconnected_members")
+    __slots__ = ("has_complete_log", "has_lost_data", "is_caught_up", "blocking_findings", "lacks_key", "has_blocked_storage", "links", "min_delta_ms", "min_clock_skew_ms")
     HAS_COMPLETE_LOG_FIELD_NUMBER: _ClassVar[int]
     HAS_LOST_DATA_FIELD_NUMBER: _ClassVar[int]
-    MAX_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
-    MAX_CLOCK_OFFSET_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    BLOCKING_FINDINGS_FIELD_NUMBER: _ClassVar[int]
     LACKS_KEY_FIELD_NUMBER: _ClassVar[int]
     HAS_BLOCKED_STORAGE_FIELD_NUMBER: _ClassVar[int]
-    DISCONNECTED_MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    MIN_DELTA_MS_FIELD_NUMBER: _ClassVar[int]
+    MIN_CLOCK_SKEW_MS_FIELD_NUMBER: _ClassVar[int]
     has_complete_log: bool
     has_lost_data: bool
-    max_delay_ms: int
-    max_clock_offset_ms: int
+    is_caught_up: bool
+    blocking_findings: _containers.RepeatedScalarFieldContainer[str]
     lacks_key: bool
     has_blocked_storage: bool
-    disconnected_members: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., max_delay_ms: _Optional[int] = ..., max_clock_offset_ms: _Optional[int] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., disconnected_members: _Optional[_Iterable[int]] = ...) -> None: ...
+    links: _containers.RepeatedCompositeFieldContainer[MemberLink]
+    min_delta_ms: int
+    min_clock_skew_ms: int
+    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., is_caught_up: _Optional[bool] = ..., blocking_findings: _Optional[_Iterable[str]] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., links: _Optional[_Iterable[_Union[MemberLink, _Mapping]]] = ..., min_delta_ms: _Optional[int] = ..., min_clock_skew_ms: _Optional[int] = ...) -> None: ...
+
+class MemberLink(_message.Message):
+    __slots__ = ("member", "lacks_control", "lacks_bulk", "is_late", "delay_ms", "clock_offset_ms")
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    LACKS_CONTROL_FIELD_NUMBER: _ClassVar[int]
+    LACKS_BULK_FIELD_NUMBER: _ClassVar[int]
+    IS_LATE_FIELD_NUMBER: _ClassVar[int]
+    DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_OFFSET_MS_FIELD_NUMBER: _ClassVar[int]
+    member: int
+    lacks_control: bool
+    lacks_bulk: bool
+    is_late: bool
+    delay_ms: int
+    clock_offset_ms: int
+    def __init__(self, member: _Optional[int] = ..., lacks_control: _Optional[bool] = ..., lacks_bulk: _Optional[bool] = ..., is_late: _Optional[bool] = ..., delay_ms: _Optional[int] = ..., clock_offset_ms: _Optional[int] = ...) -> None: ...
 
 class GetChangesRequest(_message.Message):
     __slots__ = ("after_epoch",)

@@ -1,17 +1,18 @@
 //! Whether the running validators can end this epoch and work in the next one.
 //!
-//! The reports are not proven, so this foresees halts among correct validators only.
+//! The reports are not proven, so this foresees halts among correct validators only. A report
+//! can exclude only its own sender from a quorum, so a minority cannot prevent its removal.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use vatrena_client::{
     Credential,
-    proto::{GetStatusRequest, GetStatusResponse, Readiness},
+    proto::{GetStatusRequest, GetStatusResponse, MemberLink, Readiness},
     transport::Endpoint,
 };
-use vatrena_types::{AccountId, ParameterName, Validator, ValidatorIndex};
+use vatrena_types::{AccountId, ParameterName, Parameters, Validator, ValidatorIndex};
 
 use super::Proposal;
 use crate::session::Session;
@@ -21,11 +22,7 @@ type Statuses = BTreeMap<AccountId, GetStatusResponse>;
 
 /// Fails if the reports of the validators show that the change would stop the network.
 pub(super) async fn check_readiness(session: &Session, proposal: &Proposal) -> Result<()> {
-    let Proposal {
-        change,
-        current,
-        next,
-    } = proposal;
+    let Proposal { current, next, .. } = proposal;
     let credential = session.get_reader().get_group().get_credential();
     let validators = ValidatorIndex::enumerate(&current.validators)
         .filter(|&(member, _)| current.is_active_member(member) || next.is_active_member(member));
@@ -35,19 +32,38 @@ pub(super) async fn check_readiness(session: &Session, proposal: &Proposal) -> R
         Some((validator.name, result.ok()?.ok()?))
     });
     let statuses: Statuses = join_all(requests).await.into_iter().flatten().collect();
+    check_statuses(proposal, statuses)
+}
 
+fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
+    let Proposal {
+        change,
+        current,
+        next,
+    } = proposal;
+    if change.protects_names() {
+        for (_, Validator { name, .. }) in next.iter_active_members() {
+            ensure!(
+                (statuses.get(name)).is_none_or(|status| status.readiness.is_some()),
+                "{name} runs a version before 0.5.0, which cannot execute this change; nothing was sent"
+            );
+        }
+        statuses.retain(|_, status| status.readiness.is_some());
+    }
     let next_quorum = next.iter_active_members().count() / 2 + 1;
     let unchanged = current.iter_unchanged_members(next, change);
-    check_quorum("next", next_quorum, unchanged, &statuses)?;
-    // Only a validator with the whole log signs the boundary (E4).
+    let bounds = Some(&next.parameters);
+    check_quorum("next", next_quorum, unchanged, bounds, &statuses)?;
+    // Only a validator with the whole log signs the boundary (E4). The present bounds are not
+    // checked, since the change may be what corrects them.
     let quorum = current.iter_active_members().count() / 2 + 1;
-    check_quorum("present", quorum, current.iter_active_members(), &statuses)?;
-    for (member, status) in &statuses {
-        ensure!(
-            status.readiness.is_some() || !change.protects_names(),
-            "{member} runs a version before 0.5.0, which cannot execute this change; nothing was sent"
-        );
-    }
+    check_quorum(
+        "present",
+        quorum,
+        current.iter_active_members(),
+        None,
+        &statuses,
+    )?;
     check_timing(proposal, &statuses)
 }
 
@@ -65,73 +81,119 @@ async fn fetch_status(
     Ok(status.into_inner())
 }
 
+/// Fails unless `quorum` of `validators` have no defect, and each has links within `bounds` to
+/// enough of the others.
 fn check_quorum<'a>(
     committee_name: &str,
     quorum: usize,
     validators: impl Iterator<Item = (ValidatorIndex, &'a Validator)>,
+    bounds: Option<&Parameters>,
     statuses: &Statuses,
 ) -> Result<()> {
-    let validators = Vec::from_iter(validators.map(|(member, entry)| (member, entry.name)));
-    let mut defects = BTreeMap::from_iter(
-        (validators.iter())
-            .filter_map(|(_, name)| Some((name.as_str(), find_defect(statuses.get(name))?))),
-    );
-    let mut ready = validators.clone();
-    ready.retain(|(_, name)| !defects.contains_key(name.as_str()));
-    // Each validator of a quorum must reach the others.
-    let is_isolated = |name: &AccountId| {
-        let readiness = statuses[name].readiness.as_ref();
-        let disconnected = readiness.map_or(&[][..], |readiness| &readiness.disconnected_members);
-        let link_count = (ready.iter())
-            .filter(|(member, _)| !disconnected.contains(&member.0.into()))
-            .count();
-        link_count < quorum.min(ready.len())
-    };
-    for (_, name) in &ready {
-        if is_isolated(name) {
-            defects.insert(name.as_str(), "has control links to too few of them");
+    let (mut ready, mut defects) = (BTreeMap::new(), BTreeMap::new());
+    for (member, Validator { name, .. }) in validators {
+        match find_defect(statuses.get(name)) {
+            Some(defect) => _ = defects.insert(name.as_str(), defect),
+            None => _ = ready.insert(u32::from(member.0), name),
         }
     }
-    let ready_count = validators.len() - defects.len();
+    // An excluded validator may be the one that another has needed, so this repeats.
+    while ready.len() >= quorum {
+        let isolated = Vec::from_iter(ready.iter().filter_map(|(&member, &name)| {
+            let readiness = statuses[name].readiness.as_ref()?;
+            let link_defects = ready.iter().filter_map(|(&peer, peer_name)| {
+                let link = readiness.links.iter().find(|link| link.member == peer)?;
+                let defect = find_link_defect(link, readiness, bounds)?;
+                Some(format!("{defect} ({peer_name} is not one)"))
+            });
+            let link_defects = Vec::from_iter(link_defects);
+            let is_isolated = link_defects.len() > ready.len() - quorum;
+            is_isolated.then(|| (member, name, link_defects[0].clone()))
+        }));
+        if isolated.is_empty() {
+            return Ok(());
+        }
+        for (member, name, defect) in isolated {
+            ready.remove(&member);
+            defects.insert(name.as_str(), defect);
+        }
+    }
     let names = Vec::from_iter(defects.keys().copied());
     let defects = Vec::from_iter((defects.iter()).map(|(name, defect)| format!("{name} {defect}")));
-    ensure!(
-        ready_count >= quorum,
+    bail!(
         "the change leaves no live quorum: the {committee_name} committee needs {quorum} validators, \
-         and only {ready_count} are ready without a new key or address, since these are not: {}; \
+         and only {} are ready without a new key or address, since these are not: {}; \
          nothing was sent ({})",
+        ready.len(),
         names.join(", "),
         defects.join(", ")
-    );
-    Ok(())
+    )
 }
 
 /// Returns why a node does not count toward a quorum.
-fn find_defect(status: Option<&GetStatusResponse>) -> Option<&'static str> {
+fn find_defect(status: Option<&GetStatusResponse>) -> Option<String> {
     let Some(status) = status else {
-        return Some("does not answer");
+        return Some("does not answer".to_owned());
     };
-    match &status.readiness {
-        Some(readiness) if readiness.lacks_key => Some("does not have its voting key"),
-        _ if !status.is_current => Some("is not current"),
-        Some(readiness) if !readiness.has_complete_log => Some("is still fetching the log"),
-        Some(readiness) if readiness.has_lost_data => Some("has no write-ahead log yet"),
-        Some(readiness) if readiness.has_blocked_storage => Some("has a disk that does not answer"),
-        _ => None,
-    }
+    let Some(readiness) = &status.readiness else {
+        return (!status.is_current).then(|| "is not current".to_owned());
+    };
+    let defects = [
+        (readiness.lacks_key, "does not have its voting key"),
+        (!readiness.is_caught_up, "is not current"),
+        (!readiness.has_complete_log, "is still fetching the log"),
+        (readiness.has_lost_data, "has no write-ahead log yet"),
+        (
+            readiness.has_blocked_storage,
+            "has a disk that does not answer",
+        ),
+    ];
+    let finding = readiness.blocking_findings.first();
+    (defects.iter())
+        .find_map(|&(is_present, defect)| is_present.then(|| defect.to_owned()))
+        .or_else(|| finding.map(|code| format!("reports {}", code.escape_debug())))
 }
 
-/// Fails if the change lowers a bound below what a validator measures.
+/// Returns why the sender of `readiness` cannot form a quorum with the peer of `link`.
+fn find_link_defect(
+    link: &MemberLink,
+    readiness: &Readiness,
+    bounds: Option<&Parameters>,
+) -> Option<String> {
+    if link.lacks_control || link.lacks_bulk {
+        let plane = if link.lacks_control {
+            "control"
+        } else {
+            "bulk"
+        };
+        return Some(format!("has {plane} links to too few of them"));
+    }
+    let delta_ms = bounds?.delta_ms.max(readiness.min_delta_ms);
+    let skew_ms = bounds?.max_clock_skew_ms.max(readiness.min_clock_skew_ms);
+    if (link.clock_offset_ms).is_none_or(|offset_ms| offset_ms > skew_ms) {
+        return Some(format!(
+            "has a clock within max_clock_skew_ms = {skew_ms} of too few of them"
+        ));
+    }
+    (link.is_late && link.delay_ms > delta_ms)
+        .then(|| format!("has delays within delta_ms = {delta_ms} from too few of them"))
+}
+
+/// Fails if the change lowers a bound below what one member of the next committee measures of another.
 fn check_timing(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
-    for (member, status) in statuses {
-        let Readiness {
-            max_delay_ms,
-            max_clock_offset_ms,
-            ..
-        } = status.readiness.clone().unwrap_or_default();
+    let members = Vec::from_iter(proposal.next.iter_active_members());
+    let is_member =
+        |link: &&MemberLink| (members.iter()).any(|(member, _)| u32::from(member.0) == link.member);
+    for (_, Validator { name: member, .. }) in &members {
+        let readiness = (statuses.get(member)).and_then(|status| status.readiness.as_ref());
+        let links = (readiness.into_iter())
+            .flat_map(|readiness| &readiness.links)
+            .filter(is_member);
+        let delays_ms = links.clone().map(|link| link.delay_ms);
+        let offsets_ms = links.filter_map(|link| link.clock_offset_ms);
         for (name, measured_ms) in [
-            (ParameterName::DeltaMs, max_delay_ms),
-            (ParameterName::MaxClockSkewMs, max_clock_offset_ms),
+            (ParameterName::DeltaMs, delays_ms.max().unwrap_or(0)),
+            (ParameterName::MaxClockSkewMs, offsets_ms.max().unwrap_or(0)),
         ] {
             let [value, next_value] = [&proposal.current, &proposal.next]
                 .map(|genesis| *name.select_field(&mut genesis.parameters.clone()));
@@ -144,3 +206,6 @@ fn check_timing(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,144 @@
+//! Reports that real processes cannot be made to send reliably.
+
+use vatrena_types::{Change, ChangeAction, MemberStatus, testing::TestNetwork};
+
+use super::*;
+
+/// A network of `validator_count` whose validators report no defect.
+struct Fixture {
+    network: TestNetwork,
+    statuses: Statuses,
+}
+
+impl Fixture {
+    fn new(validator_count: u32) -> Self {
+        let network = TestNetwork::new(validator_count as usize);
+        let create_link = |member| MemberLink {
+            member,
+            clock_offset_ms: Some(0),
+            ..MemberLink::default()
+        };
+        let statuses = (0..).zip(&network.genesis.validators).map(|(own, entry)| {
+            let peers = (0..validator_count).filter(|&member| member != own);
+            let readiness = Readiness {
+                has_complete_log: true,
+                is_caught_up: true,
+                links: peers.map(create_link).collect(),
+                ..Readiness::default()
+            };
+            let status = GetStatusResponse {
+                is_current: true,
+                readiness: Some(readiness),
+                ..GetStatusResponse::default()
+            };
+            (entry.name, status)
+        });
+        Self {
+            statuses: statuses.collect(),
+            network,
+        }
+    }
+
+    fn get_status(&mut self, member: u32) -> &mut GetStatusResponse {
+        let name = self.network.genesis.validators[member as usize].name;
+        self.statuses.get_mut(&name).unwrap()
+    }
+
+    fn get_readiness(&mut self, member: u32) -> &mut Readiness {
+        self.get_status(member).readiness.as_mut().unwrap()
+    }
+
+    /// Edits what `member` and `peer` report about each other.
+    fn edit_links(&mut self, member: u32, peer: u32, edit: impl Fn(&mut MemberLink)) {
+        for (sender, subject) in [(member, peer), (peer, member)] {
+            let mut links = self.get_readiness(sender).links.iter_mut();
+            edit(links.find(|link| link.member == subject).unwrap());
+        }
+    }
+
+    /// Checks the change that removes `member`, and has `other_actions`.
+    fn check_removal(&self, member: usize, other_actions: &[ChangeAction]) -> Result<()> {
+        let current = self.network.genesis.clone();
+        let removal = ChangeAction::SetStatus {
+            member: current.validators[member].name,
+            status: MemberStatus::Removed,
+        };
+        let change = Change {
+            chain_id: current.build_committee().get_chain_id(),
+            epoch: 1,
+            expires_at_ms: u64::MAX,
+            actions: [&[removal], other_actions].concat(),
+        };
+        let proposal = Proposal::new(change, current).unwrap();
+        check_statuses(&proposal, self.statuses.clone())
+    }
+}
+
+fn set_delta(value: u64) -> [ChangeAction; 1] {
+    let name = ParameterName::DeltaMs;
+    [ChangeAction::SetParameter { name, value }]
+}
+
+#[track_caller]
+fn assert_refused(result: Result<()>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn late_validator_counts_only_under_a_bound_that_it_meets() {
+    let mut fixture = Fixture::new(3);
+    let delay_ms = fixture.network.genesis.parameters.delta_ms + 10;
+    for peer in [1, 2] {
+        fixture.edit_links(0, peer, |link| {
+            (link.is_late, link.delay_ms) = (true, delay_ms);
+        });
+    }
+    assert_refused(fixture.check_removal(2, &[]), "has delays within delta_ms");
+    fixture.check_removal(0, &[]).unwrap();
+    fixture.check_removal(2, &set_delta(delay_ms)).unwrap();
+    (0..3).for_each(|member| fixture.get_readiness(member).min_delta_ms = delay_ms);
+    fixture.check_removal(2, &[]).unwrap();
+}
+
+#[test]
+fn validator_with_a_blocking_finding_can_be_removed_but_does_not_count() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_readiness(0).blocking_findings = vec!["control_hung".to_owned()];
+    assert_refused(fixture.check_removal(2, &[]), "reports control_hung");
+    fixture.check_removal(0, &[]).unwrap();
+}
+
+#[test]
+fn chain_of_clocks_is_no_quorum() {
+    let mut fixture = Fixture::new(6);
+    // Each clock is within the skew of its two neighbors only, and a quorum of the next five is three.
+    let skew_ms = fixture.network.genesis.parameters.max_clock_skew_ms;
+    for member in 0..6 {
+        for peer in 0..member {
+            let offset_ms = skew_ms * u64::from(member - peer);
+            fixture.edit_links(member, peer, |link| link.clock_offset_ms = Some(offset_ms));
+        }
+    }
+    assert_refused(fixture.check_removal(5, &[]), "has a clock within");
+}
+
+#[test]
+fn byzantine_validator_cannot_prevent_its_removal() {
+    let mut fixture = Fixture::new(3);
+    let lower_delta = set_delta(fixture.network.genesis.parameters.delta_ms - 1);
+    for peer in [0, 1] {
+        fixture.edit_links(2, peer, |link| {
+            (link.lacks_control, link.lacks_bulk, link.is_late) = (true, true, true);
+            (link.delay_ms, link.clock_offset_ms) = (u64::MAX, Some(u64::MAX));
+        });
+    }
+    fixture.check_removal(2, &lower_delta).unwrap();
+
+    let protect_names = [ChangeAction::ProtectNames {
+        substituted_names: Vec::new(),
+    }];
+    fixture.get_status(2).readiness = None;
+    fixture.check_removal(2, &protect_names).unwrap();
+    assert_refused(fixture.check_removal(0, &protect_names), "before 0.5.0");
+}
