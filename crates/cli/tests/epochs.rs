@@ -230,9 +230,11 @@ impl Payers {
     }
 }
 
+/// The control thread may finish its start-up before the node logs that it has started.
 fn is_voting(process: &Process, epoch: u64) -> bool {
-    (process.read_output().rsplit_once(&format!("epoch={epoch}")))
-        .is_some_and(|(_, rest)| rest.contains("start-up finished"))
+    let output = process.read_output();
+    let last_run = output.rsplit("entering an epoch").next().unwrap();
+    last_run.contains(&format!("epoch={epoch}")) && last_run.contains("start-up finished")
 }
 
 fn read_minor_units(output: Output) -> u64 {
