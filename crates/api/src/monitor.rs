@@ -163,7 +163,8 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         }
         let time_ms = find_timestamp(api, height).and_then(|timestamp_ms| {
             let now = (Instant::now(), get_unix_time_ms());
-            let max_skew_ms = api.context.timing.max_clock_skew_ms;
+            // A revocation does not wait for `min_clock_skew_ms`.
+            let max_skew_ms = api.context.genesis.parameters.max_clock_skew_ms;
             heads.find_time_ms((height, timestamp_ms), now, max_skew_ms)
         });
         if has_caught_up && let Some(time_ms) = time_ms {

@@ -146,3 +146,27 @@ fn change_whose_quorum_needs_a_closed_control_link_is_refused() {
     });
     cluster.run_command(PAY).assert_exit(0);
 }
+
+/// The follower's clock is behind the log, so the timestamps alone keep its state current for a minute.
+#[test]
+fn detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_skew() {
+    let mut cluster = Cluster::create_stopped(1);
+    upstreams::create_follower(&cluster, "follower", 0);
+    cluster.edit_config("follower", |config| config.min_clock_skew_ms = Some(60_000));
+    cluster.start_validators();
+    fs::write(cluster.get_path("clock-offset"), "-55").unwrap();
+    cluster.start_node("follower");
+    cluster.wait_for_report("follower", "that it is current", |report| {
+        report.api.read_refusal.is_none()
+    });
+    cluster.stop_node("validator-0", Signal::KILL);
+    let stopped_at = Instant::now();
+    cluster.wait_for_report("follower", "that it refuses reads", |report| {
+        report.api.read_refusal.is_some()
+    });
+    let duration = stopped_at.elapsed();
+    assert!(
+        duration < Duration::from_secs(40),
+        "the follower served reads for {duration:?} without an upstream"
+    );
+}
