@@ -10,7 +10,7 @@
 It still accepts them when it is [its lane's turn](bug-restart-and-down-validator-stop-all-lanes.md), or else owners that count differently could all refuse.
 
 **Remains.** An owner knows only its own disk, and the usage since its start. If the holders' disks are much fuller, or they have counted more, its lane stops before it refuses. So can the last payments of a turn wait for the next.
-Clients then fail over, and `payments_not_ordered` names `vatrena archive`. Holders would have to report a lane's room, which changes the wire format. This has no test.
+Clients then fail over, and `payments_not_ordered` names `vatrena archive`. Holders would have to report a lane's room, which changes the wire format. `restarted_owner_refuses_payments_while_its_lane_still_has_room` is expected to fail.
 
 **Tests.** `owner_refuses_payments_before_the_holders_stop_its_lane` in `crates/cli/tests/monitoring/disk_shares.rs` failed without the fix; `owner_refuses_payments_while_its_lane_still_has_room` in `crates/lanes/src/disk_share.rs` checks the margin.
 
