@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -84,12 +84,10 @@ impl StateFile {
     /// that while it is unconsumed. So a run continues only for the command that deletes that sequence's token.
     pub fn reserve_sequence(&self, payer: AccountId) -> Result<u64> {
         self.update_state(|state| {
-            let sequence = (state.next_sequences.get(&payer).copied())
-                .filter(|&sequence| std::fs::remove_file(self.get_token_path(sequence)).is_ok())
-                .unwrap_or_else(|| {
-                    remove_stale_tokens(Path::new(TOKEN_DIRECTORY));
-                    derive_first_sequence(rand::random())
-                });
+            let continued_sequence = (state.next_sequences.get(&payer).copied())
+                .filter(|&sequence| std::fs::remove_file(self.get_token_path(sequence)).is_ok());
+            let sequence =
+                continued_sequence.unwrap_or_else(|| derive_first_sequence(rand::random()));
             state.next_sequences.insert(payer, sequence + 1);
             let path = self.get_token_path(sequence + 1);
             warn_on_error(File::create_new(&path).map(drop).with_context(|| {
@@ -98,6 +96,11 @@ impl StateFile {
                     path.display()
                 )
             }));
+            if continued_sequence.is_none()
+                && let Ok(created_at) = path.metadata().and_then(|metadata| metadata.modified())
+            {
+                remove_stale_tokens(Path::new(TOKEN_DIRECTORY), created_at);
+            }
             sequence
         })
     }
@@ -158,7 +161,10 @@ impl StateFile {
 
 /// Removes the tokens of any network that are older than [`MAX_TOKEN_AGE`]. Errors are ignored: a token may
 /// belong to another user, or a concurrent command may have removed it.
-fn remove_stale_tokens(directory: &Path) {
+///
+/// `now` must be the modification time of a new token: the kernel's clock dates the tokens, and the clock of
+/// this process may differ from it.
+fn remove_stale_tokens(directory: &Path, now: SystemTime) {
     let is_token_name = |name: &str| {
         (name
             .strip_prefix("vatrena-")
@@ -170,7 +176,9 @@ fn remove_stale_tokens(directory: &Path) {
     for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
         if entry.file_name().to_str().is_some_and(is_token_name)
             && let Ok(modified_at) = entry.metadata().and_then(|metadata| metadata.modified())
-            && modified_at.elapsed().is_ok_and(|age| age > MAX_TOKEN_AGE)
+            && now
+                .duration_since(modified_at)
+                .is_ok_and(|age| age > MAX_TOKEN_AGE)
         {
             _ = std::fs::remove_file(entry.path());
         }
@@ -193,6 +201,8 @@ mod tests {
     #[test]
     fn only_stale_tokens_are_removed() {
         let directory = tempfile::tempdir().unwrap();
+        // By the clock of this process, every token is decades old.
+        let now = SystemTime::UNIX_EPOCH + 10 * MAX_TOKEN_AGE;
         let paths = [
             (format!("vatrena-{}-1", Digest::ZERO), 2 * MAX_TOKEN_AGE),
             (format!("vatrena-{}-2", Digest::ZERO), MAX_TOKEN_AGE / 2),
@@ -201,11 +211,10 @@ mod tests {
         .map(|(name, age)| {
             let path = directory.path().join(name);
             let file = File::create(&path).unwrap();
-            file.set_modified(std::time::SystemTime::now() - age)
-                .unwrap();
+            file.set_modified(now - age).unwrap();
             path
         });
-        remove_stale_tokens(directory.path());
+        remove_stale_tokens(directory.path(), now);
         assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
     }
 
