@@ -6,6 +6,7 @@ import os
 import random
 import select
 import shutil
+import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -23,6 +24,7 @@ VECTORS_3: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/v3.json").rea
 
 _MAX_START_ATTEMPTS = 5
 _START_TIMEOUT_S = 120
+_SLOT_BASE_PORTS = range(24_000, 32_000, 32)
 
 
 @pytest.fixture(scope="session")
@@ -40,14 +42,30 @@ def devnet(binary: str, tmp_path: Path) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
+def reserve_port_slot() -> Iterator[int]:
+    """Yield the first of 32 ports, with the lock of the Rust tests' `PortReservation`."""
+    with socket.socket(socket.AF_UNIX) as lock:
+        for base_port in random.sample(_SLOT_BASE_PORTS, len(_SLOT_BASE_PORTS)):
+            with contextlib.suppress(OSError):
+                lock.bind(f"\0vatrena-ports-{base_port}")
+                break
+        else:
+            raise RuntimeError(f"every port slot in {_SLOT_BASE_PORTS} is reserved")
+        yield base_port
+
+
+@contextlib.contextmanager
 def run_devnet(
     binary: str, directory: Path, validator_count: int = 3, options: tuple[str, ...] = ()
 ) -> Iterator[None]:
     for _ in range(_MAX_START_ATTEMPTS):
-        port = str(random.randrange(24_000, 32_000))
         command = [binary, "devnet", f"--validators={validator_count}", f"--dir={directory}"]
-        command += [f"--base-port={port}", *options]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        with (
+            reserve_port_slot() as base_port,
+            subprocess.Popen(
+                [*command, f"--base-port={base_port}", *options], stdout=subprocess.PIPE, text=True
+            ) as process,
+        ):
             assert process.stdout
             try:
                 assert select.select([process.stdout], [], [], _START_TIMEOUT_S)[0], "not ready"
@@ -57,4 +75,5 @@ def run_devnet(
                     return
             finally:
                 process.terminate()
-    pytest.fail("the devnet did not start")
+    # Not `pytest.fail`, whose exception an expected failure may accept.
+    raise RuntimeError(f"the devnet did not start in {_MAX_START_ATTEMPTS} attempts")

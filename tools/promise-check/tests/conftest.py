@@ -1,6 +1,10 @@
 """Records one short run against real validators, which every test shares."""
 
+import contextlib
 import os
+import random
+import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -9,7 +13,20 @@ from promise_check.campaign import CampaignOptions, run_scenario
 from promise_check.scenarios import build_scenario
 
 _DEFAULT_BINARY = Path(__file__).parents[3] / "target" / "debug" / "vatrena"
-_BASE_PORT = 24_900
+_SLOT_BASE_PORTS = range(24_000, 32_000, 32)
+
+
+@contextlib.contextmanager
+def reserve_port_slot() -> Iterator[int]:
+    """Yield the first of 32 ports, with the lock of the Rust tests' `PortReservation`."""
+    with socket.socket(socket.AF_UNIX) as lock:
+        for base_port in random.sample(_SLOT_BASE_PORTS, len(_SLOT_BASE_PORTS)):
+            with contextlib.suppress(OSError):
+                lock.bind(f"\0vatrena-ports-{base_port}")
+                break
+        else:
+            raise RuntimeError(f"every port slot in {_SLOT_BASE_PORTS} is reserved")
+        yield base_port
 
 
 @pytest.fixture(scope="session")
@@ -18,5 +35,7 @@ def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     binary = Path(os.environ.get("VATRENA_BINARY", _DEFAULT_BINARY))
     options = CampaignOptions(binary.parent, background_rate=10, recorded_rate=10)
     directory = tmp_path_factory.mktemp("promise-check") / "run"
-    run_scenario(build_scenario("smoke:4", seed=1, duration_s=10), directory, _BASE_PORT, options)
+    scenario = build_scenario("smoke:4", seed=1, duration_s=10)
+    with reserve_port_slot() as base_port:
+        run_scenario(scenario, directory, base_port, options)
     return directory
