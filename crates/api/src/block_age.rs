@@ -38,9 +38,7 @@ impl HeadHistory {
         while self.0.get(1).is_some_and(|next| next.height <= height) {
             self.0.pop_front();
         }
-        let Some(head) = self.0.front() else {
-            return (timestamp_ms <= unix_time_ms + max_skew_ms).then_some(timestamp_ms);
-        };
+        let head = self.0.front()?;
         let seen_at_ms = unix_time_ms.saturating_sub((now - head.seen_at).as_millis() as u64);
         if head.timestamp_ms <= seen_at_ms + max_skew_ms {
             return Some(timestamp_ms);

@@ -133,6 +133,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let mut certified_height = api.settlements.subscribe_height();
     let state_height = api.settlements.subscribe_state_height();
     let (mut has_caught_up, mut heads) = (false, HeadHistory::default());
+    let mut first_head_height = None;
     let mut segment_meter = LocalSegmentMeter::new(&config.batches_directory);
     let (mut review_at, mut was_serving) = (Instant::now(), false);
     while !api.context.supervisor.is_stopping() {
@@ -149,18 +150,21 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         let executed_bytes = api.settlements.list_executed_bytes();
         api.volume_quotas
             .record_totals(api.principals.get_time(), &executed_bytes, is_charged);
+        if let Some(head) = api.recent_blocks.get_observed_head() {
+            first_head_height.get_or_insert(head.height);
+            heads.record_head(head);
+        }
         // Balances are proven from the certified state, which follows the certified results.
         has_caught_up = has_caught_up || {
             // The wall clock may have been corrected since the start.
             let started_at_ms =
                 get_unix_time_ms().saturating_sub(started_at.elapsed().as_millis() as u64);
-            let state_height = *state_height.borrow();
-            find_timestamp(api, state_height.min(height))
-                .is_some_and(|timestamp_ms| timestamp_ms >= started_at_ms)
+            let state_height = height.min(*state_height.borrow());
+            // A block from before the start has a later timestamp if it was dated ahead of this clock.
+            first_head_height.is_some_and(|head_height| state_height >= head_height)
+                && find_timestamp(api, state_height)
+                    .is_some_and(|timestamp_ms| timestamp_ms >= started_at_ms)
         };
-        if let Some(head) = api.recent_blocks.get_observed_head() {
-            heads.record_head(head);
-        }
         let time_ms = find_timestamp(api, height).and_then(|timestamp_ms| {
             let now = (Instant::now(), get_unix_time_ms());
             // A revocation does not wait for `min_clock_skew_ms`.

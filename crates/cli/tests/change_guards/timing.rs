@@ -170,3 +170,26 @@ fn detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_
         "the follower served reads for {duration:?} without an upstream"
     );
 }
+
+#[test]
+fn restarted_follower_with_a_slow_clock_is_not_current_without_an_upstream() {
+    let mut cluster = Cluster::create_stopped(1);
+    upstreams::create_follower(&cluster, "follower", 0);
+    cluster.start_validators();
+    fs::write(cluster.get_path("clock-offset"), "-10").unwrap();
+    cluster.start_node("follower");
+    cluster.wait_for_report("follower", "that it is current", |report| {
+        report.api.read_refusal.is_none()
+    });
+    cluster.stop_node("validator-0", Signal::KILL);
+    cluster.stop_node("follower", Signal::TERM);
+    cluster.start_node("follower");
+    cluster.wait_for_report("follower", "that its clock has passed its log", |report| {
+        assert!(
+            report.api.read_refusal.is_some(),
+            "the follower is current, although it has received no block since its start"
+        );
+        report.finalized.timestamp_ms > 0
+            && report.unix_time_ms > report.finalized.timestamp_ms + 2_000
+    });
+}
