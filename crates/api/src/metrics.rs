@@ -26,6 +26,9 @@ pub struct ApiReport {
     pub replay_count: u64,
     /// Refused submissions, by the lowercase name of their `RefusalCause`.
     pub refusal_counts: BTreeMap<String, u64>,
+    /// Of the `expected_rejection` refusals, those for an exhausted quota.
+    #[serde(default)]
+    pub failure_quota_refusal_count: u64,
     /// Calls by method, and then by gRPC status.
     pub call_counts: BTreeMap<String, BTreeMap<String, u64>>,
     /// Of the `Unauthenticated` calls, those whose credential a member has signed.
@@ -89,6 +92,10 @@ impl ApiMetrics {
         let name = cause.as_str_name().trim_start_matches("REFUSAL_CAUSE_");
         let name = name.to_ascii_lowercase();
         *self.report.lock().refusal_counts.entry(name).or_default() += 1;
+    }
+
+    pub(crate) fn count_failure_quota_refusal(&self) {
+        self.report.lock().failure_quota_refusal_count += 1;
     }
 
     pub(crate) fn count_closed_connection(&self, cause: &str) {

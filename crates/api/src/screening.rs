@@ -140,6 +140,14 @@ impl Screener {
                     Some(refusal)
                         if !self.admit_exemption(principal, transaction, forecast, now) =>
                     {
+                        if refusal.cause() == RefusalCause::ExpectedRejection
+                            && !matches!(
+                                forecast,
+                                Forecast::UnprotectedCredit | Forecast::NonMemberApproval
+                            )
+                        {
+                            api.context.metrics.count_failure_quota_refusal();
+                        }
                         Verdict::Refuse(refusal)
                     }
                     _ if is_deferred => Verdict::Defer,

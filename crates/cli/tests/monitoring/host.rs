@@ -5,10 +5,16 @@ use std::io::{Read, Write};
 use std::net::{Ipv6Addr, TcpListener, TcpStream};
 use std::process::Command;
 
-use vatrena_client::{Credential, Grant, proto::GetStatusRequest, transport::HTTP2_PROTOCOL};
+use vatrena_client::{
+    Credential, Grant,
+    proto::{GetStatusRequest, SubmitRequest},
+    transport::HTTP2_PROTOCOL,
+};
 use vatrena_network::tls;
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{FindingCode as Code, Verdict};
+use vatrena_types::testing::{TestNetwork, derive_key};
+use vatrena_types::{Transaction, TransactionBody};
 
 use crate::faults::HungThread;
 use crate::harness::cluster::{Cluster, overwrite_range};
@@ -257,6 +263,53 @@ fn full_api_and_refused_clients_are_reported() {
             .unwrap_err();
     });
     cluster.wait_for_finding(NODE, Code::ClientsRefused, &[]);
+}
+
+#[test]
+fn refusals_for_the_quota_of_failures_are_reported() {
+    let mut cluster = Cluster::create_monitored(1, DELTA_MS);
+    cluster.edit_config(NODE, |config| config.anonymous_access = false);
+    cluster.start_validators();
+    let chain_id = cluster
+        .wait_for_report(NODE, "its readiness", |report| {
+            report.api.submission_refusal.is_none()
+        })
+        .chain_id;
+    let grant = Grant::create_unrestricted(chain_id, "member-0".parse().unwrap());
+    let admin_key = read_secret_key(&cluster.get_path("keys/member-0.key")).unwrap();
+    let mut endpoint = cluster.create_endpoint(NODE);
+    endpoint.set_credential(Credential::issue_in_memory(grant, &[admin_key]));
+    // The payer has no account, so the node expects each payment to fail.
+    let template = *TestNetwork::new(1)
+        .sign_payment("nobody", 1, "bob", 1)
+        .get_body();
+    let mut requests = (1..).map(|sequence| {
+        let body = TransactionBody {
+            chain_id,
+            sequence,
+            ..template
+        };
+        let transaction =
+            Transaction::sign_body(body, &[7; 60_000], &derive_key("nobody")).unwrap();
+        SubmitRequest {
+            tag: sequence,
+            transaction: transaction.get_bytes().clone(),
+        }
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut client = runtime.block_on(endpoint.connect()).unwrap();
+    // Each round renews the refusals, since their finding lasts only 10 s.
+    let report = cluster.wait_for_report(NODE, "refusals for the quota of failures", |report| {
+        let round = futures_util::stream::iter(Vec::from_iter(requests.by_ref().take(60)));
+        runtime.block_on(async {
+            let mut responses = client.submit(round).await.unwrap().into_inner();
+            while responses.message().await.unwrap().is_some() {}
+        });
+        report.api.refusal_counts.contains_key("expected_rejection")
+            && report.get_finding(Code::ClientsRefused).is_some()
+    });
+    let finding = report.get_finding(Code::ClientsRefused).unwrap();
+    assert_eq!(finding.impact, Verdict::Degraded);
 }
 
 #[test]

@@ -161,7 +161,8 @@ impl Trends {
             count_recent(&mut self.dropped_connections, dropped_counts.sum());
         recent.unauthenticated_calls =
             count_recent(&mut self.denied_calls, api.refused_credential_count);
-        let overload_count = api.refusal_counts.get("overloaded").copied().unwrap_or(0);
+        let overload_count = api.refusal_counts.get("overloaded").copied().unwrap_or(0)
+            + api.failure_quota_refusal_count;
         recent.overload_refusals = count_recent(&mut self.overload_refusals, overload_count);
         let item_counts = report.queues.iter().map(|queue| queue.dropped_count);
         recent.dropped_queue_items = count_recent(&mut self.dropped_queue_items, item_counts.sum());
