@@ -8,7 +8,7 @@ Found by a model that wrote none of the code.
 
 **Fix.** There are two copies, and the scan repairs both. After any failed start, the node asks every validator's API for later changes, and starts again if it gets one. If its write-ahead log or a key file
 implies a later epoch, it keeps asking. The API identifies the caller by the signing key, since a node with only new keys does not know its member.
-A validator also answers its own followers. A follower of followers has no one to ask, and after an admission needs the output of `change export` if it loses both copies.
+A validator also answers its own followers. A follower of followers [asks its upstreams](bug-follower-of-follower-lost-changes.md).
 
 A change was also dropped if any thread failed while the node stopped for it. It is stored in that case too; that was found by reading, and has no test.
 

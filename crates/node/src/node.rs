@@ -14,7 +14,8 @@ use tokio::{
 use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{
-    BatchStore, BlockStore, FinalizedLog, read_checksummed, set_archive_timeout, write_checksummed,
+    BatchStore, BlockStore, FinalizedLog, StorageError, read_checksummed, set_archive_timeout,
+    write_checksummed,
 };
 use vatrena_types::{Digest, Genesis};
 
@@ -34,6 +35,7 @@ use crate::{
     signals::StopSignals,
     status::Status,
     transfer::mark_empty_log,
+    upstream_poller::fetch_upstream_epoch,
     wiring::{Stores, start_subsystems},
 };
 
@@ -220,7 +222,7 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
 }
 
 /// Starts the node. Its keys and data may be of a later epoch than its changes, so after a failure it
-/// asks the validators for those. Returns `None` if a signal ends the wait for them.
+/// asks the validators, and its upstreams, for those. Returns `None` if a signal ends the wait for them.
 fn start_node(
     directory: &NodeDirectory,
     config: &NodeConfig,
@@ -239,8 +241,25 @@ fn start_node(
             Err(error) if !error.is::<ChainForked>() => error,
             result => return result,
         };
-        if let Some(next) = runtime.block_on(fetch_later_epoch(directory, &genesis)) {
-            tracing::info!(epoch = next.get_epoch(), "a validator has supplied changes");
+        // Only a change adds a lane.
+        let error = match error.downcast_ref() {
+            Some(StorageError::LaneCountMismatch { .. }) => error.context(MissingChange {
+                known_epoch: genesis.get_epoch(),
+            }),
+            _ => error,
+        };
+        let mut next = runtime.block_on(fetch_later_epoch(directory, &genesis));
+        // After another failure, this may be a second process, which must not take the first one's connections.
+        if next.is_none()
+            && error.is::<MissingChange>()
+            && !config.upstreams.is_empty()
+            && let Ok(identity) =
+                Identity::read_directory(directory, config.clone(), genesis.clone())
+        {
+            next = fetch_upstream_epoch(&identity)?;
+        }
+        if let Some(next) = next {
+            tracing::info!(epoch = next.get_epoch(), "a peer has supplied changes");
             fetched_changes = next.list_changes(0);
             continue;
         } else if !error.is::<MissingChange>() {

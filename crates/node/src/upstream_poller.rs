@@ -1,9 +1,15 @@
 //! The thread by which a follower learns of a change that has replaced the transport keys of its upstreams.
 //!
 //! It cannot connect to their bulk ports, so while it gets no block it asks their client API.
+//! A follower that cannot start without a change asks their bulk ports, since it knows no API of a follower.
+
+use std::time::Instant;
 
 use anyhow::Result;
+use vatrena_network::{Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority};
+use vatrena_replica::change_sync::{Action, ChangeSync};
 use vatrena_runtime::{Supervisor, WatchReader, watch::FinalizedHeight};
+use vatrena_types::{Genesis, PeerIndex};
 
 use crate::{
     change_poller::{REQUEST_TIMEOUT, STALL_TIMEOUT, fetch_changes, spawn_poller},
@@ -36,4 +42,42 @@ pub(crate) fn start_thread(
             }
         }
     })
+}
+
+/// Connects to the upstreams of a follower whose threads do not run. Returns the first later epoch that one
+/// of them proves within [`STALL_TIMEOUT`], which includes a repetition of its announcement.
+pub(crate) fn fetch_upstream_epoch(identity: &Identity) -> Result<Option<Genesis>> {
+    let upstreams = identity.peers.iter().filter(|peer| peer.is_source);
+    let peers = upstreams.map(|peer| PeerConfig {
+        key: peer.key,
+        dial_address: peer.bulk_address.clone(),
+    });
+    let chain_id = identity.committee.get_chain_id();
+    let config = MeshConfig::new_bulk(chain_id, &identity.transport_key, None, peers.collect());
+    let mut mesh = Mesh::bind(config, MeshHooks::default())?;
+    let mut change_sync = ChangeSync::new(identity.genesis.clone(), mesh.get_peer_count());
+    let (started_at, mut events) = (Instant::now(), Vec::new());
+    while let Some(timeout) = STALL_TIMEOUT.checked_sub(started_at.elapsed()) {
+        mesh.poll_events(timeout, &mut events);
+        for event in events.drain(..) {
+            // An upstream in a later epoch announces it.
+            if let Event::Message(peer, frame) = event
+                && ChangeSync::owns_frame(&frame)
+            {
+                change_sync.handle_frame(started_at.elapsed(), PeerIndex(peer), &frame);
+            }
+        }
+        while let Some(action) = change_sync.poll_action() {
+            match action {
+                Action::Send(peer, body) => {
+                    let head = Default::default();
+                    _ = mesh.send_frame(peer.into(), Priority::Live, Frame { head, body });
+                }
+                Action::EnterEpoch(genesis) => return Ok(Some(*genesis)),
+                // The running node compares the changes again.
+                Action::CheckConflict(_) => {}
+            }
+        }
+    }
+    Ok(None)
 }

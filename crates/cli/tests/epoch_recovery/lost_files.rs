@@ -160,7 +160,6 @@ fn follower_without_its_changes_starts_after_an_admission() {
 
 /// It knows no API address of its upstream, and no validator admits its key.
 #[test]
-#[should_panic(expected = "the follower has exited")]
 fn follower_of_a_follower_without_its_changes_starts_after_an_admission() {
     restart_follower_without_changes(&["relay", "follower"]);
 }
