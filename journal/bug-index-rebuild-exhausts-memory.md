@@ -8,7 +8,10 @@
 
 **Fix.** `BatchStore::rebuild_lost_index` writes each batch's digest, parent and location to a temporary file per lane, and then walks the stored headers. A block's digests alone select its batches. Up to 65,536 absent batches are left to the repair.
 
-**Still open:** the walk ends at a damaged header, and the assembled height stays below the damaged tip of an idle lane. The later batches then wait in memory. `a_rebuild_continues_after_a_damaged_header` is expected to fail. `audit` also keeps the headers in memory if the checkpoint is lost. One damaged entry at the end of a lane [causes a whole rebuild](bug-last-index-entry-halts-single-validator.md).
+The walk first ended at a damaged header. It now passes absent headers if it finds every batch from the lane tips of the next header down to those of the previous one. Otherwise the node may merely be catching up, so it ends there.
+`a_rebuild_continues_after_a_damaged_header` and `a_rebuild_passes_absent_headers_only_if_it_has_their_batches` test that.
+
+**Still open:** the assembled height stays below the damaged tip of an idle lane, or a damaged header one of whose batches is damaged too, and nothing is rebuilt if the last header is damaged. The later batches then wait in memory. `audit` also keeps the headers in memory if the checkpoint is lost.
 
 **Tests.** `a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork` and `a_rebuild_during_a_backfill_restarts_the_backfill` in `crates/storage/tests/storage/rebuild.rs`.
 

@@ -10,4 +10,4 @@ Found by a model that wrote none of the code.
 
 **Test.** `each_part_of_the_log_is_fetched_again_in_the_first_epoch` and the other tests of `crates/cli/tests/lost_paths.rs`, which delete each path after a change, during a backfill and without the archive.
 
-**Cost.** None. The loss of only some segments, or an older copy of one store, still does not count as a fault.
+**Cost.** None. An older copy of one store still does not count as a fault. The loss of only some segments [does now](bug-lost-segments-not-counted.md).

@@ -2,15 +2,18 @@
 
 mod harness;
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use harness::Signal;
 use harness::changes::{prepare_change, submit_change};
 use harness::cluster::{Cluster, overwrite_range};
-use vatrena_node::{control::Phase, operator::FindingCode};
-use vatrena_storage::{NodeDirectory, is_archive_read_at_restart};
+use vatrena_node::operator::{FindingCode, MemberState};
+use vatrena_node::{control::Phase, scan::DataKind};
+use vatrena_storage::{BatchStore, NodeDirectory, is_archive_read_at_restart, write_checksummed};
+use vatrena_types::ValidatorIndex;
 
 const DAMAGED: &str = "validator-0";
+const ENTRY_BYTES: usize = 20;
 const OLD_PAYMENT: &str = "pay --from alice --to member-0.EUR --amount 10 --reference OLD";
 
 /// The paths under `data/` that are deleted together, and whether the validator then counts as faulty.
@@ -162,10 +165,8 @@ fn each_derived_file_is_rebuilt_without_the_archive() {
     cluster.assert_passes_audit(DAMAGED);
 }
 
-/// No peer has a copy, so the segments are the only source.
-#[test]
-fn inner_index_entries_of_a_single_validator_are_restored() {
-    const ENTRY_BYTES: usize = 20;
+/// Returns a network of one stopped validator, three inner entries of each of whose indexes are damaged.
+fn damage_inner_index_entries() -> Cluster {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.run_command(OLD_PAYMENT).assert_exit(0);
@@ -183,10 +184,128 @@ fn inner_index_entries_of_a_single_validator_are_restored() {
         let path = data_directory.join(name).join("0000000000.index");
         overwrite_range(&path, ENTRY_BYTES as u64, 3 * ENTRY_BYTES);
     }
+    cluster
+}
+
+/// Makes the scan of a stopped node resume at the end of its pass, an hour before the next one.
+fn skip_scan_pass(cluster: &Cluster) {
+    cluster.edit_config(DAMAGED, |config| config.scan_interval_s = 3_600);
+    let directory = NodeDirectory(cluster.get_path(DAMAGED)).get_scan_directory();
+    fs::create_dir_all(&directory).unwrap();
+    write_checksummed(&directory.join("log"), 1, &u64::MAX).unwrap();
+}
+
+/// No peer has a copy, so the segments are the only source.
+#[test]
+fn inner_index_entries_of_a_single_validator_are_restored() {
+    let mut cluster = damage_inner_index_entries();
     cluster.start_node(DAMAGED);
     cluster.send_payments(1);
     assert_serves_log(&cluster);
     cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn index_entries_that_execution_needs_are_restored_without_the_scan() {
+    let mut cluster = damage_inner_index_entries();
+    skip_scan_pass(&cluster);
+    cluster.start_node(DAMAGED);
+    cluster.send_payments(1);
+    assert_serves_log(&cluster);
+    let report = cluster.read_status(DAMAGED).unwrap();
+    assert_eq!(report.scan.damage[&DataKind::Header].found_count, 0);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn last_batch_entry_of_a_single_validator_is_restored_without_a_rebuild() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.run_command(OLD_PAYMENT).assert_exit(0);
+    cluster.send_payments(1);
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    let path = cluster.get_path("validator-0/data/batches/0000000000.index");
+    let offset = path.metadata().unwrap().len() - ENTRY_BYTES as u64;
+    overwrite_range(&path, offset, ENTRY_BYTES);
+    skip_scan_pass(&cluster);
+    cluster.start_node(DAMAGED);
+    cluster.send_payments(1);
+    assert_serves_log(&cluster);
+    let log = cluster.processes[DAMAGED].read_output();
+    assert!(!log.contains("rebuilt the index"), "{log}");
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+fn wait_for_storage_fault(cluster: &Cluster, is_expected: bool) {
+    for name in [DAMAGED, "validator-1"] {
+        cluster.wait_for_report(name, "the state of the damaged validator", |report| {
+            let code = match name {
+                DAMAGED => FindingCode::IncompleteLog,
+                _ => FindingCode::ValidatorStorage,
+            };
+            report.has_finalized
+                && report.get_finding(code).is_some() == is_expected
+                && (report.members[0].state == MemberState::StorageFault) == is_expected
+        });
+    }
+}
+
+/// Returns a network whose damaged validator is stopped, and reads none of its old batches at a restart.
+/// That validator fetches none of them until `min_free_disk_mib` is lowered.
+fn stop_before_segment_loss() -> (Cluster, Vec<PathBuf>) {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    cluster.send_payments(400);
+    cluster.cover_payments(DAMAGED);
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
+    let segments = cluster.list_files("validator-0/data/batches/segments");
+    (cluster, segments)
+}
+
+#[test]
+fn validator_counts_as_faulty_until_it_has_fetched_a_lost_segment() {
+    let (mut cluster, segments) = stop_before_segment_loss();
+    fs::remove_file(&segments[0]).unwrap();
+    // The scan must not be what notices the loss, since a pass can take days.
+    skip_scan_pass(&cluster);
+    cluster.start_node(DAMAGED);
+    wait_for_storage_fault(&cluster, true);
+    assert!(!cluster.get_path("validator-0/data/lost-disk").exists());
+
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1));
+    skip_scan_pass(&cluster);
+    cluster.start_node(DAMAGED);
+    let directory = NodeDirectory(cluster.get_path(DAMAGED)).get_batches_directory();
+    harness::wait_until("every batch is stored again", || {
+        let (reader, _) = BatchStore::open_checkpointed(&directory, 3).unwrap();
+        ValidatorIndex::enumerate(reader.get_assembled_lane_heights()).all(|(lane, last_height)| {
+            (1..=last_height).all(|height| reader.read_ordered(lane, height).is_ok())
+        })
+    });
+    wait_for_storage_fault(&cluster, false);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn validator_counts_as_faulty_while_a_truncated_segment_is_unrepaired() {
+    let (mut cluster, segments) = stop_before_segment_loss();
+    let file = fs::File::options().write(true).open(&segments[0]).unwrap();
+    file.set_len(100).unwrap();
+    fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
+    cluster.start_node(DAMAGED);
+    wait_for_storage_fault(&cluster, true);
+}
+
+/// That segment may have held batches that the validator has attested, and that no block has ordered yet.
+#[test]
+fn loss_of_the_last_segment_of_batches_is_marked() {
+    let (mut cluster, segments) = stop_before_segment_loss();
+    fs::remove_file(segments.last().unwrap()).unwrap();
+    cluster.start_node(DAMAGED);
+    wait_for_storage_fault(&cluster, true);
+    assert!(cluster.get_path("validator-0/data/lost-disk").exists());
 }
 
 /// No peer has the archived log, so the restart succeeds only if the rebuilt state was written.

@@ -5,17 +5,18 @@ use std::{fs, sync::Arc, sync::atomic::Ordering::Relaxed};
 use anyhow::Result;
 use vatrena_consensus::WalRecord;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
-use vatrena_storage::{has_segments, write_atomically};
+use vatrena_storage::{BatchStore, has_segments, write_atomically};
 
 use crate::{
     config::NodeDirectory, identity::read_wal_records, status::Status, transfer::is_first_start,
 };
 
-/// Writes the mark if a validator that has run keeps its write-ahead log, but has lost its batches or its
-/// headers. It must precede the opening of those stores, which creates their segments.
+/// Writes the mark if a validator that has run keeps its write-ahead log, but has lost its unordered batches
+/// or all its headers. It must precede the opening of those stores, which creates their segments.
 pub(crate) fn mark_lost_stores(directory: &NodeDirectory) -> Result<()> {
     let has_stores = has_segments(&directory.get_batches_directory())?
-        && has_segments(&directory.get_blocks_directory())?;
+        && has_segments(&directory.get_blocks_directory())?
+        && !BatchStore::lacks_pending_segment(&directory.get_batches_directory())?;
     if !has_stores
         && !is_first_start(directory)?
         && !WalRecord::shows_lost_data(&read_wal_records(directory)?)

@@ -97,12 +97,14 @@ pub struct Status {
     pub stages: Arc<crate::stages::StageLatencies>,
 
     // Operator thread.
-    /// Whether the node started without data, and still lacks a snapshot or blocks.
+    /// Whether the node has lost data, and still lacks a snapshot or blocks.
     pub is_log_incomplete: AtomicBool,
     /// Whether a sync in the data directory has been open for the progress timeout.
     pub is_store_blocked: AtomicBool,
     // Scan threads.
     pub scan: Mutex<crate::scan::ScanReport>,
+    /// Whether a batch or a header of a missing segment is not yet fetched again.
+    pub has_lost_records: AtomicBool,
 
     // Transfer thread.
     pub transfer: Mutex<Option<crate::transfer::TransferReport>>,

@@ -292,6 +292,7 @@ pub(crate) fn start_subsystems(
             log: api_context.log.clone(),
             settlements: settlements.clone(),
             status: scan_status,
+            is_pass_requested: false.into(),
         })?;
         vatrena_api::start_threads(
             &Arc::new(api_context),

@@ -86,7 +86,10 @@ fn read_plausible_checkpoint(
     checkpoint.lane_heights.resize(lane_count, 0);
     let index = index.with_stream_count(lane_count);
     for (lane, &lane_height) in checkpoint.lane_heights.iter().enumerate() {
-        if !index.is_plausible(lane, lane_height, |height| gap.contains_batch(lane, height))? {
+        // A single damaged entry is restored by a `BatchSearch` from its predecessor's segment on.
+        let may_be_absent =
+            |height| gap.contains_batch(lane, height) || index.get_entry(lane, height - 1).is_ok();
+        if !index.is_plausible(lane, lane_height, may_be_absent)? {
             return Ok(None);
         }
     }
@@ -180,6 +183,18 @@ impl BatchStore {
             },
             recovered,
         ))
+    }
+
+    /// Returns whether a segment is missing that may have held unordered batches of the store in `directory`.
+    /// It must precede the opening of the store, whose next checkpoint forgets those batches.
+    pub fn lacks_pending_segment(directory: &Path) -> Result<bool> {
+        let needed = read_restart_set(directory, &[])?;
+        let numbers =
+            (RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files).list_numbers()?;
+        let last_number = numbers.last().copied().unwrap_or(0);
+        let scanned_numbers = needed.first_scanned..=last_number.max(needed.first_scanned);
+        Ok((scanned_numbers.chain(needed.numbers))
+            .any(|number| numbers.binary_search(&number).is_err()))
     }
 
     /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.
@@ -523,6 +538,18 @@ impl BatchReader {
             .index
             .get_entry(lane.into(), lane_height)
             .is_ok()
+    }
+
+    /// Returns each lane's height at the last checkpoint.
+    pub fn get_assembled_lane_heights(&self) -> Vec<u64> {
+        self.shared.assembled_lane_heights.lock().clone()
+    }
+
+    /// Returns whether the segment or the index entry of an assembled batch is lost. It reads no segment.
+    pub fn is_lost(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
+        let Shared { index, records, .. } = &*self.shared;
+        !self.is_in_gap(lane, lane_height)
+            && records.is_entry_lost(index.get_entry(lane.into(), lane_height))
     }
 
     /// Returns whether the batch is in the [`LogGap`], so that its absence is no damage.

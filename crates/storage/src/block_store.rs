@@ -1,6 +1,7 @@
 //! Finalized block headers and their commit certificates, by height.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -127,6 +128,11 @@ impl BlockStore {
         })
     }
 
+    /// See [`HeightStore::is_lost`].
+    pub fn is_lost(&self, height: Height) -> bool {
+        self.0.store.is_lost(height)
+    }
+
     /// See [`HeightStore::is_archive_unavailable`].
     pub fn is_archive_unavailable(&self, height: Height) -> bool {
         self.0.store.is_archive_unavailable(height)
@@ -145,6 +151,11 @@ impl BlockStore {
     /// See [`HeightStore::request_repair`].
     pub fn request_repair(&self, height: Height) {
         self.0.store.request_repair(height);
+    }
+
+    /// See [`HeightStore::find_damaged_entries`].
+    pub fn find_damaged_entries(&self, height: Height) -> Option<RangeInclusive<Height>> {
+        self.0.store.find_damaged_entries(height)
     }
 
     /// See [`HeightStore::restore_entries`].

@@ -1,6 +1,7 @@
 //! A durable map from heights to byte strings, for data that grows with the chain.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +14,7 @@ use crate::error::{Result, StorageError};
 use crate::files::{
     DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
 };
-use crate::index::LocationIndex;
+use crate::index::{DamagedRange, LocationIndex};
 use crate::record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
 };
@@ -194,6 +195,12 @@ impl HeightStore {
         }
     }
 
+    /// Returns whether the value at `height` was stored, and its segment or its index entry is lost. It
+    /// reads no segment.
+    pub fn is_lost(&self, height: Height) -> bool {
+        self.contains_height(height) && self.reader.is_entry_lost(self.index.get_entry(0, height.0))
+    }
+
     /// Returns whether the value at `height` is stored in an archive that cannot be read.
     pub fn is_archive_unavailable(&self, height: Height) -> bool {
         self.contains_height(height) && matches!(self.get_record(height), Ok(None))
@@ -243,29 +250,39 @@ impl HeightStore {
                 .is_err_and(|error| error.is_corruption())
     }
 
-    /// Restores the damaged index entries that begin at `first_height` from the segments near their
-    /// neighbors' records. It does nothing for a later one of them, so a caller in ascending height
-    /// reads those segments once.
-    pub fn restore_entries(&self, first_height: Height) -> Result<()> {
+    /// Returns the consecutive damaged index entries around `height`, or `None` if that entry is intact or
+    /// [`Self::restore_entries`] cannot locate their records. It reads no segment.
+    pub fn find_damaged_entries(&self, height: Height) -> Option<RangeInclusive<Height>> {
+        let heights = self.find_damaged_range(height).ok()??.heights;
+        Some(Height(*heights.start())..=Height(*heights.end()))
+    }
+
+    fn find_damaged_range(&self, height: Height) -> Result<Option<DamagedRange>> {
         let last_segment = self.lock_log()?.get_end().segment;
         let last_height = self.heights.lock().get_highest_height();
-        let range =
-            (self.index).find_damaged_range((0, first_height.0), last_height.0, last_segment);
+        Ok((self.index).find_damaged_range((0, height.0), last_height.0, last_segment))
+    }
+
+    /// Restores the damaged index entries that begin at `first_height` from the segments near their
+    /// neighbors' records. It does nothing for a later one of them, so a caller in ascending height
+    /// reads those segments once. If one cannot be read, it restores the entries of the others, and fails.
+    pub fn restore_entries(&self, first_height: Height) -> Result<()> {
+        let range = self.find_damaged_range(first_height)?;
         let Some(range) = range.filter(|range| *range.heights.start() == first_height.0) else {
             return Ok(());
         };
         let numbers = (range.segments.clone().take(SEARCHED_SEGMENT_COUNT))
             .chain(range.segments.rev().take(SEARCHED_SEGMENT_COUNT));
-        let mut locations = BTreeMap::new();
+        let (mut locations, mut search_result) = (BTreeMap::new(), Ok(()));
         for number in BTreeSet::from_iter(numbers) {
-            self.reader
-                .scan_single_segment(number, |location, record| {
-                    let height = record.first_chunk().copied().map(u64::from_le_bytes);
-                    if let Some(height) = height.filter(|height| range.heights.contains(height)) {
-                        locations.insert(height, location);
-                    }
-                    Ok(())
-                })?;
+            let result = self.reader.scan_single_segment(number, |location, record| {
+                let height = record.first_chunk().copied().map(u64::from_le_bytes);
+                if let Some(height) = height.filter(|height| range.heights.contains(height)) {
+                    locations.insert(height, location);
+                }
+                Ok(())
+            });
+            search_result = search_result.and(result);
         }
         // The lock excludes `put_record`, whose newer entry must stay.
         let log = self.lock_log()?;
@@ -276,7 +293,7 @@ impl HeightStore {
             }
         }
         drop(log);
-        self.sync_log(0)
+        self.sync_log(0).and(search_result)
     }
 
     pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {

@@ -119,3 +119,11 @@ pub fn has_segments(store_directory: &Path) -> Result<bool> {
             .list_numbers()?
             .is_empty())
 }
+
+/// Returns how many numbers below that of the store's last segment have neither a file nor a link.
+pub fn count_missing_segments(store_directory: &Path) -> Result<usize> {
+    let reader = RecordReader::new(&store_directory.join(SEGMENT_DIRECTORY));
+    let numbers = reader.files.list_numbers()?;
+    let expected_count = numbers.last().map_or(0, |&last| last as usize + 1);
+    Ok(expected_count.saturating_sub(numbers.len()))
+}

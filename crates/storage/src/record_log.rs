@@ -1,6 +1,7 @@
 //! An append-only log of checksummed records in numbered segment files.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -351,6 +352,19 @@ impl RecordReader {
     pub(crate) fn has_segment(&self, number: u32) -> bool {
         let path = self.files.get_path(number);
         call_with_timeout(&path.clone(), move || path.exists()).unwrap_or(false)
+    }
+
+    /// Returns whether `entry`, the result of an index lookup, is damaged or names a segment that has neither a
+    /// file nor a link. It does not access the archive.
+    pub(crate) fn is_entry_lost(&self, entry: Result<Location>) -> bool {
+        match entry {
+            Ok(location) => (self
+                .files
+                .get_path(location.position.segment)
+                .symlink_metadata())
+            .is_err_and(|error| error.kind() == ErrorKind::NotFound),
+            Err(error) => error.is_corruption(),
+        }
     }
 
     fn is_archived(&self, number: u32) -> bool {

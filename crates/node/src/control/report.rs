@@ -60,7 +60,7 @@ pub(crate) fn is_wal_blocked(wait_ms: u64, delta_ms: u64, block_interval_ms: u64
 pub struct StorageFaults {
     /// A sync has been open for the progress timeout, so the validator casts no commit vote.
     pub is_wal_blocked: bool,
-    /// The validator started without data, and lacks blocks.
+    /// The validator has lost data, and lacks blocks.
     pub is_log_incomplete: bool,
     /// A write or sync of blocks, batches or results has been open for the progress timeout.
     #[serde(default)]

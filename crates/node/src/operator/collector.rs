@@ -222,7 +222,8 @@ impl StatusCollector {
             &report,
             status.has_lost_data.load(Ordering::Relaxed),
             parameters.availability_ttl_ms,
-        );
+        ) || status.has_lost_records.load(Ordering::Relaxed)
+            || report.scan.has_unrepaired_blocks();
         (status.is_log_incomplete).store(is_log_incomplete, Ordering::Relaxed);
         let clock_offset_ms = network_time_ms
             .wrapping_sub(report.unix_time_ms)

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -98,13 +99,14 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
             }
         }
         file.save_position(&scan.get_resume_height(height));
-        context.wait_for_next_pass(|| scan.recheck_records());
+        let is_requested = || context.is_pass_requested.swap(false, Relaxed);
+        context.wait_for_next_pass(is_requested, || scan.recheck_records());
     }
     Ok(())
 }
 
 /// Peers may still repair the record, and a failed write stops the store's next writer.
-fn report_search_failure(result: vatrena_storage::Result<()>) {
+pub(super) fn report_search_failure(result: vatrena_storage::Result<()>) {
     if let Err(error) = result {
         tracing::warn!(%error, "cannot restore an index entry from the segments");
     }

@@ -4,14 +4,16 @@
 //! are two threads because a pass over a long log takes far longer than one over the state.
 
 mod archive_window;
+mod index_repair;
 mod log;
+mod lost_segments;
 mod state;
 
 use std::{
     collections::BTreeMap,
     fmt,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -78,6 +80,16 @@ pub struct ScanReport {
     pub damage: BTreeMap<DataKind, DamageCounts>,
 }
 
+impl ScanReport {
+    /// Returns whether the scan has found a batch or a header that the node cannot yet serve again.
+    pub(crate) fn has_unrepaired_blocks(&self) -> bool {
+        let mut counts = [DataKind::Batch, DataKind::Header]
+            .iter()
+            .filter_map(|kind| self.damage.get(kind));
+        counts.any(|counts| counts.unrepaired_count > 0)
+    }
+}
+
 impl Default for ScanReport {
     fn default() -> Self {
         use DataKind::*;
@@ -111,6 +123,8 @@ pub(crate) struct ScanContext {
     pub log: Arc<FinalizedLog>,
     pub settlements: Settlements,
     pub status: Arc<Status>,
+    /// Starts the next pass over the log without the wait for `scan_interval_s`.
+    pub is_pass_requested: AtomicBool,
 }
 
 pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
@@ -142,6 +156,15 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
             run_scan(&thread_context, reader)
         })
     };
+    let repair_context = context.clone();
+    context.supervisor.spawn_thread("index-repair", move |_| {
+        index_repair::run_repairs(&repair_context);
+        Ok(())
+    })?;
+    spawn_thread("scan-segments", |context, _| {
+        lost_segments::run_checks(context);
+        Ok(())
+    })?;
     spawn_thread("scan-log", log::run_scan)?;
     spawn_thread("scan-state", state::run_scan)
 }
@@ -159,10 +182,10 @@ impl ScanContext {
         report.damage.entry(kind).or_default().unrepaired_count -= count;
     }
 
-    /// Calls `poll_repairs` regularly until the next pass is due or the node stops.
-    fn wait_for_next_pass(&self, mut poll_repairs: impl FnMut()) {
+    /// Calls `poll_repairs` regularly until the next pass is due, `is_requested` holds or the node stops.
+    fn wait_for_next_pass(&self, is_requested: impl Fn() -> bool, mut poll_repairs: impl FnMut()) {
         let due_at = Instant::now() + Duration::from_secs(self.config.scan_interval_s);
-        while Instant::now() < due_at && !self.supervisor.is_stopping() {
+        while Instant::now() < due_at && !self.supervisor.is_stopping() && !is_requested() {
             poll_repairs();
             std::thread::sleep(STOP_CHECK_INTERVAL);
         }

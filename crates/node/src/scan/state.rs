@@ -64,7 +64,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
         }
         file.save_position(&position);
         scan.verify_feed_index()?;
-        context.wait_for_next_pass(|| scan.poll_repairs());
+        context.wait_for_next_pass(|| false, || scan.poll_repairs());
     }
     Ok(())
 }

@@ -80,7 +80,8 @@ impl BatchStore {
 }
 
 /// Indexes the batches of consecutive blocks. Advances `checkpoint` to the last of those blocks after which
-/// the store has the tip of every lane. Whatever `gap` covers may be absent.
+/// the store has the tip of every lane. Whatever `gap` covers may be absent. So may a header, if the store has
+/// all its batches: the lane tips of the next header select them.
 fn index_blocks(
     blocks: &BlockStore,
     gap: &LogGap,
@@ -94,11 +95,13 @@ fn index_blocks(
     );
     let (mut parent_hash, mut absent_count) = (None, 0);
     let mut lanes_without_tip = BTreeSet::new();
-    for height in Height::iter_range(Height(1)..) {
+    // Those of the last header that was read, unless the gap covers its successor.
+    let mut indexed_heights = (base_height == 0).then(|| vec![0; lane_count]);
+    for height in Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height()) {
         let is_in_gap = (gap.get_missing_heights()).is_some_and(|gap| gap.contains(&height));
         let header = match read_header(blocks, height)? {
             Some(header) => header,
-            None if height <= base_height => {
+            None if height <= base_height || indexed_heights.is_some() => {
                 parent_hash = None;
                 continue;
             }
@@ -108,7 +111,22 @@ fn index_blocks(
         {
             break;
         }
+        if parent_hash.is_none()
+            && height > 1
+            && let Some(first_heights) = &indexed_heights
+        {
+            let replay_from = checkpoint.replay_from;
+            if !index_lane_ranges(candidates, index, replay_from, first_heights, &header)? {
+                break;
+            }
+        }
         parent_hash = Some(header.get_hash());
+        indexed_heights = (height >= base_height).then(|| {
+            let lanes = ValidatorIndex::iter_below(lane_count);
+            lanes
+                .map(|lane| header.get_lane_entry(lane).height)
+                .collect()
+        });
         for (lane, entry) in header.iter_advanced_lanes() {
             let (mut id, mut found_count) = (entry.get_tip_id(lane), 0);
             while found_count < entry.batch_count
@@ -141,6 +159,30 @@ fn index_blocks(
         }
     }
     Ok(())
+}
+
+/// Indexes the batches above `indexed_heights`, up to the lane tips of `header`. Returns false if one is absent.
+fn index_lane_ranges(
+    candidates: &CandidateTable<'_>,
+    index: &LocationIndex,
+    synced_end: Position,
+    indexed_heights: &[u64],
+    header: &BlockHeader,
+) -> Result<bool> {
+    for (lane, &indexed_height) in ValidatorIndex::enumerate(indexed_heights) {
+        let mut id = header.get_lane_entry(lane).get_tip_id(lane);
+        while id.height > indexed_height {
+            let Some(candidate) = candidates.find_batch(id)? else {
+                return Ok(false);
+            };
+            index.insert_entry(lane.into(), id.height, candidate.location);
+            (id.height, id.digest) = (id.height - 1, candidate.parent);
+            if index.get_unflushed_count() >= MAX_UNFLUSHED_COUNT {
+                index.flush_entries(synced_end)?;
+            }
+        }
+    }
+    Ok(true)
 }
 
 /// Returns whether a change retired the key of `signed` before a block ordered its height. The owner may have

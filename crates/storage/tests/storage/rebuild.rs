@@ -125,9 +125,7 @@ fn a_damaged_inner_entry_is_restored_from_the_segments() {
     assert_damaged_entry_is_restored(57);
 }
 
-/// A known limit: the repair of that one entry reads the whole log.
 #[test]
-#[should_panic(expected = "one damaged entry discards the whole index")]
 fn one_damaged_entry_at_the_end_of_a_lane_needs_no_rebuild() {
     let directory = tempfile::tempdir().unwrap();
     fill_lanes(directory.path(), 1);
@@ -356,9 +354,7 @@ fn a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork() {
     }
 }
 
-/// A known limit: the later batches then wait in memory until peers have supplied the header.
 #[test]
-#[should_panic(expected = "the rebuild ends at the damaged header")]
 fn a_rebuild_continues_after_a_damaged_header() {
     let root = tempfile::tempdir().unwrap();
     let [directory, blocks_directory] = ["batches", "blocks"].map(|name| root.path().join(name));
@@ -374,6 +370,39 @@ fn a_rebuild_continues_after_a_damaged_header() {
         recovered.assembled_height == 30,
         "the rebuild ends at the damaged header"
     );
+}
+
+#[test]
+fn a_rebuild_passes_absent_headers_only_if_it_has_their_batches() {
+    // Blocks 10 to 12 order the batches 19 to 24.
+    for (damaged_height, assembled_height) in [(None, 30), (Some(21), 9)] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("batches");
+        let [all_blocks, blocks] =
+            ["all", "blocks"].map(|name| BlockStore::open(&root.path().join(name)).unwrap());
+        let batches = store_forked_log(&directory, &all_blocks);
+        for height in (1..=9).chain(13..=30) {
+            let block = all_blocks.get_block(Height(height)).unwrap().unwrap();
+            blocks.put_block(&block).unwrap();
+        }
+        for (batch, location) in &batches {
+            if Some(batch.get_id().height) == damaged_height {
+                let path = crate::get_segment_path(&directory.join("segments"), 0);
+                flip_byte(&path, u64::from(location.position.offset) + 20);
+            }
+        }
+        BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks)
+            .unwrap();
+        let (_writer, reader, recovered) = BatchStore::open(&directory, 2).unwrap();
+        assert_eq!(recovered.assembled_height, assembled_height);
+        for (batch, _) in &batches {
+            let id = batch.get_id();
+            if id.height <= 2 * assembled_height {
+                let actual = reader.read_ordered(id.lane, id.height).unwrap();
+                assert_eq!(actual.as_ref(), Some(batch.get_bytes()));
+            }
+        }
+    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Diagnosis<'_> {
         {
             self.add_finding(Finding::new_degraded(
                 Code::IncompleteLog,
-                "This validator started without its write-ahead log, its batches or its headers. It counts as faulty until it holds the log up to a block dated availability_ttl_ms after its start-up.",
+                "This validator has lost its write-ahead log, or some of its batches or headers. It counts as faulty until it has fetched them and, if the newest were among them, holds the log up to a block dated availability_ttl_ms after its start-up.",
                 "Wait, and delete no other node's data meanwhile.",
             ));
         }
@@ -300,7 +300,7 @@ impl Diagnosis<'_> {
         if overload_count + denial_count > 0 {
             let action = match overload_count > denial_count {
                 true => {
-                    "Spread clients over more validators, lower their rate, or check member_quota_mib_s."
+                    "Spread clients over more validators, lower their rate, or check member_quota_mib_s. If api_refusals_total counts expected_rejection, a client sends too many payments that fail."
                 }
                 false => {
                     "Check the clients for an expired or revoked credential. With RUST_LOG=vatrena_api=debug, the log has their addresses."

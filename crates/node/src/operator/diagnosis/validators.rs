@@ -119,7 +119,7 @@ impl Diagnosis<'_> {
                     1,
                     "a write or sync of its blocks, batches or results has not returned",
                 ),
-                (false, true) => (0, "it started without data, and may still lack blocks"),
+                (false, true) => (0, "it has lost data, and may still lack blocks"),
                 (false, false) => return None,
             };
             Some((severity, detail.to_owned()))
