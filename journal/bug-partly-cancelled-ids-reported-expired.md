@@ -8,6 +8,8 @@
 
 **Fix.** If the cancellation lacks one of the payment's ids, `pay`, `send_payment` and `cancel_transaction` report an unknown outcome, and name that id. `pay-file` withholds the row (`PDNG`).
 
-**Tests.** `cancellation_of_one_of_two_ids_yields_unknown`, in `crates/cli/tests/attempts.rs` and in Python's `test_cancellation.py`.
+[A later fix](bug-rejected-two-ids-then-settles.md) makes the first three cancel that id instead.
 
-**Cost.** The payment stays unknown under both ids, even if each has its own cancellation. A repetition with only the other id gets a final outcome.
+**Test.** `row_with_one_cancelled_id_of_two_is_withheld` in `crates/cli/tests/attempts.rs`.
+
+**Cost.** The row stays withheld under both ids, even if each has its own cancellation. A repetition with only the other id gets a final outcome.

@@ -1,35 +1,108 @@
-"""A cancellation proves an expiry only if it has every claim of the payment."""
+"""A payment with two ids is rejected only once both are used."""
 
 import uuid
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import pytest
+from conftest import run_devnet
+from test_attempts import require_credentials, run_command
 
-from vatrena import Client, ExpiredError, OutcomeUnknownError, Pay, PaymentDetails, SecretKey
+from vatrena import (
+    Client,
+    ExpiredError,
+    IdUsedError,
+    Outcome,
+    Pay,
+    PaymentDetails,
+    SecretKey,
+    Transaction,
+)
+
+_PAST_DEADLINE = datetime(2020, 1, 1, tzinfo=UTC)
 
 
-def test_cancellation_of_one_of_two_ids_yields_unknown(devnet: Path) -> None:
-    key, uetr = SecretKey.load_file(devnet / "keys/alice.key"), uuid.uuid4()
-    both_ids = PaymentDetails(0, uetr, "R-1")
+def create_details() -> tuple[PaymentDetails, PaymentDetails, PaymentDetails]:
+    """Return details with a new UETR, with a new reference, and with both."""
+    uetr = uuid.uuid4()
+    reference = f"R-{uetr.hex}"
+    both_ids = PaymentDetails(0, uetr, reference)
+    return PaymentDetails(0, uetr), PaymentDetails(0, None, reference), both_ids
+
+
+def send_payment(client: Client, key: SecretKey, **options: Any) -> Outcome:
+    options = {"payer": "alice", "payee": "bob", "amount": "1", "currency": "EUR", **options}
+    try:
+        return client.send_payment(key, **options).outcome
+    except ExpiredError:
+        return Outcome.EXPIRED
+    except IdUsedError:
+        return Outcome.ID_USED
+
+
+def sign_attempt(client: Client, key: SecretKey, details: PaymentDetails) -> Transaction:
+    return client.sign_operation(key, "alice", 0, Pay("bob", "EUR", 100), details=details)
+
+
+def test_no_attempt_with_one_id_settles_after_a_rejection_under_the_other(
+    binary: str, tmp_path: Path
+) -> None:
+    with run_devnet(binary, tmp_path, 1):
+        run_command(binary, tmp_path, "account open carl --member member-0 --currency EUR")
+        run_command(binary, tmp_path, "credential issue gateway --scope submit")
+    require_credentials(tmp_path)
+    keys = {name: SecretKey.load_file(tmp_path / f"keys/{name}.key") for name in ("alice", "carl")}
+    first_uses: list[tuple[dict[str, Any], Outcome]] = [
+        ({}, Outcome.PAYEE_FROZEN),
+        ({"payee": "carl"}, Outcome.ID_USED),
+        ({"payer": "carl"}, Outcome.ID_USED),
+        ({"deadline": _PAST_DEADLINE}, Outcome.EXPIRED),
+    ]
+    with (
+        run_devnet(binary, tmp_path, 1),
+        Client(tmp_path / "genesis.toml", credential=tmp_path / "gateway.pem") as client,
+    ):
+        key = keys["alice"]
+        for options, expected in first_uses:
+            for used_index, deadline in (0, None), (1, None), (1, _PAST_DEADLINE):
+                details = create_details()
+                run_command(binary, tmp_path, "account freeze bob")
+                first_key = keys[options.get("payer", "alice")]
+                send_payment(client, first_key, details=details[used_index], **options)
+                run_command(binary, tmp_path, "account unfreeze bob")
+                # A repetition must have the same outcome.
+                for _ in range(2):
+                    outcome = send_payment(client, key, details=details[2], deadline=deadline)
+                    assert outcome is expected
+                attempt = sign_attempt(client, key, details[1 - used_index])
+                assert not client.submit_until_final(attempt).is_settled
+
+
+@pytest.mark.parametrize("cancelled_count", [1, 2])
+def test_cancellation_ends_the_attempts_with_either_id(devnet: Path, cancelled_count: int) -> None:
+    key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()
     with Client(devnet / "genesis.toml") as client:
-        reference_attempt, uetr_attempt, combined_attempt = (
-            client.sign_operation(key, "alice", 0, Pay("bob", "EUR", 100), details=details)
-            for details in (PaymentDetails(0, None, "R-1"), PaymentDetails(0, uetr), both_ids)
-        )
+        attempts = [sign_attempt(client, key, item) for item in details]
+        for attempt in [*attempts[:cancelled_count], attempts[2]]:
+            with pytest.raises(ExpiredError):
+                client.cancel_transaction(key, attempt)
+        for deadline in _PAST_DEADLINE, None:
+            outcome = send_payment(client, key, details=details[2], deadline=deadline)
+            assert outcome is Outcome.EXPIRED
+        assert not any(client.submit_until_final(attempt).is_settled for attempt in attempts)
+
+
+@pytest.mark.parametrize("cancelled_index", [0, 1])
+def test_cancellation_returns_the_receipt_of_an_attempt_with_the_other_id(
+    devnet: Path, cancelled_index: int
+) -> None:
+    key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()
+    with Client(devnet / "genesis.toml") as client:
+        attempts = [sign_attempt(client, key, item) for item in details]
         with pytest.raises(ExpiredError):
-            client.cancel_transaction(key, reference_attempt)
-        with pytest.raises(OutcomeUnknownError, match="only one of its ids"):
-            client.cancel_transaction(key, combined_attempt)
-        for deadline in (datetime.now(UTC), None):
-            with pytest.raises(OutcomeUnknownError, match="only one of its ids"):
-                client.send_payment(
-                    key,
-                    payer="alice",
-                    payee="bob",
-                    amount="1",
-                    currency="EUR",
-                    details=both_ids,
-                    deadline=deadline,
-                )
-        assert client.submit_until_final(uetr_attempt).is_settled
+            client.cancel_transaction(key, attempts[cancelled_index])
+        settlement = client.submit_until_final(attempts[1 - cancelled_index])
+        assert settlement.is_settled
+        receipt = client.cancel_transaction(key, attempts[2]).receipt
+        assert receipt.transaction.id == settlement.receipt.transaction.id

@@ -23,6 +23,7 @@ mod supervisor;
 mod survey;
 mod table;
 mod transact;
+mod undecided_ids;
 mod unreadable_payer;
 mod uuid_aliases;
 

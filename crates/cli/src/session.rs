@@ -83,6 +83,17 @@ impl Instruction<'_> {
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
 
+    /// Returns what the `receipt` of another transaction means for the instruction. With `is_added_id`, it was
+    /// found through an id that was added to that transaction, which does not conflict with its others.
+    pub fn classify_receipt(&self, receipt: SettlementReceipt, is_added_id: bool) -> Resolution {
+        match self.matches_transaction(&receipt.transaction)
+            && (is_added_id || !self.has_conflicting_ids(&receipt.transaction))
+        {
+            true => Resolution::Repeated(receipt),
+            false => Resolution::SequenceUsed(receipt),
+        }
+    }
+
     /// Returns whether `transaction`, which has one of the instruction's claims, is its payer's cancellation.
     pub fn is_cancelled_by(&self, transaction: &Transaction) -> bool {
         transaction.is_cancellation() && transaction.get_body().payer == self.payer
@@ -476,15 +487,10 @@ impl Session {
                 Resolution::Executed(settled.receipt.clone())
             }
             Ok(settled) => match self.resolve_added_id(settled.receipt.clone()).await {
-                // An id that was added to the first payment does not conflict with its others.
-                Ok(receipt)
-                    if instruction.matches_transaction(&receipt.transaction)
-                        && !(receipt.transaction == settled.receipt.transaction
-                            && instruction.has_conflicting_ids(&receipt.transaction)) =>
-                {
-                    Resolution::Repeated(receipt)
+                Ok(receipt) => {
+                    let is_added_id = receipt.transaction != settled.receipt.transaction;
+                    instruction.classify_receipt(receipt, is_added_id)
                 }
-                Ok(receipt) => Resolution::SequenceUsed(receipt),
                 Err(error) => Resolution::Unknown(error.to_string()),
             },
             Err(SubmitError::Invalid(error)) if !is_cancelling => return Err(error.into()),

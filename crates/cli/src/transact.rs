@@ -193,19 +193,13 @@ pub async fn send_and_report(
     let mut withholding_cause = None;
     if !ids.is_empty() {
         let result = tokio::select! {
-            result = reconcile_ids(session, instruction, &resolution, key) => result,
+            result = decide_ids(session, instruction, &mut resolution, key) => result,
             () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
         };
         match result {
             Ok(cause) => withholding_cause = cause,
             Err(error) => resolution = Resolution::Unknown(format!("{error:#}")),
         }
-    }
-    if let Resolution::SequenceUsed(receipt) = &resolution
-        && let Some(cause) = instruction.describe_partial_cancellation(&receipt.transaction)
-    {
-        withholding_cause.get_or_insert_with(|| cause.clone());
-        resolution = Resolution::Unknown(cause);
     }
     session.save_high_water_mark();
     if let Some(path) = &arguments.receipt
@@ -219,10 +213,13 @@ pub async fn send_and_report(
     if let Some(Deadline { time, .. }) = arguments.deadline {
         idempotency_key.arguments += &format!(" and --deadline {time:.3}");
     }
-    let (exit, text, object) = match &withholding_cause {
+    let (exit, mut text, object) = match &withholding_cause {
         Some(cause) => describe_withholding(cause),
         None => describe_resolution(&session.genesis, idempotency_key, &resolution),
     };
+    if ids.len() > 1 && exit == Exit::Rejected {
+        text.push_str("\nboth ids are used now, so a new attempt must replace both");
+    }
     warn_on_error(if arguments.json {
         print_line(object)
     } else {
@@ -280,6 +277,22 @@ async fn submit_attempt(
             resolution => resolution,
         },
     )
+}
+
+/// Like [`reconcile_ids`], and cancels the unused id of a payment that is rejected under its other one.
+async fn decide_ids(
+    session: &Session,
+    instruction: Instruction<'_>,
+    resolution: &mut Resolution,
+    key: &SigningKey,
+) -> Result<Option<String>> {
+    let cause = reconcile_ids(session, instruction, resolution, key).await?;
+    if cause.is_some() || instruction.list_undecided_ids(resolution).is_empty() {
+        return Ok(cause);
+    }
+    (session.cancel_undecided_ids(instruction, resolution, key)).await?;
+    // An attempt may have come before the cancellation.
+    reconcile_ids(session, instruction, resolution, key).await
 }
 
 /// Reserves the ids that `instruction` adds to a settled payment. Returns why another payment may be a
@@ -391,7 +404,7 @@ fn describe_resolution(
                     format!("rejected ({reason}): {description} is unused, and can never be used")
                 }
                 _ => format!(
-                    "rejected ({reason}): its deadline has passed, and {description} is cancelled; a new attempt needs another"
+                    "rejected ({reason}): {description} was cancelled after a deadline or a rejection; a new attempt needs another"
                 ),
             },
             json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use harness::{Devnet, Process, Signal, wait_until};
-use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_client::{ClientGroup, ClientOptions, Credential};
 use vatrena_node::key_file::read_secret_key;
 use vatrena_types::testing::{get_euro, parse_account};
 use vatrena_types::{Genesis, Operation, PaymentDetails, Transaction, TransactionBody};
@@ -259,16 +259,79 @@ fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
     assert_eq!(process.wait_for_exit().code(), Some(0));
 }
 
+/// Returns a UETR and a reference that differ for each `index`: as options, and as details with one id each.
+fn create_id_pair(index: usize) -> [(String, PaymentDetails); 2] {
+    let uetr = format!("8a562c67-ca16-48ba-b074-{index:012x}");
+    let reference = format!("R-{index}");
+    let (mut uetr_details, mut reference_details) = <(PaymentDetails, PaymentDetails)>::default();
+    uetr_details.uetr = Some(uetr.parse().unwrap());
+    reference_details.reference = Some(reference.parse().unwrap());
+    [
+        (format!("--uetr {uetr}"), uetr_details),
+        (format!("--reference {reference}"), reference_details),
+    ]
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn cancellation_of_one_of_two_ids_yields_unknown() {
+async fn no_attempt_with_one_id_settles_after_a_rejection_under_the_other() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    let open_account = "account open carl --member member-0 --currency EUR";
+    devnet.run_command(open_account).assert_exit(0);
+    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let credential = Credential::parse_pem(&devnet.read_file("gateway.pem")).unwrap();
+    let client = (ClientGroup::new(&genesis).with_credential(credential))
+        .create_client(ClientOptions::default());
+    let cancellation = format!("--from alice --to bob --amount 100 {PAST_DEADLINE}");
+    let mut id_pairs = (0..).map(create_id_pair);
+    for (first_use, reason) in [
+        ("--from alice --to bob --amount 100", "payee_frozen"),
+        ("--from alice --to carl --amount 1", "id_used"),
+        ("--from carl --to alice --amount 9999", "id_used"),
+        (&cancellation, "expired"),
+    ] {
+        for (used_index, options) in [(0, ""), (1, ""), (1, PAST_DEADLINE)] {
+            let ids = id_pairs.next().unwrap();
+            let (used_id, (other_id, other_details)) = (&ids[used_index].0, &ids[1 - used_index]);
+            devnet.run_command("account freeze bob").assert_exit(0);
+            devnet.run_command(&format!("pay {first_use} {used_id}"));
+            devnet.run_command("account unfreeze bob").assert_exit(0);
+            // A repetition must report the same reason.
+            for _ in 0..2 {
+                let output = send_payment(&devnet, &format!("{used_id} {other_id} {options}"));
+                let object = output.assert_exit(3).parse_json();
+                assert_eq!(object["reason"], reason, "{first_use} {used_id} {options}");
+            }
+            let mut submission =
+                client.submit(sign_attempt(&devnet, &genesis, Some(other_details)));
+            let settled = submission.wait_for_settlement().await.unwrap();
+            assert!(
+                settled.is_other_transaction,
+                "a rejected payment has settled"
+            );
+        }
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000000.00");
+}
+
+#[test]
+fn payment_with_separately_cancelled_ids_has_expired() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    let [(uetr, _), (reference, _)] = create_id_pair(0);
+    for id in [&uetr, &reference] {
+        send_payment(&devnet, &format!("{id} {PAST_DEADLINE}")).assert_exit(3);
+    }
+    for options in [PAST_DEADLINE, ""] {
+        let output = send_payment(&devnet, &format!("{uetr} {reference} {options}"));
+        assert_eq!(output.assert_exit(3).parse_json()["reason"], "expired");
+    }
+}
+
+#[test]
+fn row_with_one_cancelled_id_of_two_is_withheld() {
     const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
     let devnet = Devnet::start(1);
     devnet.write_file("gateway.toml", "");
     send_payment(&devnet, &format!("--reference R-1 {PAST_DEADLINE}")).assert_exit(3);
-    for options in [PAST_DEADLINE, ""] {
-        let output = send_payment(&devnet, &format!("--uetr {UETR} --reference R-1 {options}"));
-        assert_eq!(output.parse_json()["status"], "unknown", "{options}");
-    }
     let rows = format!("payer,payee,amount,payment_id,uetr\nalice,bob,100,R-1,{UETR}");
     devnet.write_file("rows.csv", rows);
     let output = devnet.run_command("pay-file rows.csv");
@@ -277,13 +340,6 @@ async fn cancellation_of_one_of_two_ids_yields_unknown() {
     assert!(output.stdout.contains("0 rejected"), "{}", output.stdout);
     assert!(output.stderr.contains("only one of its ids"));
 
-    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
-    let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
-    let details = PaymentDetails {
-        uetr: Some(UETR.parse().unwrap()),
-        ..PaymentDetails::default()
-    };
-    let mut submission = client.submit(sign_attempt(&devnet, &genesis, Some(&details)));
-    submission.wait_for_settlement().await.unwrap();
+    send_payment(&devnet, &format!("--uetr {UETR}")).assert_exit(0);
     assert_eq!(devnet.read_balance("bob"), "1000100.00");
 }

@@ -7,14 +7,15 @@ use crate::{
     MessageSigner, Operation, PaymentDetails, Transaction, TransactionBody, TransactionError,
 };
 
-/// It is stored on the ledger.
-const CANCELLATION_REMITTANCE: &[u8] = b"cancelled after its deadline";
+/// The remittance of a cancellation. It is stored on the ledger.
+pub const CANCELLATION_REMITTANCE: &[u8] = b"cancelled after its deadline";
 /// The code of ISO 4217 for a transaction without a currency.
 const NO_CURRENCY: &str = "XXX";
 
 impl Transaction {
     /// Signs a payment of zero with this transaction's claims. The ledger rejects it, so no reader takes
     /// it for a success. Its receipt proves that no transaction with one of those claims takes effect.
+    /// If another transaction has used one of two ids, it has no effect, and the other id needs its own.
     pub fn sign_cancellation(
         &self,
         expires_at_ms: u64,

@@ -164,12 +164,10 @@ class _NoEffectError(OutcomeUnknownError):
     """A quorum of validators reports an outcome that consumed no sequence."""
 
 
-class _PartialCancellationError(OutcomeUnknownError):
-    """A cancellation has one id of a payment, and lacks the other."""
-
-
 # The results that concern one transaction, and say nothing about the others.
 _Answer = Settlement | _NoEffectError | IdUsedError | QuotaExceededError
+# The use of one claim of a transaction, whose receipt the credential may be unable to read.
+_ClaimUse = Settlement | IdUsedError
 
 
 def _convert_report(submitted: Transaction, report: Outcome | str) -> VatrenaError:
@@ -203,18 +201,30 @@ def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Se
     return Settlement(receipt.proof.outcome, receipt.transaction.id != submitted.id, receipt)
 
 
-def _check_not_cancelled(submitted: Transaction, settlement: Settlement) -> Settlement:
-    first = settlement.receipt.transaction
-    if is_cancellation_of(first, submitted):
-        for claim in submitted.list_claims():
-            if claim not in first.list_claims():
-                raise _PartialCancellationError(
-                    f"a cancellation has only one of its ids, so an attempt with only {claim} may "
-                    "take effect; to decide that, repeat the payment with only that id"
-                )
+def _is_cancellation(submitted: Transaction, use: _ClaimUse) -> bool:
+    return isinstance(use, Settlement) and is_cancellation_of(use.receipt.transaction, submitted)
+
+
+def _is_version(submitted: Transaction, use: _ClaimUse) -> bool:
+    return isinstance(use, Settlement) and may_be_version(submitted, use.receipt)
+
+
+def _list_undecided_ids(submitted: Transaction, use: _ClaimUse) -> list[uuid.UUID | str]:
+    """Return the ids under which an attempt may take effect, although `use` rejects `submitted`."""
+    ids = list_ids(submitted)
+    if len(ids) < 2 or _is_version(submitted, use):
+        return []
+    used_ids = list_ids(use.receipt.transaction) if isinstance(use, Settlement) else []
+    return [payment_id for payment_id in ids if payment_id not in used_ids]
+
+
+def _check_not_cancelled(submitted: Transaction, use: _ClaimUse) -> Settlement:
+    if isinstance(use, IdUsedError):
+        raise use
+    if _is_cancellation(submitted, use):
         claim = submitted.list_claims()[0]
         raise ExpiredError(f"{claim} is cancelled, so a new attempt needs another sequence or id")
-    return settlement
+    return use
 
 
 def _create_request_batches(
@@ -340,6 +350,7 @@ class Client:
         The idempotency key is either `sequence`, or the UETR and the reference in `details`.
         Repeating a payment with its key returns the first outcome and moves no more money. Do so
         after an `OutcomeUnknownError`. An id that a repetition adds is reserved for that payment.
+        Before a payment with two ids is reported as rejected, an unused one of them is cancelled.
 
         With a `deadline`, only a block dated by then can execute the payment. The call waits
         until its outcome is final either way: before it raises `ExpiredError`, it cancels the
@@ -371,24 +382,53 @@ class Client:
         transaction = sign_payment()
         if self._read_withholding(key, transaction, deadline):
             self._check_no_version_settled(key, transaction, None)
+        use: _ClaimUse
         try:
             try:
-                settlement = settle(transaction)
+                use = settle(transaction)
             except _NoEffectError:
                 if deadline or not self._has_log_passed(transaction.body.expires_at_ms):
                     raise
                 transaction = sign_payment()
-                settlement = settle(transaction)
-            _check_not_cancelled(transaction, settlement)
-        except (IdUsedError, ExpiredError, _PartialCancellationError):
-            self._check_no_version_settled(key, transaction, None)
-            raise
-        if settlement.outcome is Outcome.ID_USED:
-            settlement = self._settle_added_ids(key, transaction, settlement.receipt)
-        is_earlier_outcome = settlement.is_repeated or settlement.outcome is Outcome.ID_USED
-        if sequence is None and is_earlier_outcome and not settlement.is_settled:
-            self._check_no_version_settled(key, transaction, settlement)
-        return settlement
+                use = settle(transaction)
+        except IdUsedError as error:
+            use = error
+        use = self._reconcile_ids(key, transaction, use)
+        if _list_undecided_ids(transaction, use):
+            # An attempt may have come before the cancellation.
+            use = self._cancel_undecided_ids(key, transaction, use)
+            use = self._reconcile_ids(key, transaction, use)
+        return _check_not_cancelled(transaction, use)
+
+    def _reconcile_ids(self, key: SigningKey, submitted: Transaction, use: _ClaimUse) -> _ClaimUse:
+        """Return the outcome of `submitted` by all of its ids, given the `use` of one of them."""
+        if isinstance(use, IdUsedError) or _is_cancellation(submitted, use):
+            self._check_no_version_settled(key, submitted, None)
+            return use
+        if use.outcome is Outcome.ID_USED:
+            use = self._settle_added_ids(key, submitted, use.receipt)
+        is_earlier_outcome = use.is_repeated or use.outcome is Outcome.ID_USED
+        if submitted.has_payment_id() and is_earlier_outcome and not use.is_settled:
+            self._check_no_version_settled(key, submitted, use)
+        return use
+
+    def _cancel_undecided_ids(
+        self, key: SigningKey, submitted: Transaction, use: _ClaimUse
+    ) -> _ClaimUse:
+        """Cancel each id that `use` lacks, and return the use that decides `submitted`."""
+        for payment_id in _list_undecided_ids(submitted, use):
+            assert submitted.details is not None
+            details = create_id_details(submitted.details.member, payment_id)
+            other: _ClaimUse
+            try:
+                receipt = self._submit_cancellation(key, replace(submitted, details=details))
+                other = _create_settlement(submitted, receipt)
+            except IdUsedError as error:
+                other = error
+            # A cancellation may follow a rejection under the other id, which has the reason.
+            if _is_cancellation(submitted, use) or _is_version(submitted, other):
+                use = other
+        return use
 
     def _add_settling_agent(
         self, payer: str, payee: str, details: PaymentDetails | None
@@ -741,6 +781,15 @@ class Client:
         It consumes them with a payment of zero, which the ledger rejects, and raises
         `ExpiredError`. If an attempt has come first, it returns that one's outcome.
         """
+        use: _ClaimUse
+        try:
+            use = _create_settlement(transaction, self._submit_cancellation(key, transaction))
+        except IdUsedError as error:
+            use = error
+        return _check_not_cancelled(transaction, self._cancel_undecided_ids(key, transaction, use))
+
+    def _submit_cancellation(self, key: SigningKey, transaction: Transaction) -> SettlementReceipt:
+        """Return the receipt of the cancellation, or of an earlier use of one of its claims."""
         payment, details = create_cancellation_fields(transaction)
 
         def sign_cancellation() -> Transaction:
@@ -757,23 +806,22 @@ class Client:
         cancellation = sign_cancellation()
         try:
             try:
-                receipt = self._settle_transaction(cancellation).receipt
+                return self._settle_transaction(cancellation).receipt
             except _NoEffectError:
                 if not self._has_log_passed(cancellation.body.expires_at_ms):
                     raise
-                receipt = self._settle_transaction(sign_cancellation()).receipt
+                return self._settle_transaction(sign_cancellation()).receipt
         except (OutcomeUnknownError, AccessDeniedError) as error:
             raise OutcomeUnknownError(
                 f"an attempt may be valid, and its cancellation is not confirmed: {error}"
             ) from error
-        return _check_not_cancelled(transaction, _create_settlement(transaction, receipt))
 
     def _settle_or_cancel(self, key: SigningKey, transaction: Transaction) -> Settlement:
         try:
             return self.submit_until_final(transaction)
         except ExpiredError:
             pass
-        return self.cancel_transaction(key, transaction)
+        return _create_settlement(transaction, self._submit_cancellation(key, transaction))
 
     def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
         """Wait until every correct node refuses the credentials that `results` have ended."""
