@@ -103,12 +103,52 @@ def test_a_payer_whose_name_is_verbatim_pays_with_an_id(devnet: Path, binary: st
         assert settlement.is_settled
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-python-moved-uuid-paid-twice.md"
-)
 def test_a_uetr_is_not_paid_again_as_a_reference(binary: str, tmp_path: Path) -> None:
     with run_devnet(binary, tmp_path, 1, ()), Client(tmp_path / "genesis.toml") as client:
         uetr = uuid.uuid4()
         assert send_payment(client, tmp_path, "alice", PaymentDetails(0, uetr=uetr)).is_settled
         with pytest.raises(OutcomeUnknownError):
             send_payment(client, tmp_path, "alice", PaymentDetails(0, reference=str(uetr)))
+
+
+@pytest.mark.parametrize("options", [(), ("--id-retention-days=5",)])
+def test_a_uuid_is_paid_once_in_any_spelling(
+    binary: str, tmp_path: Path, options: tuple[str, ...]
+) -> None:
+    def list_spellings(uetr: uuid.UUID) -> list[PaymentDetails]:
+        references = str(uetr), uetr.hex.upper(), f"{{{uetr}}}", f"URN:UUID:{uetr}"
+        return [PaymentDetails(0, uetr), *(PaymentDetails(0, None, text) for text in references)]
+
+    with run_devnet(binary, tmp_path, 1, options), Client(tmp_path / "genesis.toml") as client:
+        opening_balance = client.get_balance("bob")
+        for first_index in range(5):
+            spellings = list_spellings(uuid.uuid4())
+            first = spellings.pop(first_index)
+            assert send_payment(client, tmp_path, "alice", first).is_settled
+            for details in spellings:
+                with pytest.raises(OutcomeUnknownError, match="under new ids"):
+                    send_payment(client, tmp_path, "alice", details)
+            assert send_payment(client, tmp_path, "alice", first).is_settled
+        assert client.get_balance("bob") == opening_balance + 5
+
+
+def test_command_finds_a_uuid_that_was_paid_in_braces(binary: str, devnet: Path) -> None:
+    uetr = uuid.uuid4()
+    with Client(devnet / "genesis.toml") as client:
+        details = PaymentDetails(0, reference=f"{{{uetr}}}")
+        assert send_payment(client, devnet, "alice", details).is_settled
+    command = [binary, *f"pay --from alice --to bob --amount 1 --reference {uetr.hex}".split()]
+    assert subprocess.run(command, cwd=devnet, check=False).returncode == 4
+
+
+def test_another_transfer_under_an_alias_is_paid(devnet: Path) -> None:
+    key, uetr = SecretKey.load_file(devnet / "keys/alice.key"), uuid.uuid4()
+    with Client(devnet / "genesis.toml") as client:
+        details = PaymentDetails(0, uetr)
+        assert client.send_payment(
+            key, payer="alice", payee="bob", amount="2", currency="EUR", details=details
+        ).is_settled
+        details = PaymentDetails(0, reference=f"{{{uetr}}}")
+        assert send_payment(client, devnet, "alice", details).is_settled
+        with pytest.raises(OutcomeUnknownError, match="under new ids"):
+            send_payment(client, devnet, "alice", PaymentDetails(0, reference=str(uetr)))

@@ -55,6 +55,7 @@ from ._retention import (
     is_future_date,
     is_receipt_final,
 )
+from ._uuid_aliases import find_alias_version, find_uncommon_uuid
 from .account import Account, AccountProof, Customer, Member
 from .assertion import (
     AccountAbsent,
@@ -380,7 +381,9 @@ class Client:
         if deadline is not None:
             settle = functools.partial(self._settle_or_cancel, key)
         transaction = sign_payment()
-        if self._read_withholding(key, transaction, deadline):
+        is_withheld = self._read_withholding(key, transaction, deadline)
+        self._reserve_uncommon_uuid(key, transaction)
+        if is_withheld:
             self._check_no_version_settled(key, transaction, None)
         use: _ClaimUse
         try:
@@ -512,17 +515,34 @@ class Client:
 
         The reservations name the first of `version_ids` as the original.
         """
-        attributes = create_attributes(submitted, version_ids[0])
         for added_id in (own for own in list_ids(submitted) if own not in version_ids):
-            marker = derive_marker(submitted, added_id)
-            for payment_id, remittance in [(added_id, kind), (marker, UNCONFIRMED_ID_KIND)]:
-                transaction = self._sign_reservation(
-                    key, submitted, payment_id, remittance, attributes
-                )
-                with contextlib.suppress(IdUsedError):
-                    receipt = self._settle_transaction(transaction).receipt
-                    if may_be_version(submitted, self._find_original(receipt)):
-                        break
+            self._reserve_id(key, submitted, added_id, version_ids[0], kind)
+
+    def _reserve_id(
+        self,
+        key: SigningKey,
+        submitted: Transaction,
+        added_id: uuid.UUID | str,
+        original_id: uuid.UUID | str,
+        kind: bytes,
+    ) -> None:
+        attributes = create_attributes(submitted, original_id)
+        marker = derive_marker(submitted, added_id)
+        for payment_id, remittance in [(added_id, kind), (marker, UNCONFIRMED_ID_KIND)]:
+            transaction = self._sign_reservation(key, submitted, payment_id, remittance, attributes)
+            with contextlib.suppress(IdUsedError):
+                receipt = self._settle_transaction(transaction).receipt
+                if may_be_version(submitted, self._find_original(receipt)):
+                    break
+
+    def _reserve_uncommon_uuid(self, key: SigningKey, submitted: Transaction) -> None:
+        """Reserve the reference of `submitted` as a UETR, if it is a UUID that no lookup finds."""
+        if spelling := find_uncommon_uuid(submitted):
+            uetr, reference = spelling
+            try:
+                self._reserve_id(key, submitted, uetr, reference, UNCONFIRMED_ID_KIND)
+            except (OutcomeUnknownError, UnavailableError) as error:
+                raise NotSentError(f"UETR {uetr} cannot be reserved: {error}") from error
 
     def _sign_reservation(
         self,
@@ -565,11 +585,15 @@ class Client:
     def _must_withhold_payment(self, key: SigningKey, submitted: Transaction) -> bool:
         """Return whether no id of `submitted` is used, but an equal transfer has one of them.
 
-        It has the reference as its `InstrId` or, on a network that forgets ids, has a marker.
+        It has the reference as its `InstrId`, an alias of a UUID or, on a network that forgets
+        ids, a marker.
         """
         ids = list_ids(submitted)
         find_receipt = functools.partial(self._find_payer_receipt, key, submitted)
-        is_marked = self._find_instruction_holder(key, submitted) is not None
+        is_marked = bool(
+            self._find_instruction_holder(key, submitted)
+            or self._find_alias_version(key, submitted)
+        )
         if not is_marked and self.genesis.id_retention_days is not None:
             receipts = (find_receipt(derive_marker(submitted, payment_id)) for payment_id in ids)
             payers = (receipt.transaction.body.payer for receipt in receipts if receipt)
@@ -582,6 +606,12 @@ class Client:
         find_state = functools.partial(self._find_id_state, key, submitted)
         forgets_ids = self.genesis.id_retention_days is not None
         return find_instruction_holder(submitted, find_state, forgets_ids)
+
+    def _find_alias_version(
+        self, key: SigningKey, submitted: Transaction
+    ) -> SettlementReceipt | None:
+        find_state = functools.partial(self._find_id_state, key, submitted)
+        return find_alias_version(submitted, find_state, self.genesis.id_retention_days is not None)
 
     def _check_no_version_settled(
         self, key: SigningKey, submitted: Transaction, known: Settlement | None
@@ -599,7 +629,7 @@ class Client:
             ):
                 is_marked = payment_id in markers and not (known and known.is_repeated)
                 version = receipt if is_marked or may_be_version(submitted, receipt) else None
-        if version:
+        if version := version or self._find_alias_version(key, submitted):
             self._reserve_added_ids(key, submitted, list_version_ids(version), UNCONFIRMED_ID_KIND)
             raise OutcomeUnknownError(describe_version(version))
         if not (known and known.is_repeated) and (
