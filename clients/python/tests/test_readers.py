@@ -1,6 +1,8 @@
 """Reads behind a slow link, from validators that answer nothing, and after a change."""
 
 import contextlib
+import os
+import signal
 import socket
 import subprocess
 import threading
@@ -96,8 +98,10 @@ def test_log_reader_leaves_a_silent_validator(
 
 
 @contextlib.contextmanager
-def limit_downlink(genesis: Genesis) -> Iterator[Genesis]:
-    """Yield `genesis` with the addresses of proxies that forward `_LINK_BYTES_PER_S` each."""
+def limit_downlink(
+    genesis: Genesis, link_bytes_per_s: int = _LINK_BYTES_PER_S
+) -> Iterator[Genesis]:
+    """Yield `genesis` with the addresses of proxies that forward `link_bytes_per_s` each."""
 
     def forward_bytes(source: socket.socket, target: socket.socket, bytes_per_s: float) -> None:
         with contextlib.suppress(OSError):
@@ -113,7 +117,7 @@ def limit_downlink(genesis: Genesis) -> Iterator[Genesis]:
             while True:
                 near = stack.enter_context(listener.accept()[0])
                 far = stack.enter_context(socket.create_connection((host, int(port))))
-                for arguments in (near, far, float("inf")), (far, near, _LINK_BYTES_PER_S):
+                for arguments in (near, far, float("inf")), (far, near, link_bytes_per_s):
                     threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
 
     with contextlib.ExitStack() as stack:
@@ -145,6 +149,21 @@ def test_readers_advance_on_a_slow_link(devnet: Path) -> None:
         blocks, result_count = client.follow_log(), 0
         while result_count < _PAYMENT_COUNT:
             result_count += len(next(blocks).results)
+
+
+def test_own_settlements_advance_on_a_slow_link_while_a_validator_is_down(devnet: Path) -> None:
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    with Client(devnet / "genesis.toml") as client:
+        remittance, operation = b"x" * _REMITTANCE_BYTES, Pay("bob", "EUR", 1)
+        transaction = client.sign_operation(key, "alice", 1, operation, remittance)
+        height, genesis = client.submit_until_final(transaction).height, client.genesis
+    pid = int((devnet / "validator-2/node.pid").read_text())
+    os.kill(pid, signal.SIGKILL)
+    # The block takes 0.6 s on each link, which is three attempt timeouts.
+    with limit_downlink(genesis, 100_000) as proxied, Client(proxied, timeout_s=50) as client:
+        client._attempt_timeout_s = 0.2
+        block = next(client.follow_own_settlements(height))
+    assert [result.id for result, _ in block.results] == [transaction.id]
 
 
 def test_first_call_can_name_an_added_member_or_currency(binary: str, devnet: Path) -> None:

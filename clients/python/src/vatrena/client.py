@@ -1289,7 +1289,8 @@ class Client:
     ) -> _T:
         """Return the first proven answer.
 
-        Up to f validators that do not answer are asked once each, and their time is not counted.
+        The first timeout of up to f validators is not counted. Those are not asked again, as long
+        as f + 1 others remain that `is_excluded` permits, so that one of them is correct.
         The timeout of an attempt doubles when it has ended a transfer, or has expired q times.
         """
         unresponsive, timeout_count = set[int](), 0
@@ -1299,7 +1300,10 @@ class Client:
         for index, _ in self._iterate_attempts(timeout_s, allowance_s=math.inf):
             if (started_at_s := time.monotonic()) >= deadline:
                 break
-            if index in unresponsive or is_excluded(index):
+            candidates = [other for other in self._queue if not is_excluded(other)]
+            if len(responsive := set(candidates) - unresponsive) > self._fault_limit:
+                candidates = list(responsive)
+            if index not in candidates:
                 continue
             epoch, self._is_answer_started = self.genesis.epoch, False
             timeout_s = max(min(timeout_s, deadline - started_at_s), initial_timeout_s)
@@ -1313,7 +1317,7 @@ class Client:
                 timeout_count += 1
                 if self._is_answer_started or timeout_count % self.genesis.get_quorum() == 0:
                     timeout_s *= 2
-                if len(unresponsive) < self._fault_limit:
+                if index not in unresponsive and len(unresponsive) < self._fault_limit:
                     unresponsive.add(index)
                     deadline += elapsed_s
         raise UnavailableError(self._describe_timeout(subject))
