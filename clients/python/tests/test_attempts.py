@@ -7,11 +7,21 @@ import time
 import uuid
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import REPOSITORY, run_devnet
 
-from vatrena import AccessDeniedError, Client, Outcome, Pay, PaymentDetails, SecretKey, Settlement
+from vatrena import (
+    AccessDeniedError,
+    Attribute,
+    Client,
+    Outcome,
+    Pay,
+    PaymentDetails,
+    SecretKey,
+    Settlement,
+)
 
 
 def run_command(binary: str, directory: Path, arguments: str) -> str:
@@ -43,6 +53,27 @@ def test_expired_repetition_with_an_added_id_finds_the_first_payment(devnet: Pat
         )
         settlement = client.submit_until_final(repetition)
     assert (settlement.outcome, settlement.receipt.transaction.id) == (Outcome.ID_USED, first.id)
+
+
+@pytest.mark.parametrize("attributes", [[], [Attribute("invoice", "17")]])
+def test_repetition_with_a_list_of_attributes_returns_the_first_outcome(
+    devnet: Path, attributes: Any
+) -> None:
+    key, details = (
+        SecretKey.load_file(devnet / "keys/alice.key"),
+        PaymentDetails(0, attributes=attributes),
+    )
+    with Client(devnet / "genesis.toml") as client:
+        for _ in range(2):
+            assert client.send_payment(
+                key,
+                payer="alice",
+                payee="bob",
+                amount="1",
+                currency="EUR",
+                sequence=1,
+                details=details,
+            ).is_settled
 
 
 def test_own_settlements_of_an_even_committee_end_with_a_denial(

@@ -1,6 +1,7 @@
 """The business identity of a payment, and the details that travel with it."""
 
 import uuid
+from collections.abc import Iterable
 from dataclasses import dataclass, fields
 
 from ._borsh import U16, Reference, RoutingId, String, Uetr
@@ -53,6 +54,9 @@ class PaymentDetails:
     attributes: tuple[Attribute, ...] = ()
 
     def __post_init__(self) -> None:
+        # A list is encoded like a tuple, but is not equal to the tuple in its decoded receipt.
+        if isinstance(self.attributes, Iterable):
+            object.__setattr__(self, "attributes", tuple(self.attributes))
         for name in ("debtor_agent", "creditor_agent"):
             if (agent := getattr(self, name)) is not None:
                 object.__setattr__(self, name, normalize_routing_id(agent))
