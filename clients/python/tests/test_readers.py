@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import grpc
@@ -164,6 +165,40 @@ def test_own_settlements_advance_on_a_slow_link_while_a_validator_is_down(devnet
         client._attempt_timeout_s = 0.2
         block = next(client.follow_own_settlements(height))
     assert [result.id for result, _ in block.results] == [transaction.id]
+
+
+@pytest.mark.parametrize("is_validator_slow", [False, True])
+def test_log_stream_is_replaced_only_for_its_own_delay(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch, is_validator_slow: bool
+) -> None:
+    stream_count, offset_s, open_stream = 0, 0.0, Connection.open_stream
+
+    def delay_response(response: Any) -> Any:
+        nonlocal offset_s
+        offset_s += 1_000 * is_validator_slow
+        return response
+
+    @contextlib.contextmanager
+    def count_stream(*arguments: Any) -> Iterator[Any]:
+        nonlocal stream_count
+        stream_count += 1
+        with open_stream(*arguments) as responses:
+            yield map(delay_response, responses)
+
+    clock = SimpleNamespace(
+        monotonic=lambda: time.monotonic() + offset_s,
+        time=lambda: time.time() + offset_s,
+        sleep=time.sleep,
+    )
+    monkeypatch.setattr("vatrena.client.time", clock)
+    monkeypatch.setattr(Connection, "open_stream", count_stream)
+    with Client(devnet / "genesis.toml", timeout_s=100) as client:
+        client._attempt_timeout_s = 100
+        blocks = client.follow_own_settlements()
+        for height in 1, 2, 3:
+            assert next(blocks).height == height
+            offset_s += 1_000
+    assert stream_count == client.genesis.get_quorum() * (3 if is_validator_slow else 1)
 
 
 def test_first_call_can_name_an_added_member_or_currency(binary: str, devnet: Path) -> None:

@@ -90,7 +90,7 @@ from .errors import (
 )
 from .feed import FeedPage, create_request, verify_page
 from .genesis import Genesis
-from .log import Block, verify_blocks, verify_settlements
+from .log import Block, Settlements, verify_blocks, verify_settlements
 from .payment import Attribute, Claim, PaymentClaim, PaymentDetails, SequenceClaim
 from .receipt import Outcome, SettlementProof, SettlementReceipt
 from .transaction import (
@@ -107,8 +107,8 @@ from .v1 import ledger_pb2
 
 # One validator gets this long, or 20 delta if that is longer, before the next one is asked.
 _MIN_ATTEMPT_TIMEOUT_S = 3.0
-# A validator could hold a reader back, so a log stream moves to the next one after this many
-# attempt timeouts.
+# A validator could hold a reader back, so a log stream moves to the next one once it has waited
+# this many attempt timeouts for blocks that were older than `_MAX_PAGE_AGE_MS`.
 _LOG_STREAM_TIMEOUT_FACTOR = 3
 # The pause after as many attempts as there are validators.
 _RETRY_PAUSE_S = 0.2
@@ -139,6 +139,7 @@ _TIMEOUT_CODE = grpc.StatusCode.DEADLINE_EXCEEDED
 _DENIAL_CODES = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
 
 _T = TypeVar("_T")
+_Item = TypeVar("_Item", Block, tuple[Block, Settlements])
 
 
 @dataclass(frozen=True)
@@ -1119,9 +1120,11 @@ class Client:
         self,
         from_height: int,
         content: ledger_pb2.LogContent,
-        verify_items: Callable[[Iterator[ledger_pb2.ReadLogResponse], int, Genesis], Iterator[_T]],
+        verify_items: Callable[
+            [Iterator[ledger_pb2.ReadLogResponse], int, Genesis], Iterator[_Item]
+        ],
         occupied: set[int],
-    ) -> Generator[_T, None, None]:
+    ) -> Generator[_Item, None, None]:
         """Yield one item per block, from validators that no other stream has in `occupied`."""
         next_height, epoch = max(from_height, 1), self.genesis.epoch
 
@@ -1129,23 +1132,26 @@ class Client:
             self._is_answer_started = True
             return response
 
-        def read_items(connection: Connection, timeout_s: float) -> Generator[_T, None, None]:
+        def read_items(connection: Connection, timeout_s: float) -> Generator[_Item, None, None]:
             request = ledger_pb2.ReadLogRequest(from_height=next_height, content=content)
-            ends_at_s = time.monotonic() + _LOG_STREAM_TIMEOUT_FACTOR * timeout_s
+            delay_s = 0.0
             with connection.open_stream(
                 "ReadLog", [request], ledger_pb2.ReadLogResponse, None
             ) as responses:
                 items = verify_items(map(note_response, responses), next_height, self.genesis)
-                while True:
+                while delay_s < _LOG_STREAM_TIMEOUT_FACTOR * timeout_s:
+                    # The time between two items is spent by the caller or by other streams.
+                    started_at_s = time.monotonic()
                     with connection.limit_duration(timeout_s):
                         item = next(items)
+                    block = item if isinstance(item, Block) else item[0]
+                    if abs(time.time() * 1000 - block.timestamp_ms) > _MAX_PAGE_AGE_MS:
+                        delay_s += time.monotonic() - started_at_s
                     yield item
-                    if time.monotonic() >= ends_at_s:
-                        return
 
         def start_stream(
             connection: Connection, timeout_s: float
-        ) -> tuple[int, _T, Generator[_T, None, None]]:
+        ) -> tuple[int, _Item, Generator[_Item, None, None]]:
             items = read_items(connection, timeout_s)
             index, first_item = self._queue[0], next(items)
             if is_occupied(index):
