@@ -10,6 +10,7 @@ Also, a payment whose two ids had been cancelled separately stayed unknown for e
 
 **Fix.** Before `pay`, `send_payment` and `cancel_transaction` report such a rejection, they cancel each id that the receipt lacks. If an attempt has come first, they report it. If the cancellation is not confirmed, the outcome is unknown.
 A repetition that meets that cancellation reports the reason under the other id. Reporting unknown instead would have left `id_used` and a deadline without a final outcome.
+That cancellation has its own remittance. With that of a deadline, `pay-file` reported later rows as expired or withheld them, and both tests of `id_model.rs` failed.
 
 **Tests.** `no_attempt_with_one_id_settles_after_a_rejection_under_the_other` in `crates/cli/tests/attempts.rs` and in Python's `test_cancellation.py`, and `payment_with_separately_cancelled_ids_has_expired`.
 They replace the assertions of `cancellation_of_one_of_two_ids_yields_unknown` on `pay` and Python, which required the unknown outcome.

@@ -404,7 +404,7 @@ fn describe_resolution(
                     format!("rejected ({reason}): {description} is unused, and can never be used")
                 }
                 _ => format!(
-                    "rejected ({reason}): {description} was cancelled after a deadline or a rejection; a new attempt needs another"
+                    "rejected ({reason}): its deadline has passed, and {description} is cancelled; a new attempt needs another"
                 ),
             },
             json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),

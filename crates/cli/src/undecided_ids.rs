@@ -5,17 +5,30 @@
 
 use anyhow::{Context, Result, bail};
 use vatrena_keys::SigningKey;
-use vatrena_types::{
-    CANCELLATION_REMITTANCE, Claim, Operation, Outcome, PaymentDetails, PaymentId,
-};
+use vatrena_types::{Claim, Operation, Outcome, PaymentDetails, PaymentId};
 
 use crate::session::{Instruction, Resolution, Session};
+
+/// The remittance of the payment of zero that consumes such an id. It is stored on the ledger, and differs
+/// from that of a deadline, so a payment with only that id is `id_used`, and not `expired`.
+const UNDECIDED_ID_KIND: &[u8] = b"cancelled, since the other id of its payment is used";
+
+/// What has used an id of a payment. The greater use of its two ids gives the outcome.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum UseKind {
+    UndecidedId,
+    Cancellation,
+    Other,
+    Version,
+}
 
 impl Instruction<'_> {
     /// Returns the ids under which an attempt may take effect, although `resolution` rejects the instruction.
     pub fn list_undecided_ids(&self, resolution: &Resolution) -> Vec<PaymentId> {
         let used_ids = match resolution {
-            _ if self.iter_ids().count() < 2 || self.is_version_resolution(resolution) => {
+            _ if self.iter_ids().count() < 2
+                || self.classify_use(resolution) == UseKind::Version =>
+            {
                 return Vec::new();
             }
             Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
@@ -29,13 +42,22 @@ impl Instruction<'_> {
         (self.iter_ids().filter(|id| !used_ids.contains(id))).collect()
     }
 
-    fn is_version_resolution(&self, resolution: &Resolution) -> bool {
-        matches!(resolution, Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt)
-            if self.may_be_version(&receipt.transaction, receipt.proof.outcome))
-    }
-
-    fn is_cancellation_resolution(&self, resolution: &Resolution) -> bool {
-        matches!(resolution, Resolution::SequenceUsed(receipt) if self.is_cancelled_by(&receipt.transaction))
+    fn classify_use(&self, resolution: &Resolution) -> UseKind {
+        let (Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt)) = resolution else {
+            return UseKind::Other;
+        };
+        let (transaction, body) = (&receipt.transaction, receipt.transaction.get_body());
+        if self.may_be_version(transaction, receipt.proof.outcome) {
+            UseKind::Version
+        } else if self.is_cancelled_by(transaction) {
+            UseKind::Cancellation
+        } else if matches!(body.operation, Operation::Pay { amount: 0, .. })
+            && (body.payer, transaction.get_remittance()) == (self.payer, UNDECIDED_ID_KIND)
+        {
+            UseKind::UndecidedId
+        } else {
+            UseKind::Other
+        }
     }
 }
 
@@ -54,14 +76,11 @@ impl Session {
                      and its cancellation is not confirmed"
                 )
             })?;
-            // A cancellation may follow a rejection under the other id, which has the reason.
-            if payment.is_cancellation_resolution(resolution)
-                || payment.is_version_resolution(&other)
-            {
+            if payment.classify_use(&other) > payment.classify_use(resolution) {
                 *resolution = other;
             }
         }
-        if payment.is_cancellation_resolution(resolution) {
+        if payment.classify_use(resolution) == UseKind::Cancellation {
             *resolution = Resolution::Expired(Outcome::Expired);
         }
         Ok(())
@@ -96,7 +115,7 @@ impl Session {
                 amount: 0,
             },
             details: Some(&details),
-            remittance: CANCELLATION_REMITTANCE,
+            remittance: UNDECIDED_ID_KIND,
         };
         match self.submit_instruction(cancellation, 0, key).await? {
             Resolution::Executed(receipt)

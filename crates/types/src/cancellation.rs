@@ -7,8 +7,8 @@ use crate::{
     MessageSigner, Operation, PaymentDetails, Transaction, TransactionBody, TransactionError,
 };
 
-/// The remittance of a cancellation. It is stored on the ledger.
-pub const CANCELLATION_REMITTANCE: &[u8] = b"cancelled after its deadline";
+/// It is stored on the ledger.
+const CANCELLATION_REMITTANCE: &[u8] = b"cancelled after its deadline";
 /// The code of ISO 4217 for a transaction without a currency.
 const NO_CURRENCY: &str = "XXX";
 

@@ -56,7 +56,6 @@ pub use block::{
     BlockFields, BlockHeader, BlockRef, BlockSummary, CommitCertificate, CommitVote,
     FinalizedBlock, LaneEntry, Proposal, QuorumCertificate, Vote, VoteSetting,
 };
-pub use cancellation::CANCELLATION_REMITTANCE;
 pub use certificate::{Certificate, CertificateError, Collection, SignatureCollector};
 pub use change::{
     CertifiedChange, Change, ChangeAction, MAX_CHANGE_BYTES, MemberStatus, ParameterName,

@@ -4,6 +4,8 @@ from .payment import PaymentDetails
 from .transaction import Pay, Transaction
 
 CANCELLATION_REMITTANCE = b"cancelled after its deadline"
+# That for the unused id of a payment that is rejected under its other one.
+UNDECIDED_ID_KIND = b"cancelled, since the other id of its payment is used"
 # The code of ISO 4217 for a transaction without a currency.
 _NO_CURRENCY = "XXX"
 
@@ -17,11 +19,13 @@ def create_cancellation_fields(transaction: Transaction) -> tuple[Pay, PaymentDe
     return payment, PaymentDetails(details.member, details.uetr, details.reference)
 
 
-def is_cancellation_of(first: Transaction, submitted: Transaction) -> bool:
+def is_cancellation_of(
+    first: Transaction, submitted: Transaction, remittance: bytes = CANCELLATION_REMITTANCE
+) -> bool:
     """Return whether `first`, which has a claim of `submitted`, is its payer's cancellation."""
     operation = first.body.operation
     return (
         isinstance(operation, Pay)
-        and (operation.amount, first.remittance) == (0, CANCELLATION_REMITTANCE)
+        and (operation.amount, first.remittance) == (0, remittance)
         and first.body.payer == submitted.body.payer
     )

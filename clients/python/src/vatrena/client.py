@@ -38,7 +38,12 @@ from ._added_ids import (
     parse_original_claim,
 )
 from ._borsh import U64, AccountName, Reference, decode_value, encode_text, encode_value
-from ._cancellation import CANCELLATION_REMITTANCE, create_cancellation_fields, is_cancellation_of
+from ._cancellation import (
+    CANCELLATION_REMITTANCE,
+    UNDECIDED_ID_KIND,
+    create_cancellation_fields,
+    is_cancellation_of,
+)
 from ._connection import Connection, load_credential, parse_credential_member
 from ._input import (
     check_uetr,
@@ -209,6 +214,14 @@ def _is_cancellation(submitted: Transaction, use: _ClaimUse) -> bool:
 
 def _is_version(submitted: Transaction, use: _ClaimUse) -> bool:
     return isinstance(use, Settlement) and may_be_version(submitted, use.receipt)
+
+
+def _rank_use(submitted: Transaction, use: _ClaimUse) -> tuple[bool, bool, bool]:
+    """The use with the greater rank of the two ids of `submitted` gives its outcome."""
+    is_undecided_id = isinstance(use, Settlement) and is_cancellation_of(
+        use.receipt.transaction, submitted, UNDECIDED_ID_KIND
+    )
+    return _is_version(submitted, use), not is_undecided_id, not _is_cancellation(submitted, use)
 
 
 def _list_undecided_ids(submitted: Transaction, use: _ClaimUse) -> list[uuid.UUID | str]:
@@ -425,12 +438,12 @@ class Client:
             details = create_id_details(submitted.details.member, payment_id)
             other: _ClaimUse
             try:
-                receipt = self._submit_cancellation(key, replace(submitted, details=details))
+                attempt = replace(submitted, details=details)
+                receipt = self._submit_cancellation(key, attempt, UNDECIDED_ID_KIND)
                 other = _create_settlement(submitted, receipt)
             except IdUsedError as error:
                 other = error
-            # A cancellation may follow a rejection under the other id, which has the reason.
-            if _is_cancellation(submitted, use) or _is_version(submitted, other):
+            if _rank_use(submitted, other) > _rank_use(submitted, use):
                 use = other
         return use
 
@@ -819,7 +832,9 @@ class Client:
             use = error
         return _check_not_cancelled(transaction, self._cancel_undecided_ids(key, transaction, use))
 
-    def _submit_cancellation(self, key: SigningKey, transaction: Transaction) -> SettlementReceipt:
+    def _submit_cancellation(
+        self, key: SigningKey, transaction: Transaction, remittance: bytes = CANCELLATION_REMITTANCE
+    ) -> SettlementReceipt:
         """Return the receipt of the cancellation, or of an earlier use of one of its claims."""
         payment, details = create_cancellation_fields(transaction)
 
@@ -830,9 +845,7 @@ class Client:
             body = replace(
                 transaction.body, key=key.public_key, expires_at_ms=expires_at_ms, operation=payment
             )
-            return Transaction.sign_body(
-                body, CANCELLATION_REMITTANCE, key, details, transaction.business_date
-            )
+            return Transaction.sign_body(body, remittance, key, details, transaction.business_date)
 
         cancellation = sign_cancellation()
         try:
