@@ -18,10 +18,10 @@ Every other full socket interrupts the input.
 
 **Cause.** Such a stall was not examined, or Byzantine peers could keep a validator from signing. In that time an honest peer of 64 can send about 860 packets, which close the window if each takes over 16 KiB.
 
-**Fix.** The same condition is checked before every read of a control socket, but only if its segments take over 5 KiB each. So drivers with up to a page per packet behave as before.
+**Fix.** The same condition is checked before every read of a control socket, but only if its segments take over 5 KiB each. A Byzantine peer [could imitate that](bug-fragments-force-recovery.md), so only hosts with large pages check it.
 
 **Tests.** `window_that_closes_in_a_stall_below_the_threshold_is_detected` failed before. `packets_of_a_page_are_not_oversized_whatever_a_nearly_empty_socket_held` guards the other direction. No network card was measured.
 
-**Cost.** One system call per read. With a driver above 5 KiB, a Byzantine peer that fills its socket between two reads starts a recovery, which costs time instead of safety.
+**Cost.** With large pages, one system call per read, and a Byzantine peer that fills its socket between two reads starts a recovery, which costs time instead of safety.
 
 **What remains.** A window that closes between that check and a read that empties the socket is missed. That needs such a driver, and a stall between two consecutive system calls. No test can time it.

@@ -19,4 +19,4 @@ The workload still saturates 32 cores, and exceeds its longest wait of 3 s.
 
 **Test.** `repeated_interruptions_request_no_states_until_they_end` in `crates/consensus/tests/rules` fails without the fix.
 
-**Cost.** A recovery that is interrupted again lasts up to 4Δ longer.
+**Cost.** A recovery that is interrupted again lasts up to 4Δ longer. It so ends only after about 6Δ without an interruption: in one run with a step of the clock every 3Δ, none of 20 ended, against 14 in 0.4.0.

@@ -86,6 +86,8 @@ pub struct MeshConfig {
     /// The kernel memory for each peer's unread control input. `net.ipv4.tcp_rmem` caps it. A stall
     /// interrupts no input while the receive limit admits less than three quarters of it.
     pub control_receive_buffer_bytes: usize,
+    /// The host's page size, which is the memory that an ordinary network driver takes per packet at most.
+    pub page_bytes: usize,
     /// A connection is closed if its socket occupies more kernel memory with input that cannot be read:
     /// the peer has exhausted its receive limit, or the segments are out of order.
     pub max_excess_input_bytes: usize,
@@ -144,6 +146,7 @@ impl MeshConfig {
             wake_interval: Duration::ZERO,
             stall_threshold: None,
             control_receive_buffer_bytes: 16 << 20,
+            page_bytes: rustix::param::page_size(),
             max_excess_input_bytes: 2 << 20,
             receive_limit: None,
             usage_meter: UsageMeter::default(),

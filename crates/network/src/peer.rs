@@ -14,7 +14,8 @@ use crate::error::ConnectionError;
 use crate::frame::Priority;
 use crate::socket::SOCKET_INTEREST;
 use crate::window_risk::{
-    InputPeriod, WindowState, has_oversized_packets, is_nearly_empty, is_nearly_full,
+    InputPeriod, LARGE_PAGE_BYTES, WindowState, has_oversized_packets, is_nearly_empty,
+    is_nearly_full,
 };
 
 /// Added to the wait of a throttled peer, so that it causes few wake-ups.
@@ -134,8 +135,9 @@ impl Peer {
             && socket.get_receive_memory().is_none_or(is_at_risk)
     }
 
-    /// Like [`Self::is_window_at_risk`], without a preceding stall. With an ordinary driver, a full socket
-    /// then proves a Byzantine peer, which must not be able to interrupt the input.
+    /// Like [`Self::is_window_at_risk`], without a preceding stall. With small pages, a full socket then
+    /// proves a Byzantine peer, which must not be able to interrupt the input. The memory per segment is
+    /// no evidence of a large buffer per packet on its own, since a peer can raise it with IP fragments.
     pub(crate) fn is_window_at_risk_between_polls(
         &self,
         now: Instant,
@@ -152,7 +154,8 @@ impl Peer {
                     has_oversized_packets(allocated_bytes as u64, segment_count.into())
                 })
         };
-        (socket.get_receive_memory()).is_some_and(is_filled_by_oversized_packets)
+        config.page_bytes >= LARGE_PAGE_BYTES
+            && (socket.get_receive_memory()).is_some_and(is_filled_by_oversized_packets)
             && self.is_window_at_risk(now, config)
     }
 

@@ -9,8 +9,10 @@ use crate::budget::ReceiveLimit;
 const MIN_FULL_SEGMENT_BYTES: u64 = 1_200;
 /// Exceeds the chunk header, the TLS record's overhead and a probe.
 const MAX_FRAME_OVERHEAD_BYTES: u64 = 128;
-/// The most memory that a packet takes with an ordinary driver: a page, and the kernel's metadata.
+/// The most memory that a packet takes with an ordinary driver: a page of 4 KiB, and the kernel's metadata.
 const MAX_ORDINARY_PACKET_BYTES: u64 = 5 << 10;
+/// With this much memory per packet, an honest peer can close the window between two polls.
+pub(crate) const LARGE_PAGE_BYTES: usize = 16 << 10;
 
 /// Returns whether a socket is three quarters full. The kernel closes the window at 15/16.
 pub(crate) fn is_nearly_full(allocated_bytes: u64, buffer_bytes: u64) -> bool {

@@ -334,20 +334,44 @@ fn more_segments_than_the_budget_covers_do_not_interrupt_the_input() {
     assert!(!nodes[0].events.contains(&Event::InputInterrupted));
 }
 
-/// The small buffer stands for a network driver that takes over 16 KiB per packet.
-#[test]
-fn window_that_closes_in_a_stall_below_the_threshold_is_detected() {
+/// Returns the receiver after a barrier, before which a peer has filled its socket with large segments.
+/// The small buffer stands for over 16 KiB of memory per segment.
+fn fill_socket_without_stall(page_bytes: usize) -> Node {
     let mut nodes = start_control_nodes(|config| {
         config.stall_threshold = Some(4 * TEST_TIMEOUT);
         config.control_receive_buffer_bytes = 256 << 10;
+        config.page_bytes = page_bytes;
     });
     let frame = create_frame(0, 2 << 20);
     nodes[1].mesh.send_frame(0, Priority::Live, frame).unwrap();
     poll_for(&mut nodes[1..], Duration::from_millis(200));
     let id = nodes[0].mesh.begin_barrier();
     pass_barrier(&mut nodes[0], id);
+    nodes.swap_remove(0)
+}
+
+fn assert_no_frame_is_skipped(receiver: &Node) {
     assert!(
-        nodes[0].events.contains(&Event::InputInterrupted) || nodes[0].list_messages(1).len() == 1,
+        receiver.events.contains(&Event::InputInterrupted) || receiver.list_messages(1).len() == 1,
         "the barrier skipped a written frame"
     );
+}
+
+#[test]
+fn window_that_closes_in_a_stall_below_the_threshold_is_detected() {
+    assert_no_frame_is_skipped(&fill_socket_without_stall(16 << 10));
+}
+
+/// The large segments stand for those that a Byzantine peer sends in IP fragments.
+#[test]
+fn oversized_segments_do_not_interrupt_the_input_of_a_host_with_small_pages() {
+    let receiver = fill_socket_without_stall(4 << 10);
+    assert!(!receiver.events.contains(&Event::InputInterrupted));
+}
+
+/// Open bug: see `journal/bug-fragments-force-recovery.md`.
+#[test]
+#[should_panic(expected = "the barrier skipped a written frame")]
+fn window_that_a_driver_with_several_pages_per_packet_closes_is_detected() {
+    assert_no_frame_is_skipped(&fill_socket_without_stall(4 << 10));
 }
