@@ -305,7 +305,9 @@ fn refusals_for_the_quota_of_failures_are_reported() {
             let mut responses = client.submit(round).await.unwrap().into_inner();
             while responses.message().await.unwrap().is_some() {}
         });
-        report.api.refusal_counts.contains_key("expected_rejection")
+        // Refusals for overload must not be what raises the finding.
+        let overload_count = report.api.refusal_counts.get("overloaded").unwrap_or(&0);
+        report.recent_counts.overload_refusals > *overload_count
             && report.get_finding(Code::ClientsRefused).is_some()
     });
     let finding = report.get_finding(Code::ClientsRefused).unwrap();
