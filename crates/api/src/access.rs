@@ -5,9 +5,10 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -19,6 +20,7 @@ use tonic::Status;
 use vatrena_client::{CredentialCertificate, Grant, Scope, proto::Refusal};
 use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
+use vatrena_storage::{read_checksummed, write_checksummed};
 use vatrena_types::{
     AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role, Transaction,
     ValidatorIndex,
@@ -243,6 +245,13 @@ impl ApiState {
 }
 
 const MAX_ADMIN_KEY_COUNT: usize = 16;
+const ADMIN_KEYS_FILE_VERSION: u32 = 1;
+
+fn push_admin_key(history: &mut Vec<PublicKey>, admin_key: PublicKey) {
+    history.retain(|&key| key != admin_key);
+    history.push(admin_key);
+    history.drain(..history.len().saturating_sub(MAX_ADMIN_KEY_COUNT));
+}
 
 /// The part of a member's account that decides whether its credentials are valid.
 #[derive(Clone, PartialEq)]
@@ -292,6 +301,9 @@ pub(crate) struct Principals {
     /// By member index, the last [`MAX_ADMIN_KEY_COUNT`] administrative keys that this node has seen,
     /// oldest first. They attribute refusals, and grant no access.
     admin_key_histories: RwLock<Vec<Vec<PublicKey>>>,
+    /// The file with `admin_key_histories`, since the ledger keeps no former keys.
+    admin_keys_path: Option<PathBuf>,
+    has_unstored_key: AtomicBool,
     /// The certificates in use, by their hash.
     known: Mutex<HashMap<Digest, Arc<Principal>>>,
     /// By member index and serial. An entry outlives its connections until its quota is restored.
@@ -330,11 +342,32 @@ impl Principals {
                     .map(|validator| vec![validator.admin_key])
                     .collect(),
             ),
+            admin_keys_path: None,
+            has_unstored_key: false.into(),
             known: Mutex::default(),
             usages: Mutex::default(),
             next_id: 0.into(),
             genesis,
         }
+    }
+
+    /// Loads the former administrative keys from `path`, and stores later ones there. They only attribute
+    /// refusals, so no failure of that file is fatal.
+    pub fn with_admin_keys_file(mut self, path: PathBuf) -> Self {
+        let stored: Option<Vec<Vec<PublicKey>>> = read_checksummed(&path, ADMIN_KEYS_FILE_VERSION)
+            .unwrap_or_else(|error| {
+                tracing::warn!(%error, "ignoring the former administrative keys");
+                None
+            });
+        let histories = self.admin_key_histories.get_mut().iter_mut();
+        for (history, stored_keys) in histories.zip(stored.unwrap_or_default()) {
+            let genesis_keys = std::mem::take(history);
+            for key in stored_keys.into_iter().chain(genesis_keys) {
+                push_admin_key(history, key);
+            }
+        }
+        self.admin_keys_path = Some(path);
+        self
     }
 
     /// Returns the clock of the quotas.
@@ -450,21 +483,31 @@ impl Principals {
         self.replace_authorities(accounts.collect())
     }
 
+    /// Writes the former administrative keys if there is a new one. It syncs, so the caller must hold no lock.
+    pub fn store_admin_keys(&self) {
+        if self.has_unstored_key.swap(false, Relaxed)
+            && let Some(path) = &self.admin_keys_path
+        {
+            let histories = self.admin_key_histories.read().clone();
+            if let Err(error) = write_checksummed(path, ADMIN_KEYS_FILE_VERSION, &histories) {
+                tracing::warn!(%error, "cannot store the former administrative keys");
+            }
+        }
+    }
+
     /// Returns whether `authorities` differ from the previous ones.
     fn replace_authorities(&self, authorities: Vec<Authority>) -> bool {
         let has_changed = authorities != *self.authorities.read();
         if has_changed {
-            for (keys, authority) in self
-                .admin_key_histories
-                .write()
-                .iter_mut()
-                .zip(&authorities)
-            {
-                keys.retain(|&key| key != authority.admin_key);
-                keys.push(authority.admin_key);
-                keys.drain(..keys.len().saturating_sub(MAX_ADMIN_KEY_COUNT));
+            let mut histories = self.admin_key_histories.read().clone();
+            let mut has_new_key = false;
+            for (history, authority) in histories.iter_mut().zip(&authorities) {
+                has_new_key |= !history.contains(&authority.admin_key);
+                push_admin_key(history, authority.admin_key);
             }
+            *self.admin_key_histories.write() = histories;
             *self.authorities.write() = authorities;
+            self.has_unstored_key.fetch_or(has_new_key, Relaxed);
         }
         has_changed
     }
@@ -563,18 +606,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the key history does not survive a restart")]
     fn credential_of_an_intermediate_key_is_attributed_after_a_restart() {
-        let network = TestNetwork::new(1);
-        let principals = Principals::new(network.genesis.clone().into());
+        let (network, directory) = (TestNetwork::new(1), tempfile::tempdir().unwrap());
+        let open_principals = || {
+            Principals::new(network.genesis.clone().into())
+                .with_admin_keys_file(directory.path().join("admin-keys"))
+        };
+        let principals = open_principals();
         rotate_admin_key(&principals, "second");
         rotate_admin_key(&principals, "third");
-        let restarted = Principals::new(network.genesis.clone().into());
+        principals.store_admin_keys();
+        let restarted = open_principals();
         rotate_admin_key(&restarted, "third");
         assert!(
             restarted.is_signed_by_member(&issue_with_key(&network, "second")),
             "the key history does not survive a restart"
         );
+        let certificate = issue_with_key(&network, "second");
+        assert!(restarted.authenticate_certificate(&certificate).is_err());
     }
 
     #[test]

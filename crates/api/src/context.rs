@@ -25,6 +25,7 @@ pub struct ApiConfig {
     pub member_quota_mib_s: u64,
     pub min_free_disk_mib: Option<u64>,
     pub batches_directory: PathBuf,
+    pub admin_keys_path: PathBuf,
     pub api_buffer_mib: usize,
     pub batch_interval: Duration,
     pub batch_total_wait: Duration,

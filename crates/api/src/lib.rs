@@ -131,7 +131,8 @@ pub fn start_threads(
         any_certificate: tokio::sync::OnceCell::new(),
         filter,
         tls_acceptor: TlsAcceptor::new(&context.transport_key, !config.anonymous_access)?,
-        principals: Principals::new(context.genesis.clone()),
+        principals: Principals::new(context.genesis.clone())
+            .with_admin_keys_file(context.config.admin_keys_path.clone()),
         connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
         buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),
         freshness: Freshness::new(&context.genesis.parameters),

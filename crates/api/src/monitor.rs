@@ -145,6 +145,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         let is_review_due = Instant::now() >= review_at;
         if has_changed || is_review_due {
             api.principals.review_credentials();
+            api.principals.store_admin_keys();
         }
         let is_charged = !config.anonymous_access && api.freshness.check_node().is_ok();
         let executed_bytes = api.settlements.list_executed_bytes();

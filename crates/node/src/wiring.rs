@@ -251,6 +251,7 @@ pub(crate) fn start_subsystems(
             member_quota_mib_s: config.member_quota_mib_s,
             min_free_disk_mib: config.min_free_disk_mib,
             batches_directory: directory.get_batches_directory(),
+            admin_keys_path: directory.get_admin_keys_path(),
             batch_total_wait: std::time::Duration::from_millis(config.batch_total_wait_ms),
             api_buffer_mib: config.api_buffer_mib,
             batch_interval: config.get_batch_interval(genesis),

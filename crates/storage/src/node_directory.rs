@@ -51,6 +51,11 @@ impl NodeDirectory {
         self.get_data_directory().join("lost-disk")
     }
 
+    /// The file with the members' former administrative keys.
+    pub fn get_admin_keys_path(&self) -> PathBuf {
+        self.get_data_directory().join("admin-keys")
+    }
+
     pub fn get_batches_directory(&self) -> PathBuf {
         self.get_data_directory().join("batches")
     }
