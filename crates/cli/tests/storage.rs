@@ -238,6 +238,46 @@ fn segments_become_archivable_before_a_small_disk_is_full() {
 }
 
 #[test]
+fn gap_in_the_sequence_index_keeps_no_segment_once_one_is_lost() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.send_payments(400);
+    cluster.cover_payments(DAMAGED);
+    let directory = vatrena_storage::NodeDirectory(cluster.get_path(DAMAGED));
+    harness::wait_until("a run covers every payment", || {
+        vatrena_storage::plan_archive(&directory, 0).is_ok_and(|plan| plan.required_count == 0)
+    });
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    // `archive` reads only the names. As in a rebuild under load, only the newest heights have a run.
+    for path in cluster.list_files("validator-0/data/sequence-index") {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if let Some((_, last_height)) = name
+            .strip_suffix(".run")
+            .and_then(|stem| stem.split_once('-'))
+        {
+            fs::rename(
+                &path,
+                path.with_file_name(format!("{last_height}-{last_height}.run")),
+            )
+            .unwrap();
+        }
+    }
+    let command = "archive --dir validator-0 --to archive --keep 0";
+    let segments = cluster.list_files("validator-0/data/batches/segments");
+    cluster.run_command(command).assert_exit(0);
+    assert!(
+        !segments[1].is_symlink(),
+        "a rebuild from the own disk has lost its segments"
+    );
+    fs::remove_file(&segments[0]).unwrap();
+    cluster.run_command(command).assert_exit(0);
+    assert!(
+        segments[1].is_symlink(),
+        "the segment is kept for a rebuild that needs its space"
+    );
+}
+
+#[test]
 fn lost_archive_is_fetched_only_into_spare_disk_space() {
     assert_repair_waits_for_space(false);
 }

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use vatrena_types::{FinalizedBlock, decode};
 
 use crate::error::{Result, StorageError};
-use crate::{HeightStore, LogGap, NodeDirectory, batch_store, sequence_index, snapshot_store};
+use crate::{
+    HeightStore, LogGap, NodeDirectory, batch_store, count_missing_segments, sequence_index,
+    snapshot_store,
+};
 
 pub(crate) struct RestartSet {
     /// Start-up scans this segment and all later ones.
@@ -27,8 +30,16 @@ impl RestartSet {
         // Nothing waits for the index below a transferred snapshot, and the older log may not fit the disk.
         let gap = LogGap::read_file(&node.get_batches_directory())?;
         let base_height = gap.get_base_height().unwrap_or_default();
+        // After the loss of a segment, the rebuild of a gap in the index fetches records into the segments of the
+        // new log, and waits for the space that only archiving those can free.
+        let has_lost_segment = (node.list_log_directories().iter())
+            .any(|directory| count_missing_segments(directory).is_ok_and(|count| count > 0));
         let height = snapshot_store::read_lowest_height(&node.get_snapshot_directory()).min(
-            sequence_index::read_covered_height(&node.get_sequence_index_directory(), base_height),
+            sequence_index::read_covered_height(
+                &node.get_sequence_index_directory(),
+                base_height,
+                has_lost_segment,
+            ),
         );
         let directory = node.get_blocks_directory();
         let Some(bytes) = HeightStore::open_unlocked(&directory)?.get_record(height)? else {

@@ -89,8 +89,12 @@ fn scan_groups(
 }
 
 /// Returns the height up to which the run files in `directory` have no gap above `base_height`,
-/// judging by their names.
-pub(crate) fn read_covered_height(directory: &Path, base_height: Height) -> Height {
+/// judging by their names. If it `skips_gaps`, that is the height at which the last one ends.
+pub(crate) fn read_covered_height(
+    directory: &Path,
+    base_height: Height,
+    skips_gaps: bool,
+) -> Height {
     let parse_heights = |name: &str| -> Option<(Height, Height)> {
         let stem = name.strip_suffix(RUN_EXTENSION)?.strip_suffix('.')?;
         let (first, last) = stem.split_once('-')?;
@@ -104,7 +108,7 @@ pub(crate) fn read_covered_height(directory: &Path, base_height: Height) -> Heig
     ranges
         .into_iter()
         .fold(base_height, |covered, (first, last)| {
-            if first <= covered + 1 {
+            if skips_gaps || first <= covered + 1 {
                 covered.max(last)
             } else {
                 covered
