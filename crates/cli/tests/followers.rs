@@ -128,6 +128,43 @@ fn followers_feed_each_other_and_survive_the_loss_of_an_upstream() {
 }
 
 #[test]
+fn readers_end_after_a_revocation_while_a_follower_is_down() {
+    let mut cluster = Cluster::create_stopped(3);
+    let base_port = reserve_ports(2 * PORTS_PER_NODE);
+    add_follower(&cluster, "running", base_port, &["validator-0"]);
+    let stopped_port = base_port + PORTS_PER_NODE;
+    add_follower(&cluster, "stopped", stopped_port, &["validator-1"]);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.anonymous_access = false);
+    }
+    cluster.start_validators();
+    cluster.start_node("running");
+    cluster.send_payments(1);
+    cluster.assert_serves_payments("running");
+    (cluster.run_command("credential issue reader --scope read-all")).assert_exit(0);
+    let mut config = "credential = 'reader.pem'\n".to_owned();
+    for name in ["running", "stopped"] {
+        let (key, address) = (cluster.read_key(name), cluster.read_config(name).api_listen);
+        config += &format!("[[followers]]\nkey = '{key}'\napi_address = '{address}'\n");
+    }
+    std::fs::write(cluster.get_path("reader.toml"), config).unwrap();
+    let readers = ["feed", "log --transactions"].map(|command| {
+        let arguments = format!("{command} --follow --config reader.toml --timeout 15");
+        let reader = harness::Process::spawn_command(&cluster.get_path(""), &arguments);
+        wait_until("the reader prints the payment", || {
+            reader.read_output().contains("alice pays")
+        });
+        reader
+    });
+    (cluster.run_command("credential revoke --file reader.pem")).assert_exit(0);
+    for mut reader in readers {
+        assert_eq!(reader.wait_for_exit().code(), Some(1));
+        let output = reader.read_output();
+        assert!(output.contains("access denied"), "{output}");
+    }
+}
+
+#[test]
 fn unknown_upstream_is_a_usage_error() {
     let cluster = Cluster::create_stopped(1);
     for upstream in ["member-9", "ab@127.0.0.1:1", "ab@localhost"] {

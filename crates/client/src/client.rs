@@ -171,6 +171,20 @@ impl Client {
         }
     }
 
+    /// Returns once a quorum of validators denies the credential of a client that reads from followers, and
+    /// otherwise never. It asks them once. Run it beside a read that is repeated: while a follower is down,
+    /// the denials of the others end no read.
+    pub async fn wait_for_committee_denial(&self) -> ReadError {
+        if let Some(client) = self.get_committee_client()
+            && self.get_group().get_credential().is_some()
+            && let Err(error) = client.get_head_height().await
+            && error.is_access_denied()
+        {
+            return error;
+        }
+        std::future::pending().await
+    }
+
     /// Returns the client that asks the validators, if this one reads from other nodes.
     pub(crate) fn get_committee_client(&self) -> Option<&Self> {
         self.0.committee_client.as_ref()

@@ -36,12 +36,17 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     let subject = select_subject(&session, &arguments).await?;
     let mut reader = session.get_reader().read_feed(subject, arguments.from);
+    let mut has_failed = false;
     loop {
         let result = if arguments.follow {
-            reader.wait_for_page().await
+            tokio::select! {
+                result = reader.wait_for_page() => result,
+                denial = session.get_reader().wait_for_committee_denial(), if has_failed => Err(denial),
+            }
         } else {
             reader.read_page().await
         };
+        has_failed = result.is_err();
         let page = match result {
             Err(error) if arguments.follow && !error.is_access_denied() => {
                 let cursor = reader.get_cursor();

@@ -40,8 +40,14 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         LogContent::Headers
     };
     let mut reader = client.read_scoped_log(arguments.from, content);
+    let mut has_failed = false;
     while arguments.follow || reader.get_next_height() <= saved_height {
-        let block = match reader.read_block().await {
+        let result = tokio::select! {
+            result = reader.read_block() => result,
+            denial = client.wait_for_committee_denial(), if has_failed => Err(denial),
+        };
+        has_failed = result.is_err();
+        let block = match result {
             Err(error) if arguments.follow && !error.is_access_denied() => {
                 let height = reader.get_next_height();
                 print_diagnostic(format_args!("still waiting for block {height}: {error}"));
