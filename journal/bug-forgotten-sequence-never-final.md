@@ -8,8 +8,13 @@
 
 **Fix.** The index keeps sequences for ever. Reading the payer's feed instead would need `read-own`, and time in proportion to the account's history.
 
-**Still open.** Entries that versions up to 0.4.0 wrote still expire, until `sequence-index/` is deleted and rebuilt. No run records which version wrote its entries, so a node cannot tell a retired sequence from such a one, and reports neither as absent.
+At first a retired sequence stayed unknown, since a node could not tell it from one that a version up to 0.4.0 had dropped. Now lookups and merges keep those versions' entries too, and each run records whether it has all sequences.
+The flag is a byte of the last page that was zero, so the format version stays. A run without it is complete if no merge has dropped an entry.
 
-**Tests.** `test_forgotten_sequence_has_a_final_outcome`, and `paid_sequence_below_a_retired_gap_is_never_absent`. `retired_sequence_is_absent_on_a_network_that_forgets_ids` is expected to fail.
+**Still open.** What a version up to 0.4.0 has already dropped returns only when `sequence-index/` is deleted and rebuilt. Until then, that node reports no retired sequence as absent.
+A rebuild at the upgrade would run on all nodes at once, need their archives, and pause every payment with an id.
+
+**Tests.** `test_forgotten_sequence_has_a_final_outcome`, `paid_sequence_below_a_retired_gap_is_never_absent`, `retired_sequence_is_absent_on_a_network_that_forgets_ids`,
+and `sequences_of_an_earlier_version_are_kept_and_complete_unless_it_has_dropped_entries`.
 
 **Cost.** About 7 bytes of index per sequence for good, beside the 8 of the feed index.

@@ -286,12 +286,12 @@ impl Settlements {
             .map_or((false, false), |set| {
                 (set.contains_sequence(sequence), set.is_consumed(sequence))
             });
+        // This precedes the lookup, after which an incomplete run may have been deleted.
+        let has_all_sequences = self.shared.index.has_all_sequences();
         match self.find_indexed_position(Key::from_sequence(index, sequence), day)? {
             None if !is_certified => Err(LookupError::Uncertified(claim.clone())),
             None if is_consumed => Err(LookupError::Forgotten(claim.clone())),
-            None if !self.id_retention.is_unlimited() => {
-                Err(LookupError::ForgottenOrRetired(claim.clone()))
-            }
+            None if !has_all_sequences => Err(LookupError::ForgottenOrRetired(claim.clone())),
             // Without a position, the sequence is retired, and no transaction has consumed it.
             position => Ok(position),
         }

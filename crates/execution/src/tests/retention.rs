@@ -270,9 +270,7 @@ fn paid_sequence_below_a_retired_gap_is_never_absent() {
     assert!(matches!(result, Ok(Some(_))), "{result:?}");
 }
 
-/// Open bug: see `journal/bug-forgotten-sequence-never-final.md`.
 #[test]
-#[should_panic(expected = "the retired sequence has no final outcome")]
 fn retired_sequence_is_absent_on_a_network_that_forgets_ids() {
     let result = look_up_after_retirement(2);
     assert!(

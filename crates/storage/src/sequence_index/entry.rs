@@ -69,6 +69,6 @@ pub struct Position {
 pub struct Entry {
     pub key: Key,
     pub position: Position,
-    /// After this day the entry is expired: lookups ignore it, and a merge may drop it.
+    /// After this day the entry of an id is expired: lookups ignore it, and a merge may drop it.
     pub last_day: Day,
 }

@@ -70,11 +70,13 @@ impl Merge {
                 order.push(Reverse((entry.key, index)));
             }
         }
+        let mut writer = RunWriter::create(directory, header)?;
+        writer.has_all_sequences = inputs.iter().all(|run| run.has_all_sequences());
         Ok(Self {
             cursors,
             heads,
             order,
-            writer: RunWriter::create(directory, header)?,
+            writer,
             first_kept_day,
             entry_count,
         })
@@ -91,6 +93,10 @@ impl Merge {
                 break;
             };
             let Reverse((_, index)) = *first;
+            // Versions up to 0.4.0 gave the entry of a sequence a last day.
+            if !self.heads[index].key.is_id() {
+                self.heads[index].last_day = Day::MAX;
+            }
             if self.heads[index].last_day >= self.first_kept_day {
                 self.writer.push_entry(self.heads[index])?;
             }

@@ -282,10 +282,10 @@ impl SequenceIndex {
         active.insert_block(entries);
     }
 
-    /// Returns the position of the newest entry with `key`, unless that is expired on `day`. A corrupt
-    /// run becomes a gap.
+    /// Returns the position of the newest entry with `key`, unless that is an id and expired on `day`. A
+    /// corrupt run becomes a gap.
     pub fn find_position(&self, key: Key, day: Day) -> Result<Lookup, IndexError> {
-        let is_unexpired = |entry: &Entry| entry.last_day >= day;
+        let is_unexpired = |entry: &Entry| entry.last_day >= day || !key.is_id();
         let (runs, gap) = {
             let contents = self.contents.lock();
             if let Some(entry) = contents.find_in_tables(key).filter(is_unexpired) {
@@ -318,6 +318,12 @@ impl SequenceIndex {
         } else {
             Lookup::Absent
         })
+    }
+
+    /// Returns whether [`Lookup::Absent`] proves that no transaction has consumed a sequence. That holds for
+    /// every later lookup too.
+    pub fn has_all_sequences(&self) -> bool {
+        (self.contents.lock().runs.iter()).all(|run| run.has_all_sequences())
     }
 
     /// Waits up to `timeout` for a frozen table and writes it as a run.

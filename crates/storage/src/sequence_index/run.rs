@@ -1,7 +1,8 @@
 //! An immutable file that holds the index entries of a range of heights, sorted by key.
 //!
 //! Its [sections](super::paged_file) are the layers of the [filter], the entries, the
-//! Borsh [`Metadata`], and one page with the format version and the metadata's length.
+//! Borsh [`Metadata`], and one page with the format version, the metadata's length, and whether the run has
+//! all sequences. Versions up to 0.4.0 left that byte at zero.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -62,6 +63,7 @@ impl Metadata {
 pub struct Run {
     file: PagedFile,
     metadata: Metadata,
+    has_all_sequences: bool,
     sections: Vec<Section>,
     /// A prefix of the segments of all layers.
     filter_segments: RwLock<Vec<MmapMut>>,
@@ -81,7 +83,9 @@ impl Run {
             Ok((section, contents.concat()))
         };
         let (trailer_section, trailer) = read_section_before(file.read_size()?, 1)?;
-        let Ok((FORMAT_VERSION, length)) = <(u16, u32)>::deserialize(&mut &trailer[..]) else {
+        let Ok((FORMAT_VERSION, length, has_all_sequences)) =
+            <(u16, u32, bool)>::deserialize(&mut &trailer[..])
+        else {
             return Err(file.report_corruption());
         };
         let page_count = u64::from(length).div_ceil(METADATA_BYTES_PER_PAGE as u64);
@@ -102,6 +106,7 @@ impl Run {
         Ok(Self {
             sections: layers.chain(other_sections).collect(),
             file,
+            has_all_sequences: has_all_sequences || metadata.first_complete_day == Day::MIN,
             metadata,
             filter_segments: RwLock::default(),
         })
@@ -121,6 +126,11 @@ impl Run {
 
     pub fn get_metadata(&self) -> &Metadata {
         &self.metadata
+    }
+
+    /// Returns `false` if a merge of a version up to 0.4.0 may have dropped the entry of a sequence.
+    pub fn has_all_sequences(&self) -> bool {
+        self.has_all_sequences
     }
 
     /// Returns the number of entries that are not expired on `day`.

@@ -35,6 +35,8 @@ pub struct RunWriter {
     encoder: PageEncoder,
     pages: SectionWriter,
     metadata: Metadata,
+    /// Cleared by a merge with an input that may lack a sequence.
+    pub(super) has_all_sequences: bool,
     /// The numbers of entries and of ids, indexed by `last_day`.
     day_counts: Vec<(u64, u64)>,
 }
@@ -64,6 +66,7 @@ impl RunWriter {
                 fences: Vec::new(),
                 day_counts: Vec::new(),
             },
+            has_all_sequences: true,
             day_counts: vec![(0, 0); 1 << u16::BITS],
         })
     }
@@ -137,7 +140,11 @@ impl RunWriter {
             })
             .collect();
         let metadata = borsh::to_vec(&self.metadata)?;
-        let trailer = borsh::to_vec(&(FORMAT_VERSION, metadata.len() as u32))?;
+        let trailer = borsh::to_vec(&(
+            FORMAT_VERSION,
+            metadata.len() as u32,
+            self.has_all_sequences,
+        ))?;
         let mut offset = self.pages.get_section().get_end_offset();
         for contents in [metadata, trailer] {
             let mut writer = SectionWriter::new(offset);

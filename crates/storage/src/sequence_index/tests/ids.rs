@@ -136,6 +136,50 @@ fn expired_ids_leave_the_disk_and_no_answer_depends_on_when() {
     );
 }
 
+/// Writes the run of block 1 as version 0.4.0 did, with sequences that expire after day 1.
+fn write_legacy_run(directory: &Path, first_complete_day: Day) -> Vec<Entry> {
+    let mut entries = create_entries(Height(1));
+    entries.sort_unstable();
+    let header = RunHeader {
+        heights: Height(1)..=Height(1),
+        tier: 0,
+        id_count: 0,
+        first_complete_day,
+    };
+    let mut writer = RunWriter::create(directory, header).unwrap();
+    writer.has_all_sequences = false;
+    for entry in &mut entries {
+        entry.last_day = Day(1);
+        writer.push_entry(*entry).unwrap();
+    }
+    writer.finish_run().unwrap();
+    entries
+}
+
+#[test]
+fn sequences_of_an_earlier_version_are_kept_and_complete_unless_it_has_dropped_entries() {
+    for first_complete_day in [Day::MIN, Day(1)] {
+        let directory = tempfile::tempdir().unwrap();
+        let entries = write_legacy_run(directory.path(), first_complete_day);
+        let open_on =
+            |day| SequenceIndex::open(directory.path().to_owned(), (Height(11), day), 0).unwrap();
+        let check_index = |index: &SequenceIndex| {
+            for entry in &entries {
+                let lookup = index.find_position(entry.key, Day(30)).unwrap();
+                assert_eq!(lookup, Lookup::Found(entry.position));
+            }
+            assert_eq!(index.has_all_sequences(), first_complete_day == Day::MIN);
+        };
+        let index = open_on(Day(1));
+        add_id_runs(&index, 2..=10, 1);
+        check_index(&index);
+        index.release_expired_entries(Day(30));
+        finish_maintenance(&index);
+        assert_eq!(index.get_report().id_count, 0);
+        check_index(&open_on(Day(30)));
+    }
+}
+
 #[test]
 fn an_id_that_is_consumed_again_keeps_each_entry() {
     let directory = tempfile::tempdir().unwrap();
