@@ -1,7 +1,8 @@
 //! Files that commands write for their users, which are complete or absent.
 
-use std::fs::{self, File, Permissions};
-use std::io::ErrorKind;
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
@@ -13,15 +14,18 @@ const DEFAULT_MODE: u32 = 0o666;
 /// Replaces the file at `path` with what `write_content` writes, atomically and durably. If it fails,
 /// the old file stays. Of concurrent writers, the last one wins.
 ///
-/// A symbolic link is followed, and a replaced file keeps its mode. A device or a pipe, such as
-/// `/dev/stdout`, is written directly.
+/// A symbolic link is followed, and a replaced file keeps its mode. A device, a pipe and the file of
+/// an inherited descriptor, such as `/dev/stdout`, are written directly.
 pub fn replace_file(
     path: &Path,
     write_content: impl FnOnce(&mut File) -> Result<()>,
 ) -> Result<()> {
     let write_file = || -> Result<()> {
         let (target, metadata) = match fs::metadata(path) {
-            Ok(metadata) if metadata.is_file() => (fs::canonicalize(path)?, Some(metadata)),
+            Ok(metadata) if metadata.is_file() => match open_inherited_file(path, &metadata)? {
+                Some(mut file) => return write_content(&mut file),
+                None => (fs::canonicalize(path)?, Some(metadata)),
+            },
             Ok(_) => return write_content(&mut File::options().write(true).open(path)?),
             Err(error) if error.kind() == ErrorKind::NotFound => (std::path::absolute(path)?, None),
             Err(error) => return Err(error.into()),
@@ -43,9 +47,24 @@ pub fn replace_file(
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Opens the regular file at `path`, which has `metadata`, if the caller has passed it as a descriptor.
+fn open_inherited_file(path: &Path, metadata: &Metadata) -> io::Result<Option<File>> {
+    // A duplicate shares the offset, so the command's other output does not overwrite the content.
+    for descriptor in [io::stdout().as_fd(), io::stderr().as_fd()] {
+        let file = File::from(descriptor.try_clone_to_owned()?);
+        let other = file.metadata()?;
+        if (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()) {
+            io::stdout().flush()?;
+            return Ok(Some(file));
+        }
+    }
+    let is_descriptor = path.starts_with("/dev/fd") || path.starts_with("/proc/self/fd");
+    (is_descriptor.then(|| File::options().append(true).open(path))).transpose()
+}
+
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::os::fd::AsRawFd;
 
     use super::*;
     use crate::client_config::write_file;
@@ -81,6 +100,15 @@ mod tests {
         assert!(result.is_err());
         assert_eq!(fs::read(&path).unwrap(), b"old");
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn file_of_a_descriptor_is_appended_to() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(b"old ").unwrap();
+        let path = format!("/dev/fd/{}", file.as_raw_fd());
+        write_file(Path::new(&path), b"new").unwrap();
+        assert_eq!(fs::read(file.path()).unwrap(), b"old new");
     }
 
     #[test]

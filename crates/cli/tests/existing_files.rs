@@ -47,3 +47,20 @@ fn devnet_refuses_a_directory_with_an_accounts_file() {
     assert_eq!(fs::read_to_string(&path).unwrap(), "of another network");
     assert_eq!(process.wait_for_exit().code(), Some(1));
 }
+
+#[test]
+fn report_to_standard_output_keeps_the_content_of_a_redirected_file() {
+    let devnet = harness::Devnet::start(1);
+    let rows = "payer,payee,amount,payment_id\nalice,bob,1,INV-1";
+    devnet.write_file("rows.csv", rows);
+    let log_path = devnet.get_directory().join("payments.log");
+    let mut log = std::fs::File::create(log_path).unwrap();
+    std::io::Write::write_all(&mut log, b"an earlier report\n").unwrap();
+    let arguments = "pay-file rows.csv --report /dev/stdout";
+    let mut command = harness::create_command(devnet.get_directory(), arguments);
+    assert!(command.stdout(log).status().unwrap().success());
+    let content = devnet.read_file("payments.log");
+    for expected in ["an earlier report", "1 settled", "line,status", "INV-1"] {
+        assert!(content.contains(expected), "{content}");
+    }
+}
