@@ -19,6 +19,7 @@ mod payment_versions;
 mod pending_keys;
 mod sequences;
 mod session;
+mod submission_window;
 mod supervisor;
 mod survey;
 mod table;

@@ -20,6 +20,7 @@ use crate::client_state::StateFile;
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
 use crate::output::{UsageError, format_timestamp, warn_on_error};
 use crate::payment_file::UnreadablePayers;
+use crate::submission_window::SubmissionWindow;
 
 /// A transaction stays valid for this long after its timeout, which allows for clock differences.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
@@ -174,6 +175,7 @@ pub struct Session {
     timeout: Duration,
     is_read_only: bool,
     has_submitted: AtomicBool,
+    window: SubmissionWindow,
 }
 
 impl Session {
@@ -225,6 +227,7 @@ impl Session {
             timeout,
             is_read_only,
             has_submitted: AtomicBool::new(false),
+            window: SubmissionWindow::new(timeout),
         })
     }
 
@@ -410,12 +413,18 @@ impl Session {
         sequence: u64,
         key: &SigningKey,
     ) -> Result<Resolution> {
+        let Some(permit) = self.window.acquire_permit().await else {
+            let cause = "not sent: an earlier transaction had no outcome within its timeout";
+            return Ok(Resolution::NotSent(cause.to_owned()));
+        };
         let validity = Validity {
             expires_at_ms: self.compute_default_expiry_ms()?,
             is_deadline: false,
         };
-        self.submit_with_deadline(instruction, sequence, key, validity)
-            .await
+        let resolution = (self.submit_with_deadline(instruction, sequence, key, validity)).await?;
+        let has_outcome = !matches!(resolution, Resolution::NotSent(_) | Resolution::Unknown(_));
+        permit.record_completion(has_outcome);
+        Ok(resolution)
     }
 
     /// Like [`Self::submit_instruction`], with the expiry of `validity`.
