@@ -21,7 +21,7 @@ use crate::{
     routing::{BulkInput, PeerEvent},
 };
 
-/// How often a source that has not answered is asked for its offers.
+/// How often a source is asked for its offers, until it has answered and a snapshot is chosen.
 const OFFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait for a majority's offers, and for the next chunk.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -183,12 +183,14 @@ impl Download {
         })
     }
 
-    /// Goes on during an attempt, so that sources that connect late serve chunks too.
+    /// Goes on during an attempt, so that sources that connect late serve chunks too. Before the choice it
+    /// renews every answer, since a source may replace its snapshots during the wait for a majority.
     fn request_offers(&mut self, now: Duration) {
         for peer in Vec::from_iter(self.requests.get_scores().iter_sources()) {
             self.survey.deadline.get_or_insert(now + STALL_TIMEOUT);
             let due_at = self.survey.next_request_times.entry(peer).or_insert(now);
-            if *due_at <= now && !self.survey.heights.contains_key(&peer) {
+            let is_final = self.attempt.is_some() && self.survey.heights.contains_key(&peer);
+            if *due_at <= now && !is_final {
                 *due_at = now + OFFER_REQUEST_INTERVAL;
                 self.survey.asked_sources.insert(peer);
                 self.send_request(peer, Request::Offers);
@@ -198,7 +200,9 @@ impl Download {
 
     fn record_offers(&mut self, peer: PeerIndex, encoding: &[u8]) {
         let survey = &mut self.survey;
-        if !survey.asked_sources.remove(&peer) {
+        // A source that withdrew the chosen offer would not be charged with its failure.
+        let is_final = self.attempt.is_some() && survey.heights.contains_key(&peer);
+        if !survey.asked_sources.remove(&peer) || is_final {
             return;
         }
         let offers: Vec<Offer> = decode(encoding).unwrap_or_default();
@@ -226,7 +230,8 @@ impl Download {
     fn choose_snapshot(&mut self, now: Duration) {
         let survey = &self.survey;
         let is_majority = |count| 2 * count > self.source_count;
-        let heights = survey.offers.keys().copied();
+        let heights = (survey.offers.keys().copied())
+            .filter(|&height| survey.iter_holders(height).next().is_some());
         let count_failures = |height| {
             let holders = survey.iter_holders(height);
             holders

@@ -46,6 +46,10 @@ enum Behavior {
     TricklingLater,
     /// Offers a later state under the certificate of the real one.
     OfferingUncertified,
+    /// Offers the later state, and serves only that.
+    ServingLater,
+    /// Replaces its snapshot with the later one during the wait for a majority.
+    Replacing,
 }
 
 struct State {
@@ -138,7 +142,9 @@ impl State {
             let offers = match behavior {
                 Behavior::Silent => return None,
                 Behavior::WithoutSnapshot => vec![],
-                Behavior::OfferingLater | Behavior::TricklingLater => vec![later],
+                Behavior::OfferingLater | Behavior::TricklingLater | Behavior::ServingLater => {
+                    vec![later]
+                }
                 Behavior::OfferingUncertified => vec![Offer {
                     header: later.header,
                     ..stored
@@ -151,6 +157,9 @@ impl State {
         let other_start = if start == 0 { MAX_CHUNK_ACCOUNTS } else { 0 };
         let chunk = Some(match behavior {
             Behavior::Honest => self.create_chunk(start..start + MAX_CHUNK_ACCOUNTS, false),
+            Behavior::ServingLater if height == later.header.height => {
+                self.create_chunk(start..start + MAX_CHUNK_ACCOUNTS, false)
+            }
             Behavior::Forging => self.create_chunk(start..start + MAX_CHUNK_ACCOUNTS, true),
             Behavior::Trickling | Behavior::TricklingLater => {
                 self.create_chunk(index..index + 1, false)
@@ -184,7 +193,12 @@ impl State {
                     match action {
                         DownloadAction::Bulk(input) => {
                             let (peer, request) = decode_request(input);
-                            let answer = self.answer_request(behaviors[peer.0], request);
+                            let behavior = match behaviors[peer.0] {
+                                Behavior::Replacing if now < STALL_TIMEOUT / 2 => Behavior::Honest,
+                                Behavior::Replacing => Behavior::ServingLater,
+                                behavior => behavior,
+                            };
+                            let answer = self.answer_request(behavior, request);
                             events.extend(
                                 answer.map(|answer| PeerEvent::Message(peer, answer.encode())),
                             );
@@ -259,6 +273,16 @@ fn a_byzantine_minority_neither_changes_nor_stalls_the_download() {
 fn a_follower_leaves_an_upstream_that_withholds_its_snapshot() {
     let sources = [Behavior::OfferingLater, Behavior::Honest];
     State::new().assert_completes(&sources, 0, STALL_TIMEOUT + Duration::from_secs(1));
+}
+
+#[test]
+fn the_choice_after_the_wait_for_a_majority_is_among_present_offers() {
+    let (action, time) = State::new().run_download(&[Behavior::Replacing, Behavior::Silent], 0);
+    assert!(matches!(action, DownloadAction::Completed(offer, _) if offer.header.height == 2));
+    assert!(
+        time <= STALL_TIMEOUT + Duration::from_secs(1),
+        "the download took {time:?}"
+    );
 }
 
 #[test]
