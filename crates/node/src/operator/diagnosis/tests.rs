@@ -333,6 +333,22 @@ fn peers_that_have_yet_to_start_an_epoch_are_not_stalling() {
 }
 
 #[test]
+fn abstention_at_the_start_of_an_epoch_is_no_fault() {
+    for is_entering_epoch in [true, false] {
+        let mut report = create_report(5);
+        (report.is_entering_epoch, report.uptime_ms) = (is_entering_epoch, 5_000);
+        let control = report.control.as_mut().unwrap();
+        control.phase = Phase::Abstaining;
+        (control.links.iter_mut()).for_each(|link| link.is_abstaining = true);
+        diagnose_status(&mut report);
+        let faulty_count = (report.members.iter())
+            .filter(|member| member.state.is_faulty())
+            .count();
+        assert_eq!(faulty_count, if is_entering_epoch { 0 } else { 5 });
+    }
+}
+
+#[test]
 fn peers_that_leave_a_finished_epoch_first_are_not_down() {
     for (boundary_age_ms, expected) in [(None, true), (Some(900), false), (Some(2_001), true)] {
         let mut report = create_report(7);

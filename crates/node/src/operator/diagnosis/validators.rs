@@ -65,17 +65,22 @@ impl Diagnosis<'_> {
                     true => MemberState::Starting,
                     false => MemberState::NotVoting,
                 };
+            // The start-up of an epoch ends with every validator's abstention from its first view.
+            let abstaining_state = match is_entering_epoch {
+                true => MemberState::Starting,
+                false => MemberState::Abstaining,
+            };
             let is_silent = link.silence_ms > max_silence_ms;
             self.report.members[index].state = match link.is_connected {
                 _ if self.report.is_own_index(index) => match self.report.get_phase() {
                     Some(Phase::Starting) if has_startup_wait => MemberState::NotVoting,
                     Some(Phase::Starting) => starting_state,
-                    Some(Phase::Abstaining) => MemberState::Abstaining,
+                    Some(Phase::Abstaining) => abstaining_state,
                     _ => MemberState::Timely,
                 },
                 false if is_silent && !is_reconnecting => MemberState::Down,
                 true if !link.is_live && !is_silent && !has_stalled => starting_state,
-                true if link.is_live && link.is_abstaining => MemberState::Abstaining,
+                true if link.is_live && link.is_abstaining => abstaining_state,
                 true if link.is_live => MemberState::Timely,
                 _ => MemberState::Unknown,
             };
