@@ -93,6 +93,9 @@ impl ReadinessReader {
             has_blocked_storage: faults.is_wal_blocked || report.find_blocked_sync().is_some(),
             has_lost_data: self.is_unmarked.load(Relaxed)
                 || report.get_finding(FindingCode::DataLost).is_some(),
+            has_unreadable_blocks: report.has_lost_records
+                || report.scan.has_unrepaired_blocks()
+                || !report.unavailable_archives.is_empty(),
             links: links.collect(),
             ..self.constant_fields.clone()
         }
@@ -114,6 +117,8 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         | DeltaMargin | ClockOffset | BulkAbsent | InvalidMessages => false,
         // `has_blocked_storage`, `has_complete_log` and `is_caught_up` have their lasting cases.
         SlowDisk | IncompleteLog | ApiRefusing => false,
+        // `has_unreadable_blocks` has these, which matter only if a holder of the log leaves.
+        ArchiveUnavailable | DamagedData => false,
         // These end without an operator, at the latest with the start-up of the next epoch.
         Starting | Abstaining | OwnStall | MemberSuspended => false,
         // These concern other validators, which report their own state.
@@ -121,8 +126,8 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         | ValidatorStorage | LeaderChurn | LaneStuck | LaneFork => false,
         // The node votes and certifies despite these, and a change of a quota may be their remedy.
         PaymentsNotOrdered | LogDatedAhead | SlowBulk | BulkBackoff | DiskUnreadable
-        | DiskSpace | ArchiveUnavailable | DamagedData | IndexRepaired | IdFilterMemory
-        | QueueOverflow | ApiFull | ClientsRefused | CredentialExpiry => false,
+        | DiskSpace | IndexRepaired | IdFilterMemory | QueueOverflow | ApiFull | ClientsRefused
+        | CredentialExpiry => false,
     }
 }
 

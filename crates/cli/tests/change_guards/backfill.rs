@@ -43,6 +43,30 @@ fn change_whose_quorum_needs_a_backfilling_validator_is_refused() {
 }
 
 #[test]
+fn change_that_leaves_only_a_validator_with_a_lost_segment_is_refused() {
+    const DAMAGED: &str = "validator-0";
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    cluster.send_payments(400);
+    cluster.cover_payments(DAMAGED);
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    fs::remove_file(&cluster.list_files("validator-0/data/batches/segments")[0]).unwrap();
+    // The repair waits while the disk seems nearly full.
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "the loss", |report| {
+        report.has_lost_records && has_finished_startup(report)
+    });
+    let submit = prepare_approved_change(&cluster, "--remove member-1 --remove member-2", 2);
+    harness::wait_until("the refusal names the loss", || {
+        let output = cluster.run_command(&submit).assert_exit(1);
+        output
+            .stderr
+            .contains("member-0 cannot read a part of its log")
+    });
+}
+
+#[test]
 fn backfilling_validator_votes_and_proves_absences_after_a_change() {
     let mut cluster = start_cluster(3);
     apply_change(&cluster, "--set delta_ms=60", 2);

@@ -187,6 +187,7 @@ impl StatusCollector {
             executed: get_position(&status.executed_height, &status.executed_timestamp_ms),
             certified_height: Height(status.certified_height.get()),
             snapshot_height: Height(status.snapshot_height.get()),
+            has_lost_records: status.has_lost_records.load(Ordering::Relaxed),
             transfer: *status.transfer.lock(),
             missing_heights: context.log.get_missing_heights(),
             assembled_transaction_count: status.assembled_transaction_count.get(),
@@ -222,7 +223,7 @@ impl StatusCollector {
             &report,
             status.has_lost_data.load(Ordering::Relaxed),
             parameters.availability_ttl_ms,
-        ) || status.has_lost_records.load(Ordering::Relaxed)
+        ) || report.has_lost_records
             || report.scan.has_unrepaired_blocks();
         (status.is_log_incomplete).store(is_log_incomplete, Ordering::Relaxed);
         let clock_offset_ms = network_time_ms

@@ -64,6 +64,9 @@ pub struct StatusReport {
     pub certified_height: Height,
     /// The height after which execution would resume on a restart.
     pub snapshot_height: Height,
+    /// Whether a batch or a header of a missing segment is not yet fetched again.
+    #[serde(default)]
+    pub has_lost_records: bool,
     /// Present while a node that started without data has no state to execute from.
     #[serde(default)]
     pub transfer: Option<crate::transfer::TransferReport>,

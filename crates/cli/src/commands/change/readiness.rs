@@ -53,7 +53,8 @@ fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
     let next_quorum = next.iter_active_members().count() / 2 + 1;
     let unchanged = current.iter_unchanged_members(next, change);
     let bounds = Some(&next.parameters);
-    check_quorum("next", next_quorum, unchanged, bounds, &statuses)?;
+    let next_statuses = exclude_partial_holders(proposal, statuses.clone());
+    check_quorum("next", next_quorum, unchanged, bounds, &next_statuses)?;
     // Only a validator with the whole log signs the boundary (E4). The present bounds are not
     // checked, since the change may be what corrects them.
     let quorum = current.iter_active_members().count() / 2 + 1;
@@ -65,6 +66,36 @@ fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
         &statuses,
     )?;
     check_timing(proposal, &statuses)
+}
+
+/// Counts a log with unreadable blocks as incomplete if a node leaves that may have the only copies. Otherwise
+/// the change loses nothing, and damage that no node can repair must not prevent it.
+fn exclude_partial_holders(proposal: &Proposal, mut statuses: Statuses) -> Statuses {
+    let Proposal {
+        change,
+        current,
+        next,
+    } = proposal;
+    let unchanged = Vec::from_iter(
+        current
+            .iter_unchanged_members(next, change)
+            .map(|(member, _)| member),
+    );
+    let is_holder = |status: &GetStatusResponse| {
+        (status.readiness.as_ref()).is_none_or(|readiness| !readiness.has_unreadable_blocks)
+    };
+    let loses_holder = current.iter_active_members().any(|(member, validator)| {
+        !unchanged.contains(&member) && statuses.get(&validator.name).is_some_and(is_holder)
+    });
+    if loses_holder {
+        for readiness in statuses
+            .values_mut()
+            .flat_map(|status| &mut status.readiness)
+        {
+            readiness.has_complete_log &= !readiness.has_unreadable_blocks;
+        }
+    }
+    statuses
 }
 
 async fn fetch_status(
@@ -141,6 +172,10 @@ fn find_defect(status: Option<&GetStatusResponse>) -> Option<String> {
     let defects = [
         (readiness.lacks_key, "does not have its voting key"),
         (!readiness.is_caught_up, "is not current"),
+        (
+            !readiness.has_complete_log && readiness.has_unreadable_blocks,
+            "cannot read a part of its log or of its archive",
+        ),
         (!readiness.has_complete_log, "is still fetching the log"),
         (readiness.has_lost_data, "has no write-ahead log yet"),
         (

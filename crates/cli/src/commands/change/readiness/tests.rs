@@ -110,6 +110,16 @@ fn validator_with_a_blocking_finding_can_be_removed_but_does_not_count() {
 }
 
 #[test]
+fn unreadable_blocks_prevent_only_the_removal_of_a_node_that_may_have_them() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_readiness(0).has_unreadable_blocks = true;
+    assert_refused(fixture.check_removal(2, &[]), "member-0 cannot read a part");
+    fixture.check_removal(0, &[]).unwrap();
+    (0..3).for_each(|member| fixture.get_readiness(member).has_unreadable_blocks = true);
+    fixture.check_removal(2, &[]).unwrap();
+}
+
+#[test]
 fn chain_of_clocks_is_no_quorum() {
     let mut fixture = Fixture::new(6);
     // Each clock is within the skew of its two neighbors only, and a quorum of the next five is three.
