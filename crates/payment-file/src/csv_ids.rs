@@ -1,4 +1,4 @@
-//! The forms of a `payment_id` that survive a spreadsheet.
+//! The forms of a `payment_id` and of a `sequence` that survive a spreadsheet.
 //!
 //! A spreadsheet rewrites each cell that it can read as a number, an amount, a date, a time, a truth value or
 //! a formula, and the saved file then names a new payment. So an id needs a reason to stay text.
@@ -11,6 +11,8 @@ use crate::problems::quote_cell;
 
 /// A spreadsheet saves a longer integer in exponent notation.
 const MAX_INTEGER_DIGITS: usize = 11;
+/// A spreadsheet rounds a longer integer in every number format.
+const MAX_SEQUENCE_DIGITS: u32 = 15;
 /// No month and no day has this many digits.
 const MIN_GROUP_DIGITS: usize = 3;
 const TRUTH_VALUES: &str =
@@ -34,6 +36,17 @@ pub fn check_id_notation(text: &str) -> Result<(), String> {
     Err(format!(
         "payment id {} {cause}, unless `vatrena lookup --reference` finds it paid",
         quote_cell(text)
+    ))
+}
+
+/// Fails if a spreadsheet can save `sequence` as another integer. Its exponent notation is no valid sequence.
+pub fn check_sequence_digits(sequence: u64) -> Result<(), String> {
+    if sequence < 10u64.pow(MAX_SEQUENCE_DIGITS) {
+        return Ok(());
+    }
+    Err(format!(
+        "sequence {sequence} has more than {MAX_SEQUENCE_DIGITS} digits, which a spreadsheet rounds when it \
+         saves the file; use a shorter one, unless `vatrena statement` shows that the row is paid"
     ))
 }
 

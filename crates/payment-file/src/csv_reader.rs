@@ -13,7 +13,7 @@ use vatrena_types::{CurrencyCode, Digest, PaymentDetails, RoutingId};
 use crate::agents::Agents;
 use crate::amount::{Decimal, DecimalSeparator, split_currency};
 use crate::csv_columns::{Column, normalize_heading};
-use crate::csv_ids::check_id_notation;
+use crate::csv_ids::{check_id_notation, check_sequence_digits};
 use crate::csv_title::Title;
 use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
@@ -388,7 +388,11 @@ impl<'a> Layout<'a> {
                     amount = refusals.check_result(InvalidAmount, result);
                 }
                 Column::Sequence => {
-                    sequence = refusals.check_result(InvalidFormat, parse_sequence(text))
+                    // A refused sequence is kept, for the lookup of an earlier outcome.
+                    sequence = refusals.check_result(InvalidFormat, parse_sequence(text));
+                    if let Some(sequence) = sequence {
+                        refusals.check_result(InvalidFormat, check_sequence_digits(sequence));
+                    }
                 }
                 Column::PaymentId => {
                     // A refused id is kept, for the lookup of an earlier outcome.

@@ -155,6 +155,10 @@ fn names_the_cause_of_each_refusal() {
             "from,to,amount,sequence\na,b,1,\n",
             "sequence \"\" is not an integer",
         ),
+        (
+            "from,to,amount,sequence\na,b,1,1000000000000000\n",
+            "has more than 15 digits",
+        ),
         ("from,to,amount,payment_id\na,b,1,\n", "payment id \"\""),
         (
             "from,to,amount,payment_id\na,b,1,0012\n",

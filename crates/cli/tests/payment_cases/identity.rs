@@ -206,3 +206,21 @@ fn a_settled_transaction_stays_settled_when_it_would_no_longer_be_sent() {
     network.assert_statuses(&["RJCT"], &["CNOR"]);
     network.assert_credits(&[("member-1.EUR", 100), ("finn", 100)]);
 }
+
+#[test]
+fn a_sequence_that_a_spreadsheet_has_rounded_is_not_paid() {
+    let mut network = Network::start();
+    let pay_row = |sequence: &str| {
+        network.pay_text(
+            &format!("payer,payee,amount,sequence\nacme,emma,1,{sequence}"),
+            "",
+        )
+    };
+    pay_row("999999999999999").assert_exit(0);
+    let arguments = "pay --from acme --to emma --amount 1 --sequence 20270109093000001";
+    network.devnet.run_command(arguments).assert_exit(0);
+    // A used sequence is still looked up.
+    (pay_row("20270109093000001").assert_exit(3)).assert_contains("may be this one");
+    (pay_row("20270109093000000").assert_exit(1)).assert_contains("has more than 15 digits");
+    network.assert_credits(&[("emma", 2)]);
+}
