@@ -14,7 +14,7 @@ use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, Reference, enco
 
 use super::identity::{convert_reservation, derive_reference};
 use super::instruction_ids::is_refused;
-use super::lookups::find_use;
+use super::lookups::{find_use, look_up_payment};
 use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
@@ -82,7 +82,12 @@ pub async fn withhold_marked_rows(
                     format_timestamp(settled.receipt.proof.header.timestamp_ms)
                 );
                 ids.retain(|id| *id != original_id);
-                entry.status = Status::from_version(Some(AddedIds { original_id, ids }), subject);
+                // A concurrent run may have paid and marked the row since its ids were looked up.
+                let own_status = look_up_payment(session, payment).await?;
+                let is_own = |own: &Status| own.is_final() || own.may_be_paid();
+                entry.status = own_status.filter(is_own).unwrap_or_else(|| {
+                    Status::from_version(Some(AddedIds { original_id, ids }), subject)
+                });
                 break;
             }
         }
@@ -94,6 +99,28 @@ pub async fn withhold_marked_rows(
         .await
 }
 
+/// Returns whether the payment with `original_id`, for which `payment` is withheld, is unsent. A forgotten
+/// payment also leaves its id unused, so that counts only if none of `markers` is of [`PAID_KIND`].
+async fn is_original_unsent(
+    session: &Session,
+    payment: &Payment,
+    markers: &[Reference],
+    original_id: &PaymentId,
+) -> Result<bool> {
+    let _permit = LOOKUP_PERMITS.acquire().await?;
+    let details = &payment.details;
+    if (find_use(session, details, original_id.clone()).await?).is_some() {
+        return Ok(false);
+    }
+    for marker in markers {
+        let used = find_use(session, details, PaymentId::Reference(marker.clone())).await?;
+        if used.is_some_and(|used| used.receipt.transaction.get_remittance() != PENDING_KIND) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Reserves `markers` for `payment`, which has settled unless it is withheld for the one with `original_id`.
 async fn reserve_markers(
     session: &Session,
@@ -103,14 +130,10 @@ async fn reserve_markers(
     key: &SigningKey,
 ) -> Result<()> {
     let (own_id, mut remittance) = (payment.details.iter_ids().next(), PAID_KIND);
-    if let Some(id) = original_id {
-        let _permit = LOOKUP_PERMITS.acquire().await?;
-        if find_use(session, &payment.details, id.clone())
-            .await?
-            .is_none()
-        {
-            remittance = PENDING_KIND;
-        }
+    if let Some(id) = original_id
+        && is_original_unsent(session, payment, &markers, id).await?
+    {
+        remittance = PENDING_KIND;
     }
     for marker in markers {
         let details = PaymentDetails {

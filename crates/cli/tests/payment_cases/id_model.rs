@@ -262,3 +262,13 @@ fn no_move_of_an_id_pays_or_rejects_a_paid_transfer_within_the_retention() {
     ];
     check_invariant(Network::start_with_retention(), 2, &steps);
 }
+
+/// Each day is R + 2 days after the previous one, so every withheld version renews its markers, and the ledger
+/// forgets the first payments while their markers remain.
+#[test]
+fn no_move_of_an_id_pays_a_transfer_whose_markers_were_renewed() {
+    let interfaces = [Csv, Pacs008, Pacs008, Csv, Pacs008, Csv, Pacs008];
+    let days = [0, 1, 2, 2, 2, 3, 3].map(|index| index * (RETENTION_DAYS + 2));
+    let steps = Vec::from_iter(interfaces.into_iter().zip(days));
+    check_invariant(Network::start_with_retention(), 3, &steps);
+}

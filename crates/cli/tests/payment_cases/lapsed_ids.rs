@@ -2,9 +2,10 @@
 
 use vatrena_types::Day;
 
-use crate::Network;
+use crate::harness::Process;
 use crate::resending::create_message;
 use crate::retention::RETENTION_DAYS;
+use crate::{Network, create_uetr};
 
 impl Network {
     /// Returns the status of one transaction of `payer` with `date`, in a message of that day.
@@ -137,7 +138,8 @@ fn a_withheld_resending_does_not_hide_the_payment_from_lookups() {
 #[test]
 fn a_late_rerun_that_renews_a_batch_id_also_renews_its_rows() {
     let mut network = Network::start_with_retention();
-    for (day_count, exit_code) in [(0, 0), (RETENTION_DAYS + 2, 3), (RETENTION_DAYS + 2, 3)] {
+    let late_rerun = (RETENTION_DAYS + 2, 3);
+    for (day_count, exit_code) in [(0, 0), late_rerun, late_rerun, (0, 3), late_rerun, (0, 3)] {
         if day_count > 0 {
             network.devnet.advance_days(day_count);
         }
@@ -148,4 +150,28 @@ fn a_late_rerun_that_renews_a_batch_id_also_renews_its_rows() {
         (network.pay_text("payer,payee,amount\nacme,emma,1", &options)).assert_exit(exit_code);
     }
     network.assert_credits(&[("emma", 1)]);
+}
+
+/// The short runs pay rows of the long run between its lookups of their ids and of their markers.
+#[test]
+fn a_row_that_a_concurrent_run_pays_and_marks_is_settled() {
+    const ROW_COUNT: u64 = 600;
+    const SHORT_RUN_COUNT: u64 = 10;
+    let mut network = Network::start_with_retention();
+    let format_rows = |numbers: std::ops::Range<u64>| {
+        let rows = numbers.map(|number| format!("acme,emma,1,{}\n", create_uetr(number)));
+        format!("payer,payee,amount,uetr\n{}", String::from_iter(rows))
+    };
+    let options = format!("--business-date {}", network.devnet.get_today());
+    network
+        .devnet
+        .write_file("long.csv", format_rows(0..ROW_COUNT));
+    let arguments = format!("pay-file long.csv {options}");
+    let mut long_run = Process::spawn_command(network.devnet.get_directory(), &arguments);
+    for number in 0..SHORT_RUN_COUNT {
+        (network.pay_text(&format_rows(number..number + 1), &options)).assert_exit(0);
+    }
+    let exit_code = long_run.wait_for_exit().code();
+    assert_eq!(exit_code, Some(0), "{:?}", long_run.read_output());
+    network.assert_credits(&[("emma", ROW_COUNT)]);
 }
