@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use vatrena_node::operator::{FindingCode as Code, RECENT_SECONDS};
+use vatrena_node::operator::{FindingCode as Code, RECENT_SECONDS, StatusReport};
 
 use crate::faults::HungThread;
 use crate::harness::cluster::Cluster;
@@ -135,14 +135,18 @@ fn every_alert_fires_on_its_fault() {
             fired_names.extend(expected.iter().copied());
         };
     let first = scrape_node(&cluster, NODE);
+    let count_gaps =
+        |report: &StatusReport| report.control.as_ref().unwrap().links[1].message_gaps.count;
+    // A gap from before the first scrape does not increase the counter between the scrapes.
+    let initial_gap_count = count_gaps(&cluster.read_status(NODE).unwrap());
     cluster.send_payments(500);
     assert_fired(&cluster, NODE, &first, &["VatrenaDiskFillingUp"]);
 
     let peer_first = scrape_node(&cluster, "validator-1");
     let executor = HungThread::stop_thread(&cluster.processes["validator-2"], "executor");
     cluster.pause_node("validator-1", Duration::from_millis(5 * DELTA_MS));
-    cluster.wait_for_report(NODE, "a gap", |report| {
-        report.control.as_ref().unwrap().links[1].message_gaps.count > 0
+    cluster.wait_for_report(NODE, "a new gap", |report| {
+        count_gaps(report) > initial_gap_count
     });
     assert_fired(&cluster, NODE, &first, &["VatrenaDeltaBreach"]);
     assert_fired(&cluster, "validator-1", &peer_first, &["VatrenaNodePaused"]);
