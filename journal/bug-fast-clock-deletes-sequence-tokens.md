@@ -3,7 +3,6 @@
 **Found by** a model that worked on the code, in an audit of the tests for races.
 
 **How it showed.** After one `pay` whose clock was more than a week ahead, every other client of the machine started a new run of sequences, which costs its account a range.
-The tests that advance the clock did this to any concurrent test of runs.
 
 **Cause.** A token's age was the process's time minus the file's modification time, which the kernel's clock sets.
 
