@@ -9,6 +9,6 @@ Its only candidate timed out once, and never got the doubled timeout.
 
 **Fix.** Such a validator is skipped only while f + 1 other candidates remain. The Rust reader ranks its candidates and skips none.
 
-**Test.** `test_own_settlements_advance_on_a_slow_link_while_a_validator_is_down`.
+**Test.** `test_own_settlements_advance_on_a_slow_link_while_a_validator_is_down`. With those figures and one of three validators killed, the old client read nothing in 125 s; the new one and `vatrena log` each took 18 s.
 
 **Cost.** The later streams of a quorum may ask a silent validator again within one timeout.

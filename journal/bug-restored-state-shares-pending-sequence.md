@@ -11,6 +11,8 @@ An earlier fix compared the file's timestamps, which a snapshot keeps.
 
 **Still open.** A snapshot of the machine's memory has the token too. The retries of the two payments are then the same command, so no comparison of receipts can tell them apart; only distinct sequences can.
 Two identical machines get those from randomness, which costs the account one of its 65,536 ranges per payment, or from a reservation on the ledger, which doubles the transactions.
+Two more designs were considered, and not built. A local record of each generated attempt's nonce would let the retry recognize another's receipt, but the second resumption discards that record, and a retry on another machine never has it.
+A token that expires by the ledger's clock would need that reservation only after a pause, but misses two resumptions within its lifetime, and adds a rejected entry to the feed for each occasional payment.
 
 **Tests.** `copied_state_files_never_repeat_an_unconsumed_sequence` and `disk_snapshot_never_repeats_an_unconsumed_sequence`. `memory_snapshot_never_repeats_an_unconsumed_sequence` is expected to fail.
 
