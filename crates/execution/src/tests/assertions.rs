@@ -5,8 +5,10 @@ use std::{
     fs,
     pin::pin,
     task::{Context, Poll, Waker},
+    time::{Duration, Instant},
 };
 
+use vatrena_runtime::watch::FinalizedHeight;
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
 use vatrena_types::{
     Assertion, Claim, Day, FeedCursor, FeedSubject, Height, Outcome, Predicate, ValidatorIndex,
@@ -134,9 +136,16 @@ fn validator_agrees_only_with_true_assertions() {
     }
 }
 
+fn publish_finality(cluster: &Cluster) {
+    for index in 0..FOLLOWER {
+        (cluster.get_node(index).finalized_height).set_value(FinalizedHeight(cluster.get_height()));
+    }
+}
+
 #[test]
 fn follower_gets_a_certificate_through_its_upstream_while_f_validators_are_silent() {
     let mut cluster = start_cluster();
+    publish_finality(&cluster);
     cluster.bulk_filter = Box::new(|sender, bytes| (sender.0 != 2).then_some(bytes));
     let assertion = create_assertion(&cluster, BLOCK_COUNT, assert_unused(999));
     let settlements = cluster.get_node(FOLLOWER).settlements.clone();
@@ -152,6 +161,35 @@ fn follower_gets_a_certificate_through_its_upstream_while_f_validators_are_silen
     };
     assert_eq!(certificate.statement, assertion);
     (certificate.verify_quorum(&cluster.network.committee)).unwrap();
+}
+
+/// Its log and its certified height may both be below what it had finalized before its restart.
+#[test]
+fn validator_signs_no_assertion_until_it_has_finalized_a_block_since_its_start() {
+    let mut cluster = start_cluster();
+    let settlements = cluster.get_node(0).settlements.clone();
+    let mut is_certified = |sequence, has_finality, timeout| {
+        if has_finality {
+            publish_finality(&cluster);
+        }
+        let assertion = create_assertion(&cluster, BLOCK_COUNT, assert_unused(sequence));
+        let call = RefCell::new(Box::pin(
+            settlements.certify_assertion(ValidatorIndex(0), assertion),
+        ));
+        let (started_at, result) = (Instant::now(), RefCell::new(Poll::Pending));
+        cluster.run_until(|_| {
+            _ = result.replace(
+                (call.borrow_mut().as_mut()).poll(&mut Context::from_waker(Waker::noop())),
+            );
+            result.borrow().is_ready() || started_at.elapsed() >= timeout
+        });
+        matches!(result.into_inner(), Poll::Ready(Some(_)))
+    };
+    assert!(
+        !is_certified(998, false, Duration::from_secs(1)),
+        "a validator has signed without knowing its finalized height"
+    );
+    assert!(is_certified(999, true, Duration::MAX));
 }
 
 #[test]

@@ -14,7 +14,10 @@ use vatrena_replica::{
     Peer, Role,
     routing::{BulkInput, ChainInput, Channel, ControlInput, ExecutionInput, PeerEvent},
 };
-use vatrena_runtime::{Gauge, QueueReceiver, QueueSender, Supervisor, watch::create_watch};
+use vatrena_runtime::{
+    Gauge, QueueReceiver, QueueSender, Supervisor, WatchWriter,
+    watch::{FinalizedHeight, create_watch},
+};
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
 use vatrena_types::{
     Batch, BlockFields, BlockHeader, CommitVote, FinalizedBlock, Height, IdRetention, PeerIndex,
@@ -38,6 +41,8 @@ pub struct TestNode {
     pub executed_height: Gauge,
     pub executed_transaction_count: Gauge,
     pub snapshot_height: Gauge,
+    /// 0 until the test sets it, as in a node that has finalized no block since its start.
+    pub finalized_height: WatchWriter<FinalizedHeight>,
     input: QueueSender<ExecutionInput>,
     control: QueueReceiver<ControlInput>,
     bulk: QueueReceiver<BulkInput>,
@@ -212,6 +217,7 @@ impl Cluster {
             let supervisor = Supervisor::default();
             let [executed_height, executed_transaction_count, snapshot_height] =
                 [(); 3].map(|()| Gauge::default());
+            let (finalized_height, finalized_height_reader) = create_watch();
             let context = ExecutionContext {
                 result_signer: None,
                 supervisor: supervisor.clone(),
@@ -224,7 +230,7 @@ impl Cluster {
                 segment_bytes: vatrena_storage::DEFAULT_SEGMENT_BYTES,
                 snapshot_interval_blocks: self.snapshot_interval_blocks,
                 log: Arc::new(self.write_log(index)),
-                finalized_height: create_watch().1,
+                finalized_height: finalized_height_reader,
                 executed_height: create_watch().0,
                 enter_epoch: Arc::new(drop),
                 metrics: ExecutionMetrics {
@@ -257,6 +263,7 @@ impl Cluster {
                 executed_height,
                 executed_transaction_count,
                 snapshot_height,
+                finalized_height,
                 input: input_sender,
                 control: control_receiver,
                 bulk: bulk_receiver,
