@@ -287,6 +287,43 @@ fn feed_rebuild_after_a_lost_archive_waits_for_disk_space() {
     assert_repair_waits_for_space(true);
 }
 
+/// Returns the size of the batch segments, without the archived copies.
+fn measure_segments(cluster: &Cluster) -> u64 {
+    let segments = cluster.list_files("validator-0/data/batches/segments");
+    (segments.iter())
+        .map(|path| path.symlink_metadata().unwrap().len())
+        .sum()
+}
+
+#[test]
+fn sequence_index_rebuild_fetches_an_unmounted_archive_only_into_spare_disk_space() {
+    let mut cluster = start_loaded_cluster();
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    fs::remove_dir_all(cluster.get_path("validator-0/data/sequence-index")).unwrap();
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
+    let initial_bytes = measure_segments(&cluster);
+    cluster.start_node(DAMAGED);
+    let report = cluster.wait_for_report(DAMAGED, "the rebuild is reported", |report| {
+        report.get_finding(FindingCode::IndexRebuild).is_some()
+    });
+    cluster.wait_for_report(DAMAGED, "blocks follow", |later| {
+        later.finalized.timestamp_ms > report.finalized.timestamp_ms + 3_000
+    });
+    assert_eq!(measure_segments(&cluster), initial_bytes);
+
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1));
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "the rebuild ends", |later| {
+        later.finalized.height > report.finalized.height
+            && later.get_finding(FindingCode::IndexRebuild).is_none()
+            && measure_segments(&cluster) > initial_bytes
+    });
+}
+
 fn assert_repair_waits_for_space(is_feed_index_lost: bool) {
     let mut cluster = start_loaded_cluster();
     cluster.cover_payments(DAMAGED);
@@ -301,12 +338,6 @@ fn assert_repair_waits_for_space(is_feed_index_lost: bool) {
     }
     fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
     cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
-    let measure_segments = |cluster: &Cluster| -> u64 {
-        let segments = cluster.list_files("validator-0/data/batches/segments");
-        (segments.iter())
-            .map(|path| path.metadata().unwrap().len())
-            .sum()
-    };
     let initial_bytes = measure_segments(&cluster);
     cluster.start_node(DAMAGED);
     let report = cluster.wait_for_report(DAMAGED, "the scan finds the loss", |report| {

@@ -96,7 +96,7 @@ fn read_entries(
         shared.results.get_height_store().request_repair(height);
         if let Some(block) = context.log.get_required_block(height)? {
             for (lane, lane_height) in block.header.iter_batches() {
-                _ = context.log.read_required_batch(lane, lane_height);
+                _ = context.log.read_batch_for_rebuild(lane, lane_height);
             }
         }
         return Ok(None);
@@ -107,7 +107,7 @@ fn read_entries(
     for results in block.get_batches() {
         let batch = match context
             .log
-            .read_required_batch(results.lane, results.lane_height)
+            .read_batch_for_rebuild(results.lane, results.lane_height)
         {
             Err(LogError::Unavailable { .. }) => return Ok(None),
             batch => batch?,

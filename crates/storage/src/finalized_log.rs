@@ -27,7 +27,7 @@ pub type LanePosition = (ValidatorIndex, u64);
 /// Decides how much of the free disk space the repair of a batch may take.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RepairPriority {
-    /// A client or the scan has read the batch.
+    /// A client or the scan has read the batch. See also [`FinalizedLog::read_batch_for_rebuild`].
     #[default]
     Optional,
     /// See [`FinalizedLog::read_batch_for_index`].
@@ -183,6 +183,22 @@ impl FinalizedLog {
             result => result,
         };
         result.inspect_err(|_| self.raise_priority((lane, height), RepairPriority::Required))
+    }
+
+    /// Like [`Self::read_required_batch`], but a batch of an unavailable archive is fetched only into spare
+    /// disk space. A rebuild reads the whole log, and `archive` cannot make space meanwhile.
+    pub fn read_batch_for_rebuild(
+        &self,
+        lane: ValidatorIndex,
+        height: u64,
+    ) -> Result<Arc<Batch>, LogError> {
+        match self.read_batch(lane, height) {
+            Err(LogError::Storage(error)) if error.is_archive_unavailable() => {
+                Err(self.request_repair(lane, height))
+            }
+            result => result
+                .inspect_err(|_| self.raise_priority((lane, height), RepairPriority::Required)),
+        }
     }
 
     /// Like [`Self::read_batch`], for an index that can wait for an unavailable archive. A corrupt batch is

@@ -133,19 +133,17 @@ impl Repairer<'_> {
                         intact_count: 0,
                     });
                 } else if self.request_batches(lane, &entry, is_unreadable) {
-                    self.request_archive_window(next_height);
+                    self.request_archive_window(next_height, priority);
                 }
             }
         }
     }
 
-    fn request_archive_window(&mut self, first_height: Height) {
+    fn request_archive_window(&mut self, first_height: Height, priority: RepairPriority) {
         let log = &self.context.log;
         let heights = Height::iter_range(first_height..=first_height + ARCHIVE_WINDOW_BLOCKS);
         for block in heights.filter_map(|height| log.get_required_block(height).ok()?) {
-            if self.requested.len() >= MAX_REQUESTED_BATCHES
-                || !self.has_disk_space(RepairPriority::Required)
-            {
+            if self.requested.len() >= MAX_REQUESTED_BATCHES || !self.has_disk_space(priority) {
                 return;
             }
             for (lane, entry) in block.header.iter_advanced_lanes() {
