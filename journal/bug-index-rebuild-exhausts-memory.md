@@ -11,7 +11,7 @@
 The walk first ended at a damaged header. It now passes absent headers if it finds every batch from the lane tips of the next header down to those of the previous one. Otherwise the node may merely be catching up, so it ends there.
 `a_rebuild_continues_after_a_damaged_header` and `a_rebuild_passes_absent_headers_only_if_it_has_their_batches` test that.
 
-**Still open:** the assembled height stays below the damaged tip of an idle lane, or a damaged header one of whose batches is damaged too, and nothing is rebuilt if the last header is damaged. The later batches then wait in memory. `audit` also keeps the headers in memory if the checkpoint is lost.
+**Still open:** the assembled height stays below the damaged tip of an idle lane, or a damaged header one of whose batches is damaged too, and nothing is rebuilt if the last header is damaged. The later batches then wait in memory. `a_rebuild_uses_the_headers_below_a_damaged_last_one` is expected to fail. `audit` also keeps the headers in memory if the checkpoint is lost.
 
 **Tests.** `a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork` and `a_rebuild_during_a_backfill_restarts_the_backfill` in `crates/storage/tests/storage/rebuild.rs`.
 

@@ -372,6 +372,29 @@ fn a_rebuild_continues_after_a_damaged_header() {
     );
 }
 
+/// A known limit: every batch then waits in memory until assembly has reached its block.
+#[test]
+#[should_panic(expected = "the damaged last header prevents the rebuild")]
+fn a_rebuild_uses_the_headers_below_a_damaged_last_one() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, blocks_directory] = ["batches", "blocks"].map(|name| root.path().join(name));
+    let blocks = BlockStore::open(&blocks_directory).unwrap();
+    store_forked_log(&directory, &blocks);
+    // The repair writes a checkpoint, without which the damaged header would be a torn tail.
+    fs::write(blocks_directory.join("checkpoint"), "damaged").unwrap();
+    assert!(blocks.repair_checkpoint().unwrap());
+    drop(blocks);
+    let path = crate::get_segment_path(&blocks_directory.join("segments"), 0);
+    flip_byte(&path, path.metadata().unwrap().len() - 1);
+    let blocks = BlockStore::open(&blocks_directory).unwrap();
+    BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks).unwrap();
+    let (_, _, recovered) = BatchStore::open(&directory, 2).unwrap();
+    assert!(
+        recovered.assembled_height == 29,
+        "the damaged last header prevents the rebuild"
+    );
+}
+
 #[test]
 fn a_rebuild_passes_absent_headers_only_if_it_has_their_batches() {
     // Blocks 10 to 12 order the batches 19 to 24.
