@@ -34,6 +34,8 @@ pub struct AddedIds {
     /// An id of that version.
     pub original_id: PaymentId,
     pub ids: Vec<PaymentId>,
+    /// Whether the use that leads to that version has lapsed. The ledger may then have forgotten `original_id`.
+    pub is_lapsed: bool,
 }
 
 /// Returns the attribute by which a reservation names the payment with `id`.
@@ -86,6 +88,7 @@ impl Instruction<'_> {
         Some(AddedIds {
             ids: ids.collect(),
             original_id,
+            is_lapsed: false,
         })
     }
 
@@ -163,7 +166,9 @@ impl Session {
         is_confirmed: bool,
         key: &SigningKey,
     ) -> Result<()> {
-        let AddedIds { original_id, ids } = added_ids;
+        let AddedIds {
+            original_id, ids, ..
+        } = added_ids;
         for id in ids.iter().filter(|id| is_payable_id(id)) {
             let reserve_id_or_marker = async {
                 if !(self.reserve_id(repetition, id, original_id, is_confirmed, key)).await? {

@@ -77,6 +77,7 @@ impl OwnIds {
                 reservations.push(AddedIds {
                     original_id: id.clone(),
                     ids: vec![PaymentId::Uetr(uuid)],
+                    is_lapsed: false,
                 });
             }
         }

@@ -91,6 +91,7 @@ pub fn mark_repeated_ids(entries: &mut [Entry]) {
                 Claim::Payment { id, .. } => Some(AddedIds {
                     original_id: id,
                     ids: unused_ids,
+                    is_lapsed: false,
                 }),
                 Claim::Sequence { .. } => None,
             };

@@ -102,6 +102,7 @@ impl Holder {
         AddedIds {
             ids: ids.filter(|id| !self.ids.contains(id)).collect(),
             original_id,
+            is_lapsed: false,
         }
     }
 

@@ -243,6 +243,7 @@ pub fn create_withheld_status(
         (instruction.list_added_ids(first.transaction)).map(|added| match used.is_lapsed {
             true => AddedIds {
                 ids: instruction.iter_ids().collect(),
+                is_lapsed: true,
                 ..added
             },
             false => added,

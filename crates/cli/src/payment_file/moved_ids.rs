@@ -127,7 +127,11 @@ pub async fn withhold_ids_moved_within_file(
             payment.original_id = Some(original_id.clone().into());
             let ids = payment.details.iter_ids().collect();
             *status = Status::from_version(
-                Some(AddedIds { original_id, ids }),
+                Some(AddedIds {
+                    original_id,
+                    ids,
+                    is_lapsed: false,
+                }),
                 format_args!("its TxId is the InstrId of an equal transaction on line {line}"),
             );
         }

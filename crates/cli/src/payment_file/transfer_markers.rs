@@ -85,9 +85,14 @@ pub async fn withhold_marked_rows(
                 // A concurrent run may have paid and marked the row since its ids were looked up.
                 let own_status = look_up_payment(session, payment).await?;
                 let is_own = |own: &Status| own.is_final() || own.may_be_paid();
-                entry.status = own_status.filter(is_own).unwrap_or_else(|| {
-                    Status::from_version(Some(AddedIds { original_id, ids }), subject)
-                });
+                // The kind of the marker shows whether its original is unsent, whatever its age.
+                let added_ids = AddedIds {
+                    original_id,
+                    ids,
+                    is_lapsed: false,
+                };
+                entry.status = (own_status.filter(is_own))
+                    .unwrap_or_else(|| Status::from_version(Some(added_ids), subject));
                 break;
             }
         }
@@ -99,17 +104,21 @@ pub async fn withhold_marked_rows(
         .await
 }
 
-/// Returns whether the payment with `original_id`, for which `payment` is withheld, is unsent. A forgotten
-/// payment also leaves its id unused, so that counts only if none of `markers` is of [`PAID_KIND`].
+/// Returns whether the original in `added_ids`, for which `payment` is withheld, is unsent.
+///
+/// A forgotten payment also leaves its id unused. But the version that it withheld has left a marker of
+/// [`PAID_KIND`] among `markers`, which lookups find until that version's reservations have lapsed.
 async fn is_original_unsent(
     session: &Session,
     payment: &Payment,
     markers: &[Reference],
-    original_id: &PaymentId,
+    added_ids: &AddedIds,
 ) -> Result<bool> {
     let _permit = LOOKUP_PERMITS.acquire().await?;
     let details = &payment.details;
-    if (find_use(session, details, original_id.clone()).await?).is_some() {
+    if added_ids.is_lapsed
+        || (find_use(session, details, added_ids.original_id.clone()).await?).is_some()
+    {
         return Ok(false);
     }
     for marker in markers {
@@ -121,17 +130,18 @@ async fn is_original_unsent(
     Ok(true)
 }
 
-/// Reserves `markers` for `payment`, which has settled unless it is withheld for the one with `original_id`.
+/// Reserves `markers` for `payment`, which has settled unless it is withheld for the original in `added_ids`.
 async fn reserve_markers(
     session: &Session,
     payment: &Payment,
     markers: Vec<Reference>,
-    original_id: Option<&PaymentId>,
+    added_ids: Option<&AddedIds>,
     key: &SigningKey,
 ) -> Result<()> {
     let (own_id, mut remittance) = (payment.details.iter_ids().next(), PAID_KIND);
-    if let Some(id) = original_id
-        && is_original_unsent(session, payment, &markers, id).await?
+    let original_id = added_ids.map(|added| &added.original_id);
+    if let Some(added_ids) = added_ids
+        && is_original_unsent(session, payment, &markers, added_ids).await?
     {
         remittance = PENDING_KIND;
     }
@@ -176,8 +186,7 @@ pub async fn mark_paid_rows(session: &Session, plan: &mut Plan, messages: &[Mess
         {
             if stop_cause.get().is_none() {
                 let markers = list_markers(payment, instruction_id);
-                let original_id = added_ids.map(|added| &added.original_id);
-                match reserve_markers(session, payment, markers, original_id, key).await {
+                match reserve_markers(session, payment, markers, added_ids, key).await {
                     Ok(()) => return,
                     Err(error) => _ = stop_cause.set(format!("line {}: {error:#}", entry.line)),
                 }

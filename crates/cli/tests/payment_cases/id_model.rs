@@ -179,6 +179,26 @@ fn send_command(network: &Network, version: &Version) -> Report {
     }
 }
 
+/// Returns whether lookups find a marker of an id of `version`. An equal version renews only a lapsed marker.
+fn has_retained_marker(history: &[(Version, Report)], version: &Version) -> bool {
+    version.values.iter().flatten().any(|&value| {
+        let marking_versions = history.iter().filter(|(earlier, report)| {
+            *report != Report::Rejected
+                && earlier.amount == version.amount
+                && earlier.values.contains(&Some(value))
+        });
+        let marker_day =
+            (marking_versions.map(|(earlier, _)| earlier.day)).reduce(|marked, day| {
+                if day - marked > RETENTION_DAYS + 1 {
+                    day
+                } else {
+                    marked
+                }
+            });
+        marker_day.is_some_and(|day| version.day - day <= 2 * RETENTION_DAYS + 2)
+    })
+}
+
 /// Returns the part of the invariant that `report` for `version` breaks after `history`.
 fn find_violation(
     history: &[(Version, Report)],
@@ -191,7 +211,7 @@ fn find_violation(
         *report != Report::Rejected
             && earlier.amount == version.amount
             && earlier.is_retained(version)
-    });
+    }) && has_retained_marker(history, version);
     match report {
         Report::Paid => has_equal_version.then_some("paid after a paid or withheld version"),
         Report::Rejected if has_equal_version => Some("rejected after a paid or withheld version"),
@@ -271,4 +291,13 @@ fn no_move_of_an_id_pays_a_transfer_whose_markers_were_renewed() {
     let days = [0, 1, 2, 2, 2, 3, 3].map(|index| index * (RETENTION_DAYS + 2));
     let steps = Vec::from_iter(interfaces.into_iter().zip(days));
     check_invariant(Network::start_with_retention(), 3, &steps);
+}
+
+/// Every second step renews no marker, so its reservations outlast the markers.
+#[test]
+fn no_move_of_an_id_pays_a_transfer_whose_reservations_outlast_its_markers() {
+    let days = [(0, 0), (1, 2), (2, 3), (3, 5), (4, 6), (5, 7)]
+        .map(|(period_count, day_count)| period_count * RETENTION_DAYS + day_count);
+    let steps = Vec::from_iter([Csv, Pacs008].into_iter().cycle().zip(days));
+    check_invariant(Network::start_with_retention(), 4, &steps);
 }

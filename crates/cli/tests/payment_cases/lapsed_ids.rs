@@ -175,3 +175,18 @@ fn a_row_that_a_concurrent_run_pays_and_marks_is_settled() {
     assert_eq!(exit_code, Some(0), "{:?}", long_run.read_output());
     network.assert_credits(&[("emma", ROW_COUNT)]);
 }
+
+/// The third version reserves the forgotten TxId, and renews no marker. Only that reservation withholds the fourth.
+#[test]
+fn a_version_that_outlasts_its_markers_does_not_release_the_forgotten_payment() {
+    let mut network = Network::start_with_retention();
+    let ids = crate::resending::format_ids("T-1", 1);
+    network.assert_current_message(&[(&ids, 1)], &["ACSC"]);
+    for extra_day_count in [2, 1, 2, 1] {
+        network
+            .devnet
+            .advance_days(RETENTION_DAYS + extra_day_count);
+        network.assert_current_message(&[(&ids, 1)], &["PDNG"]);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
