@@ -22,7 +22,7 @@ pub fn parse_uuid(id: &PaymentId) -> Option<Uetr> {
 }
 
 /// Returns `uuid` as a reference with and without hyphens, in lower and in upper case.
-fn list_common_spellings(uuid: Uetr) -> [PaymentId; 4] {
+pub fn list_common_spellings(uuid: Uetr) -> [PaymentId; 4] {
     let (hyphenated, digits) = (uuid.to_string(), uuid.to_string().replace('-', ""));
     let texts = [
         hyphenated.to_uppercase(),

@@ -87,6 +87,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
         list.push_row(Row {
             line,
             transfer,
+            has_illegible_amount: false,
             refusals: refusals.0,
         })?;
     }

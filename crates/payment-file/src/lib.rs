@@ -113,7 +113,7 @@ impl PaymentFile {
             return Ok(());
         };
         if let Some(Row { line, refusals, .. }) =
-            self.rows.iter().find(|row| row.transfer.is_none())
+            self.rows.iter().find(|row| row.get_amount().is_none())
         {
             bail!(
                 "line {line}: {}; --expected-total cannot be checked, and nothing was sent",

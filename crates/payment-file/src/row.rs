@@ -18,8 +18,10 @@ const STRING_OVERHEAD_BYTES: usize = 48;
 #[derive(Debug)]
 pub struct Row {
     pub line: u64,
-    /// `None` if the row is illegible.
+    /// `None` if a CSV record is illegible.
     pub transfer: Option<Transfer>,
+    /// Whether the amount of `transfer` is zero in place of an illegible one. Its ids must still be looked up.
+    pub has_illegible_amount: bool,
     /// The row may be paid only if there are none.
     pub refusals: Vec<Refusal>,
 }
@@ -41,6 +43,12 @@ pub struct Transfer {
 }
 
 impl Row {
+    /// Returns the amount, unless the row or its amount is illegible.
+    pub(crate) fn get_amount(&self) -> Option<Decimal> {
+        let amount = self.transfer.as_ref()?.amount;
+        (!self.has_illegible_amount).then_some(amount)
+    }
+
     fn estimate_memory_bytes(&self) -> usize {
         let measure_text = |text: &str| STRING_OVERHEAD_BYTES + text.len();
         let refusals = self.refusals.iter();
@@ -90,7 +98,7 @@ impl RowList {
 /// Returns the sum of the amounts in units of 10^-18, or `None` if one is invalid.
 pub(crate) fn sum_amounts(rows: &[Row]) -> Option<u128> {
     rows.iter().try_fold(0u128, |sum, row| {
-        sum.checked_add(row.transfer.as_ref()?.amount.to_control_units()?)
+        sum.checked_add(row.get_amount()?.to_control_units()?)
     })
 }
 

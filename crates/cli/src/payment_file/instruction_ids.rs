@@ -239,6 +239,11 @@ pub fn is_refused(entry: &Entry) -> bool {
         && !entry.status.may_be_paid()
 }
 
+/// Returns the reference that reserves `instruction_id` within `end_to_end_id`.
+pub fn derive_end_to_end_reference(instruction_id: &Reference, end_to_end_id: &str) -> Reference {
+    derive_reference("instrid", &encode(&(instruction_id, end_to_end_id)))
+}
+
 fn create_claim(member: ValidatorIndex, reference: Reference) -> Claim {
     let id = PaymentId::Reference(reference);
     Claim::Payment { member, id }
@@ -268,10 +273,9 @@ fn derive_key<'a>(
         return None;
     }
     let reference = match scope {
-        ReservationScope::EndToEndId => derive_reference(
-            "instrid",
-            &encode(&(&instruction_id, &details.end_to_end_id)),
-        ),
+        ReservationScope::EndToEndId => {
+            derive_end_to_end_reference(&instruction_id, &details.end_to_end_id)
+        }
         ReservationScope::Transfer => {
             derive_transfer_reference(payment.get_instruction(), &instruction_id)
         }

@@ -14,6 +14,7 @@ mod moved_ids;
 mod payment;
 mod plan;
 mod refused_rows;
+mod rejections;
 mod report;
 mod scopes;
 mod send;
@@ -106,7 +107,6 @@ pub async fn pay_rows(
             identities?
         }
     };
-    let pending_ids = attempt_markers::find_pending_ids(session, &plan.entries).await?;
     if !session.genesis.has_only_checked_ids() && !is_unpaid_before_upgrade {
         lookups::find_by_substitute_id(session, &mut plan.entries, &file.messages).await?;
     }
@@ -176,7 +176,7 @@ pub async fn pay_rows(
         send::send_payments(session, &mut plan, !is_csv).await?;
     }
     lookups::withhold_rejections(session, &mut plan.entries).await;
-    attempt_markers::withhold_pending_rows(&mut plan.entries, pending_ids);
+    rejections::withhold_unproven_rejections(session, &mut plan.entries, &file.messages).await;
     if !is_dry_run {
         if forgets_ids {
             transfer_markers::mark_paid_rows(session, &mut plan, &file.messages).await;

@@ -58,6 +58,13 @@ impl Entry {
         self.status = Status::Duplicate(Duplication::Possible, description.into());
     }
 
+    pub fn get_details(&self) -> Option<&PaymentDetails> {
+        match &self.payment {
+            Some(payment) => Some(&payment.details),
+            None => (self.unresolved_transfer.as_ref()?.transfer.details).as_deref(),
+        }
+    }
+
     pub fn get_details_mut(&mut self) -> Option<&mut PaymentDetails> {
         match &mut self.payment {
             Some(payment) => Some(&mut payment.details),

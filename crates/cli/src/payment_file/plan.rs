@@ -142,7 +142,9 @@ pub async fn create_plan(
         let mut refusals = row.refusals;
         let (mut payment, mut unresolved_transfer) = (None, None);
         if let Some(mut transfer) = row.transfer {
-            if let Some((payer, payee)) = transfer.payer.zip(transfer.payee) {
+            if let Some((payer, payee)) = transfer.payer.zip(transfer.payee)
+                && !row.has_illegible_amount
+            {
                 let agents = resolve_agents(&transfer);
                 let has_unknown_agent = agents.is_err();
                 let row = NamedRow {

@@ -4,8 +4,8 @@ use vatrena_client::{ClientGroup, ClientOptions};
 use vatrena_keys::SigningKey;
 use vatrena_types::testing::{get_euro, parse_account};
 use vatrena_types::{
-    Digest, Genesis, Operation, Outcome, PaymentDetails, Reference, Transaction, TransactionBody,
-    encode,
+    Digest, Genesis, Operation, Outcome, PaymentDetails, PaymentId, Reference, Transaction,
+    TransactionBody, encode,
 };
 
 use crate::harness::Devnet;
@@ -13,6 +13,7 @@ use crate::harness::clock::DAY_S;
 use crate::resending::{create_message, format_ids};
 use crate::retention::RETENTION_DAYS;
 use crate::upgrade::start_fixture;
+use crate::uuid_references::format_uuid;
 use crate::{Network, create_uetr};
 
 fn derive_reference(kind: &str, content: &[u8]) -> Option<Reference> {
@@ -305,6 +306,92 @@ fn a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid() {
     let corrected = [("<TxId>T-1</TxId>", 1), ("<TxId>T-2</TxId>", 2)];
     network.assert_message(&corrected, "", &["ACSC", "ACSC"]);
     network.assert_credits(&[("emma", 3)]);
+}
+
+impl Network {
+    /// Leaves the markers of a run whose transaction with the UETR `number` and `transaction_id` is delayed.
+    /// The UETR has `earlier_count` markers of other attempts.
+    fn mark_delayed_attempt(&self, number: u64, transaction_id: &str, earlier_count: u32) {
+        let uetr_text = create_uetr(number);
+        let uetr = PaymentId::Uetr(uetr_text.parse().unwrap());
+        let reference = PaymentId::Reference(transaction_id.parse().unwrap());
+        let uetr_marker = match earlier_count {
+            0 => derive_reference("attempt", &encode(&uetr)),
+            _ => derive_reference("attempt-next", &encode(&(uetr, earlier_count))),
+        };
+        let attributes = [
+            ("original_uetr", &*uetr_text),
+            ("original_reference", transaction_id),
+        ];
+        for marker in [
+            uetr_marker,
+            derive_reference("attempt", &encode(&reference)),
+        ] {
+            let details = create_details(marker, &attributes);
+            self.settle_transaction(Operation::ReserveId, &details, "");
+        }
+    }
+}
+
+#[test]
+fn no_refusal_rejects_a_transaction_with_an_id_of_a_valid_attempt() {
+    let network = Network::start();
+    let with_used_id = format_ids("USED", 1);
+    network.assert_message(&[("<TxId>USED</TxId>", 5)], "", &["ACSC"]);
+    let invalid_edits = [
+        (">1</IntrBkSttlmAmt>", ">1,00</IntrBkSttlmAmt>"),
+        (">acme<", ">nobody<"),
+    ];
+    let messages = Vec::from_iter(
+        [
+            format!(
+                "<TxId>{}</TxId><Unsupported>1</Unsupported>",
+                format_uuid(1, 1)
+            ),
+            "<InstrId>T-1</InstrId><TxId>T-2</TxId><Unsupported>1</Unsupported>".to_owned(),
+            "<TxId>T-1</TxId><TxId>T-3</TxId>".to_owned(),
+            with_used_id,
+        ]
+        .map(|ids| create_message(&[(&ids, 1)]))
+        .into_iter()
+        .chain(
+            invalid_edits
+                .map(|(from, to)| create_message(&[("<TxId>T-1</TxId>", 1)]).replace(from, to)),
+        ),
+    );
+    let list_statuses = || {
+        Vec::from_iter(messages.iter().map(|message| {
+            network.pay_text(message, "");
+            network.read_report_fields("TxSts").concat()
+        }))
+    };
+    // The attempt with the used TxId takes the first marker of the UETR, and can never settle.
+    assert_eq!(list_statuses(), ["RJCT"; 6]);
+    network.mark_delayed_attempt(1, "T-1", 1);
+    assert_eq!(list_statuses(), ["PDNG"; 6]);
+}
+
+#[test]
+fn an_attempt_with_other_ids_takes_the_next_marker() {
+    let network = Network::start();
+    network.assert_message(&[("<TxId>USED</TxId>", 5)], "", &["ACSC"]);
+    for (transaction_id, status) in [("USED", "RJCT"), ("USED", "RJCT"), ("T-1", "ACSC")] {
+        network.assert_message(&[(&format_ids(transaction_id, 1), 1)], "", &[status]);
+    }
+    let uetr = PaymentId::Uetr(create_uetr(1).parse().unwrap());
+    let marker = derive_reference("attempt-next", &encode(&(uetr, 1u32))).unwrap();
+    let command = format!("lookup --payer acme --reference {marker} --json");
+    (network.devnet.run_command(&command).assert_exit(0)).assert_contains("T-1");
+}
+
+#[test]
+fn a_rejection_of_one_id_is_not_final_while_an_attempt_with_the_other_is_valid() {
+    let network = Network::start();
+    let amount = 1_000_000;
+    network.assert_message(&[("<TxId>T-1</TxId>", amount)], "", &["RJCT"]);
+    network.assert_message(&[(&format_ids("T-1", 1), amount)], "", &["RJCT"]);
+    network.mark_delayed_attempt(1, "T-2", 1);
+    network.assert_message(&[(&format_ids("T-1", 1), amount)], "", &["PDNG"]);
 }
 
 #[test]

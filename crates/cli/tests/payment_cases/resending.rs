@@ -179,3 +179,41 @@ fn a_run_without_the_key_reports_no_outcome_for_an_added_id_that_another_transfe
         network.pay_text(&resent, options).assert_exit(exit_code);
     }
 }
+
+#[test]
+fn an_illegible_field_does_not_reject_a_settled_transaction() {
+    let mut network = Network::start();
+    let paid_ids = format!("<InstrId>I-1</InstrId>{}", format_ids("T-1", 1));
+    network.assert_message(&[(&paid_ids, 1)], "", &["ACSC"]);
+    // This payment has no marker of an attempt.
+    let arguments = format!(
+        "pay --from acme --to emma --amount 1 --uetr {}",
+        create_uetr(2)
+    );
+    network.devnet.run_command(&arguments).assert_exit(0);
+    let resent_ids = [
+        "<TxId>T-1</TxId>".to_owned(),
+        "<InstrId>I-1</InstrId><TxId>T-2</TxId>".to_owned(),
+        "<InstrId>T-1</InstrId><TxId>T-3</TxId>".to_owned(),
+        format!("<TxId>{}</TxId>", create_uetr(2).replace('-', "")),
+        format!(
+            "<UETR>{}</UETR><UETR>{}</UETR>",
+            create_uetr(2),
+            create_uetr(3)
+        ),
+        format!("<InstrId>I-4</InstrId>{}", format_ids("T-4", 4)),
+    ];
+    let message = create_message(&resent_ids.each_ref().map(|ids| (ids.as_str(), 1)));
+    for (from, to) in [
+        (">1</IntrBkSttlmAmt>", ">1,00</IntrBkSttlmAmt>"),
+        (">1</IntrBkSttlmAmt>", ">1.001</IntrBkSttlmAmt>"),
+        (">1</IntrBkSttlmAmt>", ">0</IntrBkSttlmAmt>"),
+        (">emma<", ">e m m a!<"),
+        (">acme<", ">nobody<"),
+    ] {
+        network.pay_text(&message.replace(from, to), "");
+        let expected = ["PDNG", "PDNG", "PDNG", "PDNG", "PDNG", "RJCT"];
+        assert_eq!(network.read_report_fields("TxSts"), expected, "{to}");
+    }
+    network.assert_credits(&[("emma", 2)]);
+}

@@ -10,7 +10,7 @@ mod xml;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use jiff::civil::Date;
-use vatrena_types::PaymentDetails;
+use vatrena_types::{PaymentDetails, Reference};
 
 use crate::problems::quote_cell;
 use crate::row::{Row, RowList};
@@ -70,6 +70,8 @@ pub struct TransferIds {
     pub end_to_end_id: Option<Box<str>>,
     pub transaction_id: Option<Box<str>>,
     pub uetr: Option<Box<str>>,
+    /// Each `InstrId`, `TxId` and `UETR` that another element of its name follows. Such a transaction is refused.
+    pub repeated_ids: Box<[Reference]>,
 }
 
 /// The path of an element outside the messages that is no part of a known envelope.

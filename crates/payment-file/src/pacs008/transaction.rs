@@ -114,12 +114,14 @@ pub fn parse_transaction(
 ) -> (Row, TransferIds) {
     let mut all_refusals = Refusals::default();
     let refusals = &mut all_refusals;
+    let repeated_ids = list_repeated_ids(&leaves);
     let mut take_id = |path| leaves.take_text(path, refusals).map(Box::from);
     let ids = TransferIds {
         instruction_id: take_id("PmtId/InstrId"),
         end_to_end_id: take_id("PmtId/EndToEndId"),
         transaction_id: take_id("PmtId/TxId"),
         uetr: take_id("PmtId/UETR"),
+        repeated_ids,
     };
     let mut details = parse_ids(&ids, refusals);
     let remittance = compose_remittance(&details.end_to_end_id, &leaves);
@@ -174,10 +176,10 @@ pub fn parse_transaction(
     leaves.take_subtrees(IGNORED_ELEMENTS);
     leaves.refuse_remainder("CdtTrfTxInf", refusals);
 
-    let transfer = amount.map(|amount| Transfer {
+    let transfer = Some(Transfer {
         payer,
         payee,
-        amount,
+        amount: amount.unwrap_or(Decimal::from_control_units(0)),
         currency,
         remittance: remittance.into(),
         sequence: None,
@@ -189,10 +191,20 @@ pub fn parse_transaction(
         Row {
             line,
             transfer,
+            has_illegible_amount: amount.is_none(),
             refusals,
         },
         ids,
     )
+}
+
+fn list_repeated_ids(leaves: &Leaves) -> Box<[Reference]> {
+    let paths = ["PmtId/InstrId", "PmtId/TxId", "PmtId/UETR"].into_iter();
+    let repeated_leaves = paths.flat_map(|path| {
+        let leaves = leaves.0.iter().rev();
+        leaves.filter(move |leaf| leaf.path == path).skip(1)
+    });
+    (repeated_leaves.filter_map(|leaf| Reference::parse_input(&leaf.text).ok())).collect()
 }
 
 fn get_provided(id: &Option<Box<str>>) -> Option<&str> {

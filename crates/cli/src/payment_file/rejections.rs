@@ -1,0 +1,136 @@
+//! The last check of each row that would be reported as rejected, whichever step has refused it.
+//!
+//! A rejection needs a proof that no version of the row has settled or can settle:
+//!
+//! - No [marked attempt](super::attempt_markers) with any of its ids is valid.
+//! - The earlier steps have compared its transfer with the uses of its ids. If a field of the transfer is
+//!   invalid, no comparison shows that a use is another payment. Then all its ids must be unused.
+
+use std::sync::OnceLock;
+
+use futures_util::{StreamExt, stream};
+use vatrena_client::ReadError;
+use vatrena_payment_file::{Message, TransferIds};
+use vatrena_types::{Claim, PaymentId, Transaction, ValidatorIndex};
+
+use super::attempt_markers::has_valid_attempt;
+use super::instruction_ids::{derive_end_to_end_reference, is_refused};
+use super::payment::{Entry, Status};
+use super::plan::MAX_READS_IN_FLIGHT;
+use crate::output::print_diagnostic;
+use crate::session::Session;
+use crate::uuid_aliases::{list_common_spellings, parse_uuid};
+
+/// Returns the members at which the row can have been sent, except the unreadable ones. The lookup of its
+/// outcome has withheld a row that names one of those.
+fn list_members(session: &Session, entry: &Entry) -> Vec<ValidatorIndex> {
+    let mut members = match (&entry.payment, &entry.unresolved_transfer) {
+        (Some(payment), _) => vec![payment.details.member],
+        (_, Some(unresolved)) if !unresolved.members.is_empty() => unresolved.members.clone(),
+        _ => ValidatorIndex::iter_below(session.genesis.validators.len()).collect(),
+    };
+    members.retain(|&member| session.can_read_ids(member));
+    members
+}
+
+/// Returns why the rejection of the row is not proven at `member`. A CSV row has no `stated_ids`.
+async fn find_withholding_cause(
+    session: &Session,
+    member: ValidatorIndex,
+    entry: &Entry,
+    stated_ids: Option<&TransferIds>,
+) -> Result<Option<String>, ReadError> {
+    let Some(details) = entry.get_details() else {
+        return Ok(None);
+    };
+    // A row that the ledger has rejected may be paid under other ids and the same `InstrId`.
+    let stated_ids = stated_ids.filter(|_| !entry.status.is_final());
+    let instruction_id = stated_ids.and_then(TransferIds::parse_instruction_id);
+    let repeated_ids = stated_ids.map_or(&[][..], |ids| &ids.repeated_ids);
+    let mut ids = Vec::from_iter(details.iter_ids());
+    for id in instruction_id.iter().chain(repeated_ids) {
+        let id = PaymentId::Reference(id.clone());
+        ids.extend(Some(id).filter(|id| !ids.contains(id)));
+    }
+    let is_version = |transaction: &Transaction| {
+        (entry.payment.as_ref()).is_none_or(|payment| payment.has_same_transfer(transaction))
+    };
+    for id in &ids {
+        if has_valid_attempt(session, member, id, is_version).await? {
+            return Ok(Some(format!(
+                "an earlier run may have sent {id}, and that attempt has settled or may settle"
+            )));
+        }
+    }
+    let is_comparable = repeated_ids.is_empty()
+        && (entry.payment.as_ref()).is_some_and(|payment| payment.amount > 0);
+    if is_comparable || entry.status.is_final() {
+        return Ok(None);
+    }
+    let mut claimed_ids = ids.clone();
+    for uuid in ids.iter().filter_map(parse_uuid) {
+        claimed_ids.push(PaymentId::Uetr(uuid));
+        claimed_ids.extend(list_common_spellings(uuid));
+    }
+    claimed_ids.extend(
+        instruction_id.map(|id| {
+            PaymentId::Reference(derive_end_to_end_reference(&id, &details.end_to_end_id))
+        }),
+    );
+    for id in claimed_ids {
+        if (session
+            .look_up_claim(Claim::Payment { member, id }, None)
+            .await?)
+            .is_some()
+        {
+            let cause =
+                "an earlier transaction has one of its ids, and may be a valid version of it";
+            return Ok(Some(cause.to_owned()));
+        }
+    }
+    Ok(None)
+}
+
+/// Withholds each row whose rejection is not proven. After a failed lookup, the remaining rows that would be
+/// rejected are reported as unknown.
+pub async fn withhold_unproven_rejections(
+    session: &Session,
+    entries: &mut [Entry],
+    messages: &[Message],
+) {
+    let stop_cause = OnceLock::new();
+    let check_entry = async |(entry, stated_ids): (&mut Entry, _)| {
+        // The receipt of an earlier run may lack one of the row's ids.
+        let is_repeated_rejection = !entry.status.may_be_paid()
+            && matches!(entry.status, Status::Final { is_repeated, .. } if is_repeated);
+        if !is_refused(entry) && !is_repeated_rejection {
+            return;
+        }
+        for member in list_members(session, entry) {
+            if stop_cause.get().is_some() {
+                return entry.status = Status::Unknown;
+            }
+            let cause = match find_withholding_cause(session, member, entry, stated_ids).await {
+                Ok(None) => continue,
+                Ok(Some(cause)) => cause,
+                Err(error) if error.is_access_denied() => {
+                    "the credential cannot read a use of one of its ids".to_owned()
+                }
+                Err(error) => {
+                    _ = stop_cause.set(format!("line {}: {error}", entry.line));
+                    return entry.status = Status::Unknown;
+                }
+            };
+            return entry.withhold_row(format!(
+                "{cause}; send the earlier or a corrected message under the same ids"
+            ));
+        }
+    };
+    let stated_ids = messages.iter().flat_map(|message| &message.transfers);
+    let stated_ids = stated_ids.map(Some).chain(std::iter::repeat(None));
+    let rows = stream::iter(entries.iter_mut().zip(stated_ids));
+    (rows.for_each_concurrent(MAX_READS_IN_FLIGHT, check_entry)).await;
+    if let Some(cause) = stop_cause.get() {
+        print_diagnostic(format_args!("stopped: {cause}"));
+    }
+}
