@@ -158,7 +158,8 @@ pub async fn pay_rows(
     if forgets_ids {
         transfer_markers::withhold_marked_rows(session, &mut plan.entries, &file.messages).await?;
     }
-    uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, is_dry_run)
+    let phase = uuid_references::UuidPhase::BeforeInstructionIds;
+    uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, phase, is_dry_run)
         .await?;
     instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options).await?;
     if !is_dry_run {

@@ -136,6 +136,7 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan, messages: &[M
             let reserve_row_ids = async {
                 for (mut added_ids, is_confirmed) in reservations {
                     if !is_confirmed {
+                        exclude_unused_original(session, entry, &mut added_ids).await?;
                         replace_lapsed_ids(session, payment, &mut added_ids).await?;
                     }
                     match get_payer_key(payers, payment.payer) {
@@ -162,6 +163,26 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan, messages: &[M
     if let Some(cause) = stop_cause.get() {
         print_diagnostic(format_args!("stopped: {cause}"));
     }
+}
+
+/// Removes from `added_ids` the UETR of the payment for which the row of `entry` is withheld, if that payment
+/// is not yet sent. The row may spell that UETR in another field, and its reservation would withhold both.
+async fn exclude_unused_original(
+    session: &Session,
+    entry: &Entry,
+    added_ids: &mut AddedIds,
+) -> Result<()> {
+    if let Some((payment, own)) = entry.payment.as_ref().zip(entry.status.get_added_ids())
+        && own.original_id != added_ids.original_id
+        && added_ids.ids.contains(&own.original_id)
+        && session.can_read_ids(payment.details.member)
+    {
+        let _permit = LOOKUP_PERMITS.acquire().await?;
+        if (find_use(session, &payment.details, own.original_id.clone()).await?).is_none() {
+            added_ids.ids.retain(|id| *id != own.original_id);
+        }
+    }
+    Ok(())
 }
 
 /// Replaces each of `added_ids` that has lapsed by its marker. A reservation of the id would hide its use.

@@ -3,6 +3,8 @@
 //! Every row without an outcome looks up its aliases, whether it would be sent or rejected. A row that is sent
 //! with a UUID as its reference or `InstrId` also reserves that UETR first. The ledger executes either the
 //! reservation or a payment with the UETR, so that decides between concurrent runs.
+//!
+//! A payment claims its UETR after its `InstrId`. So must a reservation, or each of two versions could obtain one.
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -60,26 +62,40 @@ async fn find_other_version(
     Ok(None)
 }
 
+/// When [`reserve_uuid_references`] runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UuidPhase {
+    /// Every row looks up its aliases, and one without an `InstrId` reserves its UETRs.
+    BeforeInstructionIds,
+    /// Each row that holds its `InstrId` reserves its UETRs.
+    AfterInstructionIds,
+}
+
 /// Withholds each row without an outcome if an equal payment has one of its aliases, and reserves the UETRs of
 /// the rows that will be sent. A dry run only looks.
 pub async fn reserve_uuid_references(
     session: &Session,
     plan: &mut Plan,
     messages: &[Message],
+    phase: UuidPhase,
     is_dry_run: bool,
 ) -> Result<()> {
     let payers = &plan.payers;
-    let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
+    let check_entry = async |(entry, instruction_id): (&mut Entry, Option<_>)| {
         let Some(payment) = entry.payment.as_ref().filter(|payment| {
             entry.is_unsent() || is_refused(entry) && session.can_read_ids(payment.details.member)
         }) else {
             return Ok(());
         };
+        let is_second_phase = phase == UuidPhase::AfterInstructionIds;
         let key = (get_payer_key(payers, payment.payer).ok())
-            .filter(|_| entry.is_unsent() && !is_dry_run);
+            .filter(|_| entry.is_unsent() && !is_dry_run && instruction_id.is_some() == is_second_phase);
         let own_ids = OwnIds::from_payment(payment.get_instruction(), instruction_id);
         // The UETRs come last, so a row that a lookup withholds takes none from a payment that is not yet sent.
         let mut aliases = own_ids.list_aliases();
+        if is_second_phase {
+            aliases.retain(|alias| key.is_some() && matches!(alias, PaymentId::Uetr(_)));
+        }
         aliases.sort_by_key(|alias| matches!(alias, PaymentId::Uetr(_)));
         for alias in aliases {
             if let Some(used) = find_other_version(session, payment, &own_ids, alias, key).await? {

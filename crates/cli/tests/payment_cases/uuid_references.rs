@@ -90,3 +90,21 @@ fn a_uuid_is_paid_once_under_either_heading() {
         network.assert_credits(&[("emma", 32)]);
     }
 }
+
+/// The rows of one file compete for the reservations as two concurrent files do.
+#[test]
+fn one_of_two_versions_with_a_uuid_as_instruction_id_is_paid() {
+    let mut network = Network::start();
+    for number in [1, 2] {
+        let instruction_id = format!("<InstrId>{}</InstrId>", format_uuid(number, 1));
+        let mut versions = [
+            format!("{instruction_id}<TxId>T-{number}</TxId>"),
+            format!("{instruction_id}<UETR>{}</UETR>", create_uetr(number)),
+        ];
+        if number == 2 {
+            versions.reverse();
+        }
+        network.assert_message(&[(&versions[0], 1), (&versions[1], 1)], "", &["ACSC", "PDNG"]);
+        network.assert_credits(&[("emma", 1)]);
+    }
+}
