@@ -31,7 +31,7 @@ use super::moved_ids::{withhold_ids_moved_within_file, withhold_moved_ids};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
-use super::uuid_references::{UuidPhase, reserve_uuid_references};
+use super::uuid_references::{UuidPhase, defer_rows, reserve_uuid_references};
 use crate::output::print_diagnostic;
 use crate::session::Session;
 
@@ -78,6 +78,7 @@ pub async fn reserve_instruction_ids(
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
         reserve_in_scope(session, plan, messages, scope, options).await?;
     }
+    defer_rows(&mut plan.entries, messages);
     let phase = UuidPhase::AfterInstructionIds;
     reserve_uuid_references(session, plan, messages, phase, options.is_dry_run).await?;
     withhold_moved_ids(session, plan, messages, options).await?;

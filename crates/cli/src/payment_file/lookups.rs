@@ -418,6 +418,7 @@ fn classify_transfer(
         has_derived_payee: false,
         accepts_any_title: false,
         original_id: None,
+        is_deferred: false,
     };
     if !payment.has_same_transfer(first.transaction) {
         return None;

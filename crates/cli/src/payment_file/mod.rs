@@ -174,7 +174,7 @@ pub async fn pay_rows(
                 payment.details.creditor_agent = session.find_settling_agent(payment.payee).await?;
             }
         }
-        send::send_payments(session, &mut plan, !is_csv).await?;
+        send_rows(session, &mut plan, &file.messages).await?;
     }
     lookups::withhold_rejections(session, &mut plan.entries).await;
     rejections::withhold_unproven_rejections(session, &mut plan.entries, &file.messages).await;
@@ -185,6 +185,36 @@ pub async fn pay_rows(
         send::reserve_added_ids(session, &mut plan, &file.messages).await;
     }
     Ok(plan.entries)
+}
+
+/// Sends the unsent rows. The [deferred](uuid_references::defer_rows) ones follow if all others have an outcome.
+async fn send_rows(
+    session: &std::sync::Arc<Session>,
+    plan: &mut plan::Plan,
+    messages: &[vatrena_payment_file::Message],
+) -> Result<()> {
+    let is_deferred =
+        |entry: &Entry| (entry.payment.as_ref()).is_some_and(|payment| payment.is_deferred);
+    let marks_attempts = !messages.is_empty();
+    send::send_payments(session, plan, marks_attempts, |payment| {
+        !payment.is_deferred
+    })
+    .await?;
+    let is_finished = |entry: &Entry| match entry.status {
+        Status::NotSent => is_deferred(entry),
+        Status::Unknown => false,
+        _ => true,
+    };
+    if plan.entries.iter().all(is_finished) && plan.entries.iter().any(Entry::is_unsent) {
+        let phase = uuid_references::UuidPhase::AfterOtherRows;
+        let send_deferred_rows = async {
+            uuid_references::reserve_uuid_references(session, plan, messages, phase, false).await?;
+            send::send_payments(session, plan, marks_attempts, |_| true).await
+        };
+        // Rows have been paid, so an error leaves the deferred ones as not sent.
+        warn_on_error(send_deferred_rows.await);
+    }
+    Ok(())
 }
 
 /// Fails if a valid row cannot be dated. A row may be so old that neither sending it nor a lookup would find

@@ -162,6 +162,8 @@ pub struct Payment {
     pub accepts_any_title: bool,
     /// The id of another row of the file, for which this withheld row reserves its `InstrId`.
     pub original_id: Option<Box<PaymentId>>,
+    /// Whether it reserves its UETRs, and is sent, after the rows that are not deferred.
+    pub is_deferred: bool,
 }
 
 /// The transaction that consumed an identity, with its verified outcome.

@@ -437,6 +437,7 @@ impl Accounts {
             has_derived_payee,
             accepts_any_title: false,
             original_id: None,
+            is_deferred: false,
         })
     }
 }

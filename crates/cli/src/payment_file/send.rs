@@ -28,7 +28,7 @@ const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
 /// Each of that many rows may make a lookup, and the client's queue of reads is bounded.
 pub static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_READS_IN_FLIGHT);
 
-/// Sends every payment that has no status yet, and records what became of it.
+/// Sends every payment that has no status yet and `is_selected`, and records what became of it.
 ///
 /// After a payment without an outcome nothing more is started, as each would wait for its own
 /// timeout. SIGINT or SIGTERM ends the waiting too. With `marks_attempts`, a payment waits for its
@@ -37,6 +37,7 @@ pub async fn send_payments(
     session: &Arc<Session>,
     plan: &mut Plan,
     marks_attempts: bool,
+    is_selected: fn(&Payment) -> bool,
 ) -> Result<()> {
     let Plan {
         entries, payers, ..
@@ -46,7 +47,11 @@ pub async fn send_payments(
         .iter_mut()
         .filter(|entry| entry.status == Status::NotSent)
     {
-        if let Some(payment) = &entry.payment {
+        if let Some(payment) = entry
+            .payment
+            .as_ref()
+            .filter(|payment| is_selected(payment))
+        {
             let key = payers[&payment.payer].key.as_ref().map_err(Clone::clone)?;
             queue.push((entry.line, payment, key, &mut entry.status));
         }

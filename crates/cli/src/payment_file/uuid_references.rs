@@ -6,11 +6,13 @@
 //!
 //! A payment claims its UETR after its `InstrId`. So must a reservation, or each of two versions could obtain one.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::Message;
-use vatrena_types::PaymentId;
+use vatrena_types::{PaymentId, Reference};
 
 use super::identity::convert_reservation;
 use super::instruction_ids::is_refused;
@@ -20,7 +22,7 @@ use super::payment::{Entry, Payment, Status};
 use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
 use crate::session::Session;
-use crate::uuid_aliases::OwnIds;
+use crate::uuid_aliases::{OwnIds, parse_uuid};
 
 /// Returns the use of `alias`, or else of its marker, if it may belong to another version of `payment`. With
 /// `key`, the payment reserves the first of them that is unused, provided that `alias` is a UETR.
@@ -69,6 +71,33 @@ pub enum UuidPhase {
     BeforeInstructionIds,
     /// Each row that holds its `InstrId` reserves its UETRs.
     AfterInstructionIds,
+    /// Each [deferred](defer_rows) row reserves its UETRs.
+    AfterOtherRows,
+}
+
+/// Defers each unsent row whose `InstrId` is the UETR of an unsent row with another transfer. Its reservation
+/// would take that row's id. Afterwards, it finds the UETR used and reserves the marker instead.
+pub fn defer_rows(entries: &mut [Entry], messages: &[Message]) {
+    let parse_instruction_uuid = |id: Option<Reference>| parse_uuid(&PaymentId::Reference(id?));
+    let uuids = iter_instruction_ids(messages).take(entries.len());
+    let uuids: HashSet<_> = uuids.filter_map(parse_instruction_uuid).collect();
+    let get_transfer = |payment: &Payment| (payment.payer, payment.payee, payment.amount);
+    let payments =
+        (entries.iter().filter(|entry| entry.is_unsent())).flat_map(|entry| &entry.payment);
+    let transfers: HashMap<_, _> = payments
+        .filter_map(|payment| {
+            let uetr = payment.details.uetr.filter(|uetr| uuids.contains(uetr))?;
+            Some((uetr, get_transfer(payment)))
+        })
+        .collect();
+    for (entry, instruction_id) in entries.iter_mut().zip(iter_instruction_ids(messages)) {
+        if let Some(payment) = &mut entry.payment
+            && let Some(uuid) = parse_instruction_uuid(instruction_id)
+        {
+            payment.is_deferred =
+                (transfers.get(&uuid)).is_some_and(|other| *other != get_transfer(payment));
+        }
+    }
 }
 
 /// Withholds each row without an outcome if an equal payment has one of its aliases, and reserves the UETRs of
@@ -87,13 +116,17 @@ pub async fn reserve_uuid_references(
         }) else {
             return Ok(());
         };
-        let is_second_phase = phase == UuidPhase::AfterInstructionIds;
+        let reservation_phase = match (&instruction_id, payment.is_deferred) {
+            (None, _) => UuidPhase::BeforeInstructionIds,
+            (Some(_), false) => UuidPhase::AfterInstructionIds,
+            (Some(_), true) => UuidPhase::AfterOtherRows,
+        };
         let key = (get_payer_key(payers, payment.payer).ok())
-            .filter(|_| entry.is_unsent() && !is_dry_run && instruction_id.is_some() == is_second_phase);
+            .filter(|_| entry.is_unsent() && !is_dry_run && phase == reservation_phase);
         let own_ids = OwnIds::from_payment(payment.get_instruction(), instruction_id);
         // The UETRs come last, so a row that a lookup withholds takes none from a payment that is not yet sent.
         let mut aliases = own_ids.list_aliases();
-        if is_second_phase {
+        if phase != UuidPhase::BeforeInstructionIds {
             aliases.retain(|alias| key.is_some() && matches!(alias, PaymentId::Uetr(_)));
         }
         aliases.sort_by_key(|alias| matches!(alias, PaymentId::Uetr(_)));

@@ -459,12 +459,18 @@ fn a_withheld_version_leaves_the_uetr_to_the_unsent_holder_of_its_instruction_id
     let mut network = Network::start();
     let (uetr, instruction_id) = (create_uetr(1), format_uuid(1, 1));
     // This is the ledger's state after the run with the UETR has reserved its InstrId.
-    let content = encode(&(instruction_id.parse::<Reference>().unwrap(), create_payment(1)));
+    let content = encode(&(
+        instruction_id.parse::<Reference>().unwrap(),
+        create_payment(1),
+    ));
     let reference = derive_reference("instrid-transfer", &content);
     let details = create_details(reference, &[("original_uetr", &uetr)]);
     let remittance = "transactions with a UETR or a TxId";
     network.settle_transaction(Operation::ReserveId, &details, remittance);
-    for (id, status) in [("<TxId>T-1</TxId>", "PDNG"), (&format!("<UETR>{uetr}</UETR>"), "ACSC")] {
+    for (id, status) in [
+        ("<TxId>T-1</TxId>", "PDNG"),
+        (&format!("<UETR>{uetr}</UETR>"), "ACSC"),
+    ] {
         let ids = format!("<InstrId>{instruction_id}</InstrId>{id}");
         network.assert_message(&[(&ids, 1)], "", &[status]);
     }

@@ -104,7 +104,30 @@ fn one_of_two_versions_with_a_uuid_as_instruction_id_is_paid() {
         if number == 2 {
             versions.reverse();
         }
-        network.assert_message(&[(&versions[0], 1), (&versions[1], 1)], "", &["ACSC", "PDNG"]);
+        network.assert_message(
+            &[(&versions[0], 1), (&versions[1], 1)],
+            "",
+            &["ACSC", "PDNG"],
+        );
         network.assert_credits(&[("emma", 1)]);
     }
+}
+
+#[test]
+fn a_shared_instruction_id_does_not_take_the_uetr_of_a_row_of_its_file() {
+    let mut network = Network::start();
+    let instruction_id = format!("<InstrId>{}</InstrId>", format_uuid(1, 1));
+    let ids =
+        [2, 1, 3].map(|number| format!("{instruction_id}<UETR>{}</UETR>", create_uetr(number)));
+    for _ in 0..2 {
+        network.assert_message(
+            &[(&ids[0], 2), (&ids[1], 1), (&ids[2], 4)],
+            "",
+            &["ACSC"; 3],
+        );
+    }
+    // The deferred rows have reserved the UUID within their transfers.
+    let resent_ids = format!("<TxId>{}</TxId>", format_uuid(1, 2));
+    network.assert_message(&[(&resent_ids, 2)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 7)]);
 }
