@@ -52,8 +52,12 @@ async fn find_withholding_cause(
         let id = PaymentId::Reference(id.clone());
         ids.extend(Some(id).filter(|id| !ids.contains(id)));
     }
-    let is_version = |transaction: &Transaction| {
-        (entry.payment.as_ref()).is_none_or(|payment| payment.has_same_transfer(transaction))
+    // A payer that is no customer of any member has made no payment.
+    let has_unknown_payer = (entry.unresolved_transfer.as_ref())
+        .is_some_and(|unresolved| unresolved.members.is_empty());
+    let is_version = |transaction: &Transaction| match &entry.payment {
+        Some(payment) => payment.has_same_transfer(transaction),
+        None => !has_unknown_payer,
     };
     for id in &ids {
         if has_valid_attempt(session, member, id, is_version).await? {
@@ -64,7 +68,7 @@ async fn find_withholding_cause(
     }
     let is_comparable = repeated_ids.is_empty()
         && (entry.payment.as_ref()).is_some_and(|payment| payment.amount > 0);
-    if is_comparable || entry.status.is_final() {
+    if is_comparable || has_unknown_payer || entry.status.is_final() {
         return Ok(None);
     }
     let mut claimed_ids = ids.clone();

@@ -182,11 +182,11 @@ fn a_version_that_outlasts_its_markers_does_not_release_the_forgotten_payment() 
     let mut network = Network::start_with_retention();
     let ids = crate::resending::format_ids("T-1", 1);
     network.assert_current_message(&[(&ids, 1)], &["ACSC"]);
-    for extra_day_count in [2, 1, 2, 1] {
+    for (extra_day_count, ids) in [(2, &*ids), (1, &ids), (2, "<TxId>T-1</TxId>"), (1, &ids)] {
         network
             .devnet
             .advance_days(RETENTION_DAYS + extra_day_count);
-        network.assert_current_message(&[(&ids, 1)], &["PDNG"]);
+        network.assert_current_message(&[(ids, 1)], &["PDNG"]);
     }
     network.assert_credits(&[("emma", 1)]);
 }

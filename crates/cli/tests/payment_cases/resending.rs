@@ -209,7 +209,7 @@ fn an_illegible_field_does_not_reject_a_settled_transaction() {
         (">1</IntrBkSttlmAmt>", ">1.001</IntrBkSttlmAmt>"),
         (">1</IntrBkSttlmAmt>", ">0</IntrBkSttlmAmt>"),
         (">emma<", ">e m m a!<"),
-        (">acme<", ">nobody<"),
+        (">acme<", ">a c m e!<"),
     ] {
         network.pay_text(&message.replace(from, to), "");
         let expected = ["PDNG", "PDNG", "PDNG", "PDNG", "PDNG", "RJCT"];
