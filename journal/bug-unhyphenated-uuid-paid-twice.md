@@ -17,3 +17,7 @@ A file reserves each UUID that is not the row's UETR as a UETR, which covers the
 The model sends 200 seeded sequences of edits through CSV files and pacs.008 messages, 30 of them also through `pay`, with and without retention. It checks each report against the invariant, and the balance after each step.
 
 **Cost.** Up to four reads for each UUID, also for a UETR, which needed none. If one fails, nothing is sent.
+
+A pacs.008 file of 10,000 transactions with a UETR and a `TxId` took 12.9 s, and 0.6 s with the client of 0.4.0. A second run under more load took 45.5 s and 1.6 s; with only a `TxId`, 16.9 s and 2.0 s.
+These are single runs against four validators on loopback, on 32 cores with a load average above 150. They include the read of each `TxId` and the markers of attempts.
+The reads stay, since earlier versions, `vatrena pay` and Python can pay a UUID as a reference without reserving its UETR.

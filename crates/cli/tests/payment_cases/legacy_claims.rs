@@ -476,3 +476,50 @@ fn a_withheld_version_leaves_the_uetr_to_the_unsent_holder_of_its_instruction_id
     }
     network.assert_credits(&[("emma", 1)]);
 }
+
+/// Open bug: see `journal/bug-concurrent-versions-both-withheld.md`.
+#[test]
+#[should_panic(expected = "neither version is paid")]
+fn a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_holder() {
+    let network = Network::start();
+    let (uetr, instruction_id) = (create_uetr(1), format_uuid(1, 1));
+    // This is the ledger's state after the run with the UETR has reserved its InstrId.
+    let content = encode(&(
+        instruction_id.parse::<Reference>().unwrap(),
+        create_payment(1),
+    ));
+    let reference = derive_reference("instrid-transfer", &content);
+    let details = create_details(reference, &[("original_uetr", &uetr)]);
+    let remittance = "transactions with a UETR or a TxId";
+    network.settle_transaction(Operation::ReserveId, &details, remittance);
+    let statuses = [
+        format!("<TxId>{instruction_id}</TxId>"),
+        format!("<InstrId>{instruction_id}</InstrId><UETR>{uetr}</UETR>"),
+    ]
+    .map(|ids| {
+        network.pay_text(&create_message(&[(&ids, 1)]), "");
+        network.read_report_fields("TxSts").concat()
+    });
+    assert_ne!(statuses, ["PDNG"; 2], "neither version is paid");
+}
+
+/// Open bug: see `journal/bug-instrid-moved-to-txid-paid-twice.md`.
+#[test]
+#[should_panic(expected = "both concurrent versions are paid")]
+fn an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id() {
+    let network = Network::start();
+    // A run has found no reservation of the InstrId T-1, has marked its attempt, and is delayed.
+    let details = create_details("T-1".parse().ok(), &[]);
+    let marker = create_details(
+        derive_attempt_marker(&details),
+        &[("original_reference", "T-1")],
+    );
+    network.settle_transaction(Operation::ReserveId, &marker, "");
+    network.pay_text(
+        &create_message(&[("<InstrId>T-1</InstrId><TxId>T-2</TxId>", 1)]),
+        "",
+    );
+    let statuses = network.read_report_fields("TxSts");
+    network.settle_transaction(create_payment(1), &details, "");
+    assert_ne!(statuses, ["ACSC"], "both concurrent versions are paid");
+}
