@@ -10,4 +10,4 @@
 
 **Test.** `change_whose_quorum_needs_a_closed_control_link_is_refused` in `crates/cli/tests/change_guards/timing.rs`. The finder's script covers the hung log.
 
-**Cost.** Two fields in `Readiness`. A member that the change resumes has no control links yet, so its port is not checked.
+**Cost.** Two fields in `Readiness`. A member that the change resumes has no control links yet, so [its links are probed](bug-resume-ignores-control-port.md).

@@ -52,6 +52,6 @@ pub struct ApiContext {
     pub bulk_round_trip: WatchReader<BulkRoundTripMicros>,
     pub stages: Arc<StageLatencies>,
     pub metrics: Arc<ApiMetrics>,
-    /// Supplies every field but `has_complete_log` and `is_caught_up`.
+    /// Supplies every field but `has_complete_log`, `is_caught_up` and `lacks_disk_space`.
     pub read_readiness: Box<dyn Fn() -> vatrena_client::proto::Readiness + Send + Sync>,
 }

@@ -229,6 +229,7 @@ impl Ledger for LedgerService {
             has_complete_log: results.contains_prefix(height)
                 && api.context.log.get_block_store().get_contiguous_height() >= height,
             is_caught_up: api.freshness.is_within_age_limit(&api.context.timing),
+            lacks_disk_space: api.find_disk_shortage().is_some(),
             ..(api.context.read_readiness)()
         };
         Ok(Response::new(proto::GetStatusResponse {

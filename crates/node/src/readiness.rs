@@ -14,22 +14,23 @@ use std::{
 use parking_lot::Mutex;
 use vatrena_client::proto::{MemberLink, Readiness};
 use vatrena_runtime::latency::LatencyStatistics;
-use vatrena_types::ValidatorIndex;
+use vatrena_types::{MemberStatus, ValidatorIndex};
 
 use crate::{
     config::NodeConfig,
     identity::Identity,
-    operator::{FindingCode, MemberReport, StatusCollector, StatusReport},
+    operator::{FindingCode, MemberReport, ProbeResult, StatusCollector, StatusReport},
 };
 
 /// Limits how often clients can cause a diagnosis.
 const CACHE_LIFETIME: Duration = Duration::from_millis(20);
 
-/// The source of every field but `has_complete_log` and `is_caught_up`, which the API fills in.
+/// The source of every field but `has_complete_log`, `is_caught_up` and `lacks_disk_space`, which the API fills in.
 pub(crate) struct ReadinessReader {
     collector: OnceLock<Weak<StatusCollector>>,
     /// The members that a [`StatusReport`] lists, in its order.
     voters: Vec<ValidatorIndex>,
+    suspended_members: Vec<ValidatorIndex>,
     own_member: Option<ValidatorIndex>,
     is_unmarked: Arc<AtomicBool>,
     constant_fields: Readiness,
@@ -38,9 +39,15 @@ pub(crate) struct ReadinessReader {
 
 impl ReadinessReader {
     pub fn new(identity: &Identity, config: &NodeConfig, is_unmarked: Arc<AtomicBool>) -> Self {
+        let suspended_members = ValidatorIndex::enumerate(&identity.genesis.validators)
+            .map(|(member, _)| member)
+            .filter(|&member| {
+                identity.genesis.get_member_status(member) == MemberStatus::Suspended
+            });
         Self {
             collector: OnceLock::new(),
             voters: identity.committee.get_voters().iter().collect(),
+            suspended_members: suspended_members.collect(),
             own_member: identity.member,
             is_unmarked,
             constant_fields: Readiness {
@@ -68,13 +75,14 @@ impl ReadinessReader {
         let mut cache = self.cache.lock();
         cache.take_if(|(created_at, _)| created_at.elapsed() > CACHE_LIFETIME);
         let (_, readiness) = cache.get_or_insert_with(|| {
-            let readiness = self.derive_readiness(&collector.diagnose_memory());
+            let readiness = self.derive_readiness(&collector);
             (Instant::now(), readiness)
         });
         readiness.clone()
     }
 
-    fn derive_readiness(&self, report: &StatusReport) -> Readiness {
+    fn derive_readiness(&self, collector: &StatusCollector) -> Readiness {
+        let report = &collector.diagnose_memory();
         let faults = (report.control.as_ref())
             .map(|control| control.storage_faults)
             .unwrap_or_default();
@@ -85,7 +93,21 @@ impl ReadinessReader {
         let links = (self.voters.iter().enumerate())
             .filter(|&(_, &voter)| Some(voter) != self.own_member)
             .filter(|&(index, _)| report.control.is_some() || is_upstream(&report.members[index]))
-            .map(|(index, &voter)| describe_link(report, index, voter));
+            .map(|(index, &voter)| (voter, describe_link(report, index, voter)));
+        let suspended_links = (self.suspended_members.iter())
+            .filter(|&&member| self.own_member.is_some_and(|own| own != member))
+            .map(|&member| (member, describe_suspended_link(collector, member)));
+        let links = links.chain(suspended_links).map(|(member, mut link)| {
+            match collector.control_probe.get_result(member) {
+                Some(ProbeResult::Unreachable) => link.lacks_control = true,
+                Some(ProbeResult::Reachable { round_trip }) => {
+                    link.delay_ms = round_trip.as_micros().div_ceil(2_000) as u64;
+                    link.is_late = link.delay_ms > report.delta_ms;
+                }
+                None => {}
+            }
+            link
+        });
         Readiness {
             blocking_findings: (codes.filter(|&code| is_blocking_finding(code)))
                 .map(|code| code.to_string())
@@ -125,6 +147,7 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         ToleranceExceeded | ToleranceLow | Equivocation | DuplicateKey | ValidatorStall
         | ValidatorStorage | LeaderChurn | LaneStuck | LaneFork => false,
         // The node votes and certifies despite these, and a change of a quota may be their remedy.
+        // `lacks_disk_space` has the case in which it refuses every payment until an operator acts.
         PaymentsNotOrdered | LogDatedAhead | SlowBulk | BulkBackoff | DiskUnreadable
         | DiskSpace | IndexRepaired | IdFilterMemory | QueueOverflow | ApiFull | ClientsRefused
         | CredentialExpiry => false,
@@ -150,6 +173,17 @@ fn describe_link(report: &StatusReport, index: usize, voter: ValidatorIndex) -> 
         }
     }
     link
+}
+
+/// Describes the bulk link to the suspended `member`, which a [`StatusReport`] does not list.
+fn describe_suspended_link(collector: &StatusCollector, member: ValidatorIndex) -> MemberLink {
+    let bulk_link = collector.get_bulk_link(member);
+    MemberLink {
+        member: member.0.into(),
+        lacks_bulk: !bulk_link.is_connected,
+        clock_offset_ms: bulk_link.clock_offset_ms.map(i64::unsigned_abs),
+        ..MemberLink::default()
+    }
 }
 
 /// Returns the median of the recent seconds' greatest delays, which a single stall does not affect.

@@ -27,12 +27,13 @@ fn forward_with_delay(mut source: TcpStream, mut destination: TcpStream) {
             thread::sleep(due_at.saturating_duration_since(Instant::now()));
             destination.write_all(&bytes)
         });
+        thread::sleep(LINK_DELAY);
         _ = destination.shutdown(Shutdown::Both);
     });
 }
 
 /// Returns an address whose connections reach `target` with [`LINK_DELAY`] in each direction.
-fn start_delay_proxy(target: SocketAddr) -> SocketAddr {
+pub(super) fn start_delay_proxy(target: SocketAddr) -> SocketAddr {
     let listener = TcpListener::bind(("127.0.0.1", reserve_ports(1))).unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {

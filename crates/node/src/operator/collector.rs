@@ -15,6 +15,7 @@ use vatrena_types::{Committee, Genesis, Height, MemberStatus, PublicKey, Validat
 
 use super::{
     archive_check::ArchiveCheck,
+    control_probe::ControlProbe,
     diagnosis::diagnose_status,
     disk_reader::DiskReader,
     log_recovery::LogRecovery,
@@ -86,6 +87,7 @@ pub(crate) struct StatusCollector {
     archive_check: ArchiveCheck,
     disk_reader: DiskReader,
     port_probe: PortProbe,
+    pub control_probe: ControlProbe,
 }
 
 impl StatusCollector {
@@ -93,6 +95,7 @@ impl StatusCollector {
         Ok(Self {
             archive_check: ArchiveCheck::start_thread(context.directory.list_log_directories())?,
             disk_reader: DiskReader::start_thread(Arc::downgrade(&context))?,
+            control_probe: ControlProbe::new(&context),
             context,
             started_at: Instant::now(),
             trends: Mutex::default(),
@@ -136,6 +139,12 @@ impl StatusCollector {
         let mut report = self.sample_status();
         diagnose_status(&mut report);
         report
+    }
+
+    /// Returns the state of the bulk connection to the node of `member`, which may be suspended.
+    pub fn get_bulk_link(&self, member: ValidatorIndex) -> BulkLinkStatus {
+        let links = self.context.status.bulk_links.lock();
+        links.get(usize::from(member)).cloned().unwrap_or_default()
     }
 
     /// Copies what the other threads have published, and advances the trends.

@@ -5,6 +5,7 @@
 
 mod archive_check;
 mod collector;
+mod control_probe;
 mod diagnosis;
 mod disk_reader;
 mod finding;
@@ -29,6 +30,7 @@ use axum::{
 use tokio::time::MissedTickBehavior;
 
 pub(crate) use self::collector::{OperatorContext, StatusCollector};
+pub(crate) use self::control_probe::ProbeResult;
 use self::trends::SAMPLE_INTERVAL;
 pub use self::{
     diagnosis::format_milliseconds,
@@ -65,6 +67,7 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<Weak<Status
                     () = server::serve_connections(listener, build_router(collector.clone()), &link_budget) => {}
                     () = sample_periodically(&collector) => {}
                     () = collector.probe_silent_peers() => {}
+                    () = collector.control_probe.run_probes() => {}
                     () = supervisor.wait_for_stop() => {}
                 }
                 Ok(())

@@ -335,7 +335,7 @@ class GetStatusResponse(_message.Message):
     def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ..., readiness: _Optional[_Union[Readiness, _Mapping]] = ...) -> None: ...
 
 class Readiness(_message.Message):
-    __slots__ = ("has_complete_log", "has_lost_data", "is_caught_up", "blocking_findings", "lacks_key", "has_blocked_storage", "links", "min_delta_ms", "min_clock_skew_ms", "has_unreadable_blocks")
+    __slots__ = ("has_complete_log", "has_lost_data", "is_caught_up", "blocking_findings", "lacks_key", "has_blocked_storage", "links", "min_delta_ms", "min_clock_skew_ms", "has_unreadable_blocks", "lacks_disk_space")
     HAS_COMPLETE_LOG_FIELD_NUMBER: _ClassVar[int]
     HAS_LOST_DATA_FIELD_NUMBER: _ClassVar[int]
     IS_CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
@@ -346,6 +346,7 @@ class Readiness(_message.Message):
     MIN_DELTA_MS_FIELD_NUMBER: _ClassVar[int]
     MIN_CLOCK_SKEW_MS_FIELD_NUMBER: _ClassVar[int]
     HAS_UNREADABLE_BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    LACKS_DISK_SPACE_FIELD_NUMBER: _ClassVar[int]
     has_complete_log: bool
     has_lost_data: bool
     is_caught_up: bool
@@ -356,7 +357,8 @@ class Readiness(_message.Message):
     min_delta_ms: int
     min_clock_skew_ms: int
     has_unreadable_blocks: bool
-    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., is_caught_up: _Optional[bool] = ..., blocking_findings: _Optional[_Iterable[str]] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., links: _Optional[_Iterable[_Union[MemberLink, _Mapping]]] = ..., min_delta_ms: _Optional[int] = ..., min_clock_skew_ms: _Optional[int] = ..., has_unreadable_blocks: _Optional[bool] = ...) -> None: ...
+    lacks_disk_space: bool
+    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., is_caught_up: _Optional[bool] = ..., blocking_findings: _Optional[_Iterable[str]] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., links: _Optional[_Iterable[_Union[MemberLink, _Mapping]]] = ..., min_delta_ms: _Optional[int] = ..., min_clock_skew_ms: _Optional[int] = ..., has_unreadable_blocks: _Optional[bool] = ..., lacks_disk_space: _Optional[bool] = ...) -> None: ...
 
 class MemberLink(_message.Message):
     __slots__ = ("member", "lacks_control", "lacks_bulk", "is_late", "delay_ms", "clock_offset_ms")

@@ -2,6 +2,7 @@
 //!
 //! The reports are not proven, so this foresees halts among correct validators only. A report
 //! can exclude only its own sender from a quorum, so a minority cannot prevent its removal.
+//! The exception is [`check_disk_space`], which the submitter can therefore skip.
 
 use std::collections::BTreeMap;
 
@@ -9,10 +10,10 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use vatrena_client::{
     Credential,
-    proto::{GetStatusRequest, GetStatusResponse, MemberLink, Readiness},
+    proto::{GetStatusRequest, GetStatusResponse, MemberLink, Readiness, RefusalCause},
     transport::Endpoint,
 };
-use vatrena_types::{AccountId, ParameterName, Parameters, Validator, ValidatorIndex};
+use vatrena_types::{AccountId, Genesis, ParameterName, Parameters, Validator, ValidatorIndex};
 
 use super::Proposal;
 use crate::session::Session;
@@ -21,7 +22,11 @@ use crate::session::Session;
 type Statuses = BTreeMap<AccountId, GetStatusResponse>;
 
 /// Fails if the reports of the validators show that the change would stop the network.
-pub(super) async fn check_readiness(session: &Session, proposal: &Proposal) -> Result<()> {
+pub(super) async fn check_readiness(
+    session: &Session,
+    proposal: &Proposal,
+    allows_full_disks: bool,
+) -> Result<()> {
     let Proposal { current, next, .. } = proposal;
     let credential = session.get_reader().get_group().get_credential();
     let validators = ValidatorIndex::enumerate(&current.validators)
@@ -32,7 +37,58 @@ pub(super) async fn check_readiness(session: &Session, proposal: &Proposal) -> R
         Some((validator.name, result.ok()?.ok()?))
     });
     let statuses: Statuses = join_all(requests).await.into_iter().flatten().collect();
-    check_statuses(proposal, statuses)
+    check_statuses(proposal, statuses.clone())?;
+    if !allows_full_disks {
+        check_disk_space(proposal, &statuses)?;
+    }
+    Ok(())
+}
+
+/// Fails if a ready validator has disk space for payments, and none of the next committee has.
+fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
+    let accepts_payments = |name: &AccountId| {
+        let status = statuses.get(name);
+        // A version before 0.5.0 reports a full disk only as this refusal.
+        let lacks_disk_space = status.is_some_and(|status| match &status.readiness {
+            Some(readiness) => readiness.lacks_disk_space,
+            None => (status.refusal.as_ref())
+                .is_some_and(|refusal| refusal.cause() == RefusalCause::Overloaded),
+        });
+        find_defect(status).is_none() && !lacks_disk_space
+    };
+    let [names, next_names] = [&proposal.current, &proposal.next].map(|genesis| {
+        let names = genesis.iter_active_members().map(|(_, entry)| &entry.name);
+        Vec::from_iter(
+            names
+                .filter(|name| accepts_payments(name))
+                .map(AccountId::as_str),
+        )
+    });
+    ensure!(
+        names.is_empty() || !next_names.is_empty(),
+        "the change leaves no validator that accepts payments: of the ready validators, only these \
+         report disk space for them: {}; free space on another one, or submit with \
+         --allow-full-disks; nothing was sent",
+        names.join(", ")
+    );
+    Ok(())
+}
+
+/// Discards the failed probes of each suspended node of a version before 0.5.0, which does not listen
+/// on its control port.
+fn discard_unanswerable_probes(current: &Genesis, statuses: &mut Statuses) {
+    for (member, Validator { name, .. }) in ValidatorIndex::enumerate(&current.validators) {
+        if !current.is_active_member(member)
+            && (statuses.get(name)).is_some_and(|status| status.readiness.is_none())
+        {
+            (statuses
+                .values_mut()
+                .flat_map(|status| &mut status.readiness))
+            .flat_map(|readiness| &mut readiness.links)
+            .filter(|link| link.member == u32::from(member.0))
+            .for_each(|link| link.lacks_control = false);
+        }
+    }
 }
 
 fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
@@ -50,6 +106,7 @@ fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
         }
         statuses.retain(|_, status| status.readiness.is_some());
     }
+    discard_unanswerable_probes(current, &mut statuses);
     let next_quorum = next.iter_active_members().count() / 2 + 1;
     let unchanged = current.iter_unchanged_members(next, change);
     let bounds = Some(&next.parameters);

@@ -58,6 +58,12 @@ impl Fixture {
 
     /// Checks the change that removes `member`, and has `other_actions`.
     fn check_removal(&self, member: usize, other_actions: &[ChangeAction]) -> Result<()> {
+        let proposal = self.propose_removal(member, other_actions);
+        check_statuses(&proposal, self.statuses.clone())?;
+        check_disk_space(&proposal, &self.statuses)
+    }
+
+    fn propose_removal(&self, member: usize, other_actions: &[ChangeAction]) -> Proposal {
         let current = self.network.genesis.clone();
         let removal = ChangeAction::SetStatus {
             member: current.validators[member].name,
@@ -69,8 +75,7 @@ impl Fixture {
             expires_at_ms: u64::MAX,
             actions: [&[removal], other_actions].concat(),
         };
-        let proposal = Proposal::new(change, current).unwrap();
-        check_statuses(&proposal, self.statuses.clone())
+        Proposal::new(change, current).unwrap()
     }
 }
 
@@ -151,4 +156,36 @@ fn byzantine_validator_cannot_prevent_its_removal() {
     fixture.get_status(2).readiness = None;
     fixture.check_removal(2, &protect_names).unwrap();
     assert_refused(fixture.check_removal(0, &protect_names), "before 0.5.0");
+}
+
+#[test]
+fn full_disks_prevent_only_the_removal_of_the_last_ready_validator_with_space() {
+    let mut fixture = Fixture::new(4);
+    (0..2).for_each(|member| fixture.get_readiness(member).lacks_disk_space = true);
+    fixture.check_removal(3, &[]).unwrap();
+    fixture.get_readiness(2).lacks_disk_space = true;
+    assert_refused(fixture.check_removal(3, &[]), "space for them: member-3;");
+    fixture.check_removal(0, &[]).unwrap();
+    fixture.get_readiness(3).lacks_disk_space = true;
+    fixture.check_removal(3, &[]).unwrap();
+}
+
+#[test]
+fn failed_probes_of_a_suspended_node_count_only_if_its_version_answers_probes() {
+    let mut fixture = Fixture::new(3);
+    fixture.edit_links(1, 2, |link| link.lacks_control = true);
+    let suspension = ChangeAction::SetStatus {
+        member: fixture.network.genesis.validators[1].name,
+        status: MemberStatus::Suspended,
+    };
+    let genesis = fixture.propose_removal(0, &[suspension]).next;
+    let count_failures = |mut statuses: Statuses| {
+        discard_unanswerable_probes(&genesis, &mut statuses);
+        let readiness = statuses[&genesis.validators[2].name].readiness.as_ref();
+        let links = readiness.unwrap().links.iter();
+        links.filter(|link| link.lacks_control).count()
+    };
+    assert_eq!(count_failures(fixture.statuses.clone()), 1);
+    fixture.get_status(1).readiness = None;
+    assert_eq!(count_failures(fixture.statuses.clone()), 0);
 }
