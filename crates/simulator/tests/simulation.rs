@@ -506,3 +506,9 @@ fn seeds_with_corrected_clocks_and_split_elections_pass() {
         run_passing_scenario(&Scenario::generate(seed));
     }
 }
+
+/// The last host is in a stall of 60 s when all lose power.
+#[test]
+fn all_hosts_return_in_time_from_a_power_loss_during_a_stall() {
+    run_passing_scenario(&Scenario::generate(910_004_416));
+}

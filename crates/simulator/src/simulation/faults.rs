@@ -531,6 +531,10 @@ impl World {
     /// All return before `startup_timeout`, except that `late_host` may not if f allows it.
     fn cut_all_power(&mut self, late_host: HostIndex) {
         let has_late_host = self.is_within_fault_limit(late_host);
+        // A stall defers the restarts, so it must end before the first one is scheduled.
+        for host in self.honest.iter().map(usize::from) {
+            self.hosts[host].stall = Default::default();
+        }
         for host in self.honest.iter().map(usize::from) {
             let mut delay = self.draw_common_restart_delay();
             if host == late_host && has_late_host {
