@@ -1,6 +1,8 @@
 """A payment with two ids is rejected only once both are used."""
 
+import functools
 import uuid
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,7 @@ from vatrena import (
     ExpiredError,
     IdUsedError,
     Outcome,
+    OutcomeUnknownError,
     Pay,
     PaymentDetails,
     SecretKey,
@@ -104,5 +107,67 @@ def test_cancellation_returns_the_receipt_of_an_attempt_with_the_other_id(
             client.cancel_transaction(key, attempts[cancelled_index])
         settlement = client.submit_until_final(attempts[1 - cancelled_index])
         assert settlement.is_settled
-        receipt = client.cancel_transaction(key, attempts[2]).receipt
-        assert receipt.transaction.id == settlement.receipt.transaction.id
+        result = client.cancel_transaction(key, attempts[2])
+        assert (result.outcome, result.is_repeated) == (Outcome.SETTLED, True)
+        assert result.receipt.transaction.id == settlement.receipt.transaction.id
+
+
+@pytest.mark.parametrize("settled_index", [0, 1])
+def test_cancellation_reserves_the_id_that_a_settled_attempt_lacks(
+    devnet: Path, settled_index: int
+) -> None:
+    key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()
+    with Client(devnet / "genesis.toml") as client:
+        attempts = [sign_attempt(client, key, item) for item in details]
+        assert client.submit_until_final(attempts[settled_index]).is_settled
+        for _ in range(2):
+            assert client.cancel_transaction(key, attempts[2]).is_settled
+        delayed_attempt = attempts[1 - settled_index]
+        assert client.submit_until_final(delayed_attempt).receipt.transaction != delayed_attempt
+        assert client.cancel_transaction(key, delayed_attempt).is_settled
+
+
+def test_cancellation_is_unknown_after_an_equal_transfer_with_other_details(devnet: Path) -> None:
+    key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()[1]
+    with Client(devnet / "genesis.toml") as client:
+        assert send_payment(client, key, details=details) is Outcome.SETTLED
+        attempt = sign_attempt(client, key, replace(details, debtor_name="Alice"))
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            client.cancel_transaction(key, attempt)
+
+
+@pytest.mark.parametrize("settled_index", [0, 1])
+def test_cancellation_of_an_added_id_does_not_hide_the_settled_payment(
+    devnet: Path, settled_index: int
+) -> None:
+    key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()
+    with Client(devnet / "genesis.toml") as client:
+        assert send_payment(client, key, details=details[settled_index]) is Outcome.SETTLED
+        assert send_payment(client, key, details=details[2], amount="2") is Outcome.ID_USED
+        balance = client.get_balance("bob")
+        for _ in range(2):
+            assert send_payment(client, key, details=details[2]) is Outcome.SETTLED
+        with pytest.raises(OutcomeUnknownError):
+            send_payment(client, key, details=details[1 - settled_index])
+        assert client.get_balance("bob") == balance
+
+
+def test_submit_scope_resolves_an_added_id(binary: str, tmp_path: Path) -> None:
+    with run_devnet(binary, tmp_path, 1):
+        run_command(binary, tmp_path, "credential issue gateway --scope submit")
+    require_credentials(tmp_path)
+    key = SecretKey.load_file(tmp_path / "keys/alice.key")
+    with (
+        run_devnet(binary, tmp_path, 1),
+        Client(tmp_path / "genesis.toml", credential=tmp_path / "gateway.pem") as client,
+    ):
+        for settled_index in 0, 1:
+            details = create_details()
+            pay = functools.partial(
+                client.send_payment, key, payer="alice", payee="bob", amount="1", currency="EUR"
+            )
+            first = pay(details=details[settled_index])
+            for index in 2, 2, 1 - settled_index:
+                result = pay(details=details[index])
+                assert result.is_settled
+                assert result.receipt.transaction.id == first.receipt.transaction.id

@@ -66,6 +66,12 @@ pub fn parse_original_id(transaction: &Transaction) -> Option<PaymentId> {
         .filter(|_| is_reservation)
 }
 
+/// Only the payer can add an id, and a later use of a forgotten id is not the original.
+fn is_original_receipt(original: &SettlementReceipt, reservation: &SettlementReceipt) -> bool {
+    original.transaction.get_body().payer == reservation.transaction.get_body().payer
+        && original.proof.header.height < reservation.proof.header.height
+}
+
 /// Returns whether a command accepts `id` for a new payment.
 fn is_payable_id(id: &PaymentId) -> bool {
     match id {
@@ -149,12 +155,27 @@ impl Session {
             Err(error) if error.is_access_denied() => None,
             result => result?,
         };
-        // Only the payer can add an id, and a later use of a forgotten id is not the original.
-        let original = settled.map(|settled| settled.receipt).filter(|original| {
-            original.transaction.get_body().payer == reservation.get_body().payer
-                && original.proof.header.height < receipt.proof.header.height
-        });
+        let original = (settled.map(|settled| settled.receipt))
+            .filter(|original| is_original_receipt(original, &receipt));
         Ok(original.unwrap_or(receipt))
+    }
+
+    /// Returns the receipt of the original payment, if `receipt` is that of an id which the payer of
+    /// `repetition` has added to it. That payer's `key` authorizes the lookup for the scope `submit`.
+    pub async fn find_original_as_payer(
+        &self,
+        repetition: Instruction<'_>,
+        receipt: &SettlementReceipt,
+        key: &SigningKey,
+    ) -> Result<Option<SettlementReceipt>> {
+        let reservation = &receipt.transaction;
+        let is_own_added_id = reservation.get_remittance() == ADDED_ID_KIND
+            && reservation.get_body().payer == repetition.payer;
+        let Some(id) = parse_original_id(reservation).filter(|_| is_own_added_id) else {
+            return Ok(None);
+        };
+        let original = (self.find_id_state(repetition, id, key).await?).into_receipt();
+        Ok(original.filter(|original| is_original_receipt(original, receipt)))
     }
 
     /// Reserves `added_ids` of `repetition`. With `is_confirmed`, it is known to be the original payment, so

@@ -286,6 +286,13 @@ async fn decide_ids(
     resolution: &mut Resolution,
     key: &SigningKey,
 ) -> Result<Option<String>> {
+    if let Resolution::SequenceUsed(receipt) = resolution
+        && let Some(original) = (session.find_original_as_payer(instruction, receipt, key)).await?
+        && let repeated @ Resolution::Repeated(_) = instruction.classify_receipt(original, false)
+    {
+        *resolution = repeated;
+    }
+    (session.skip_cancelled_id(instruction, resolution, key)).await?;
     let cause = reconcile_ids(session, instruction, resolution, key).await?;
     if cause.is_some() || instruction.list_undecided_ids(resolution).is_empty() {
         return Ok(cause);

@@ -62,6 +62,27 @@ impl Instruction<'_> {
 }
 
 impl Session {
+    /// If `resolution` is the payer's cancellation of one id, replaces it by a version of `payment` under the
+    /// other id. The ledger answers with the use of either id, and a cancellation states no transfer.
+    pub async fn skip_cancelled_id(
+        &self,
+        payment: Instruction<'_>,
+        resolution: &mut Resolution,
+        key: &SigningKey,
+    ) -> Result<()> {
+        if payment.classify_use(resolution) > UseKind::Cancellation {
+            return Ok(());
+        }
+        for id in payment.list_undecided_ids(resolution) {
+            if let Some(receipt) = (self.find_id_state(payment, id, key).await?).into_receipt()
+                && payment.may_be_version(&receipt.transaction, receipt.proof.outcome)
+            {
+                *resolution = payment.classify_receipt(receipt, false);
+            }
+        }
+        Ok(())
+    }
+
     /// Cancels each id that `resolution` leaves undecided, and replaces it by the use that decides `payment`.
     pub async fn cancel_undecided_ids(
         &self,

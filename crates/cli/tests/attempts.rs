@@ -327,6 +327,45 @@ fn payment_with_separately_cancelled_ids_has_expired() {
 }
 
 #[test]
+fn cancellation_of_an_added_id_does_not_hide_the_settled_payment() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    for (index, (settled_index, has_deadline)) in [(0, false), (1, false), (0, true), (1, true)]
+        .into_iter()
+        .enumerate()
+    {
+        let ids = create_id_pair(index).map(|(option, _)| option);
+        let (both_ids, added_id) = (ids.join(" "), &ids[1 - settled_index]);
+        send_payment(&devnet, &ids[settled_index]).assert_exit(0);
+        let cancelling_command = match has_deadline {
+            true => format!("{PAYMENT} {added_id} {PAST_DEADLINE}"),
+            false => format!("pay --from alice --to bob --amount 10 {both_ids}"),
+        };
+        devnet.run_command(&cancelling_command).assert_exit(3);
+        for _ in 0..2 {
+            let output = send_payment(&devnet, &both_ids).assert_exit(0);
+            assert_eq!(output.parse_json()["repeated"], true);
+        }
+        send_payment(&devnet, added_id).assert_exit(4);
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000400.00");
+}
+
+#[test]
+fn submit_scope_resolves_an_added_id() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    for settled_index in 0..2 {
+        let ids = create_id_pair(settled_index).map(|(option, _)| option);
+        let (both_ids, added_id) = (ids.join(" "), &ids[1 - settled_index]);
+        send_payment(&devnet, &ids[settled_index]).assert_exit(0);
+        for options in [&both_ids, &both_ids, added_id] {
+            let output = send_payment(&devnet, options).assert_exit(0);
+            assert_eq!(output.parse_json()["repeated"], true);
+        }
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000200.00");
+}
+
+#[test]
 fn row_with_one_cancelled_id_of_two_is_withheld() {
     const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
     let devnet = Devnet::start(1);

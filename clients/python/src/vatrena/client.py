@@ -216,11 +216,15 @@ def _is_version(submitted: Transaction, use: _ClaimUse) -> bool:
     return isinstance(use, Settlement) and may_be_version(submitted, use.receipt)
 
 
-def _rank_use(submitted: Transaction, use: _ClaimUse) -> tuple[bool, bool, bool]:
-    """The use with the greater rank of the two ids of `submitted` gives its outcome."""
-    is_undecided_id = isinstance(use, Settlement) and is_cancellation_of(
+def _is_undecided_id(submitted: Transaction, use: _ClaimUse) -> bool:
+    return isinstance(use, Settlement) and is_cancellation_of(
         use.receipt.transaction, submitted, UNDECIDED_ID_KIND
     )
+
+
+def _rank_use(submitted: Transaction, use: _ClaimUse) -> tuple[bool, bool, bool]:
+    """The use with the greater rank of the two ids of `submitted` gives its outcome."""
+    is_undecided_id = _is_undecided_id(submitted, use)
     return _is_version(submitted, use), not is_undecided_id, not _is_cancellation(submitted, use)
 
 
@@ -410,12 +414,30 @@ class Client:
                 use = settle(transaction)
         except IdUsedError as error:
             use = error
-        use = self._reconcile_ids(key, transaction, use)
+        return self._decide_ids(key, transaction, use)
+
+    def _decide_ids(self, key: SigningKey, transaction: Transaction, use: _ClaimUse) -> Settlement:
+        """Return or raise the final outcome of `transaction`, given the `use` of one claim."""
+        use = self._reconcile_ids(key, transaction, self._skip_cancelled_id(key, transaction, use))
         if _list_undecided_ids(transaction, use):
             # An attempt may have come before the cancellation.
             use = self._cancel_undecided_ids(key, transaction, use)
             use = self._reconcile_ids(key, transaction, use)
         return _check_not_cancelled(transaction, use)
+
+    def _skip_cancelled_id(
+        self, key: SigningKey, submitted: Transaction, use: _ClaimUse
+    ) -> _ClaimUse:
+        """Return a version of `submitted` under its other id, if `use` is a cancellation of one.
+
+        The ledger answers with the use of either id, and a cancellation states no transfer.
+        """
+        if _is_cancellation(submitted, use) or _is_undecided_id(submitted, use):
+            for payment_id in _list_undecided_ids(submitted, use):
+                receipt = self._find_payer_receipt(key, submitted, payment_id)
+                if receipt and may_be_version(submitted, receipt):
+                    return _create_settlement(submitted, receipt)
+        return use
 
     def _reconcile_ids(self, key: SigningKey, submitted: Transaction, use: _ClaimUse) -> _ClaimUse:
         """Return the outcome of `submitted` by all of its ids, given the `use` of one of them."""
@@ -508,7 +530,7 @@ class Client:
         self, key: SigningKey, submitted: Transaction, first: SettlementReceipt
     ) -> Settlement:
         """Return the outcome of `submitted`, which may repeat a payment that had fewer ids."""
-        receipt = self._find_original(first)
+        receipt = self._find_original_as_payer(key, submitted, self._find_original(first))
         own, original = submitted.details, receipt.transaction.details
         settlement = Settlement(Outcome.ID_USED, False, receipt)
         if own and original and (receipt is not first or not has_conflicting_ids(own, original)):
@@ -692,6 +714,21 @@ class Client:
                 return original
         return receipt
 
+    def _find_original_as_payer(
+        self, key: SigningKey, submitted: Transaction, receipt: SettlementReceipt
+    ) -> SettlementReceipt:
+        """Like `_find_original`. The payer's `key` authorizes the lookup for the scope `submit`."""
+        reservation, claim = receipt.transaction, parse_original_claim(receipt)
+        is_own = reservation.body.payer == submitted.body.payer
+        if claim and is_own and reservation.remittance == ADDED_ID_KIND:
+            with contextlib.suppress(FormatError):
+                original = self._find_payer_receipt(key, submitted, claim.id)
+                if original and is_original_receipt(original, receipt):
+                    own, other = submitted.details, original.transaction.details
+                    if own and other and not has_conflicting_ids(own, other):
+                        return original
+        return receipt
+
     def sign_operation(
         self,
         key: SigningKey,
@@ -823,14 +860,16 @@ class Client:
         """End every attempt with the sequence or the ids of `transaction`, whoever has signed it.
 
         It consumes them with a payment of zero, which the ledger rejects, and raises
-        `ExpiredError`. If an attempt has come first, it returns that one's outcome.
+        `ExpiredError`. If an attempt has come first, it returns that one's outcome, as a
+        repetition with `send_payment` does. It raises `OutcomeUnknownError` if an equal transfer
+        with other details has settled under one of the ids.
         """
         use: _ClaimUse
         try:
             use = _create_settlement(transaction, self._submit_cancellation(key, transaction))
         except IdUsedError as error:
             use = error
-        return _check_not_cancelled(transaction, self._cancel_undecided_ids(key, transaction, use))
+        return self._decide_ids(key, transaction, use)
 
     def _submit_cancellation(
         self, key: SigningKey, transaction: Transaction, remittance: bytes = CANCELLATION_REMITTANCE
