@@ -2,14 +2,17 @@
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, FromRawFd, RawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use rustix::fs::{OFlags, fcntl_getfl};
 
 /// The mode of a new file, before the umask.
 const DEFAULT_MODE: u32 = 0o666;
+/// The limit of Linux on the symbolic links in one path.
+const MAX_LINK_COUNT: usize = 40;
 
 /// Replaces the file at `path` with what `write_content` writes, atomically and durably. If it fails,
 /// the old file stays. Of concurrent writers, the last one wins.
@@ -52,14 +55,53 @@ fn open_inherited_file(path: &Path, metadata: &Metadata) -> io::Result<Option<Fi
     // A duplicate shares the offset, so the command's other output does not overwrite the content.
     for descriptor in [io::stdout().as_fd(), io::stderr().as_fd()] {
         let file = File::from(descriptor.try_clone_to_owned()?);
-        let other = file.metadata()?;
-        if (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()) {
+        if is_same_file(&file, metadata)? {
             io::stdout().flush()?;
             return Ok(Some(file));
         }
     }
-    let is_descriptor = path.starts_with("/dev/fd") || path.starts_with("/proc/self/fd");
-    (is_descriptor.then(|| File::options().append(true).open(path))).transpose()
+    let Some(descriptor) = find_descriptor(path)? else {
+        return Ok(None);
+    };
+    // `path` may name a descriptor of another process, which this one has not inherited.
+    if let Some(file) = duplicate_descriptor(descriptor)
+        && is_same_file(&file, metadata)?
+        && fcntl_getfl(&file)?.intersects(OFlags::WRONLY | OFlags::RDWR)
+    {
+        return Ok(Some(file));
+    }
+    File::options().append(true).open(path).map(Some)
+}
+
+fn is_same_file(file: &File, metadata: &Metadata) -> io::Result<bool> {
+    let other = file.metadata()?;
+    Ok((other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
+}
+
+/// Returns `N` if `path` is `/dev/fd/N` or `/proc/PID/fd/N`, or a symbolic link that leads to one.
+fn find_descriptor(path: &Path) -> io::Result<Option<RawFd>> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINK_COUNT {
+        let directory = fs::canonicalize(path.with_file_name(""))?;
+        if directory == Path::new("/dev/fd")
+            || directory.starts_with("/proc") && directory.ends_with("fd")
+        {
+            return Ok((path.file_name()).and_then(|name| name.to_str()?.parse().ok()));
+        }
+        if !path.is_symlink() {
+            break;
+        }
+        path = directory.join(fs::read_link(&path)?);
+    }
+    Ok(None)
+}
+
+/// Returns a duplicate of `descriptor`, or `None` if this process does not have it open.
+fn duplicate_descriptor(descriptor: RawFd) -> Option<File> {
+    // SAFETY: `F_DUPFD_CLOEXEC` accesses no memory, and fails for a descriptor that is not open.
+    let duplicate = unsafe { libc::fcntl(descriptor, libc::F_DUPFD_CLOEXEC, 0) };
+    // SAFETY: `duplicate` is a new descriptor that has no other owner.
+    (duplicate >= 0).then(|| unsafe { File::from_raw_fd(duplicate) })
 }
 
 #[cfg(test)]

@@ -64,3 +64,29 @@ fn report_to_standard_output_keeps_the_content_of_a_redirected_file() {
         assert!(content.contains(expected), "{content}");
     }
 }
+
+#[test]
+fn report_to_an_inherited_descriptor_shares_its_file_and_offset() {
+    let devnet = harness::Devnet::start(1);
+    devnet.write_file(
+        "rows.csv",
+        "payer,payee,amount,payment_id\nalice,bob,1,INV-1",
+    );
+    let directory = devnet.get_directory();
+    std::os::unix::fs::symlink("/dev/fd/3", directory.join("link")).unwrap();
+    let mut wrong_results = Vec::new();
+    for path in ["/dev/fd/3", "/proc/$$/fd/3", "link"] {
+        let script = format!(
+            "exec 3>log; echo before >&3; \"$0\" pay-file rows.csv --report {path}; echo after >&3"
+        );
+        let mut command = std::process::Command::new("sh");
+        command.args(["-ec", &script, env!("CARGO_BIN_EXE_vatrena")]);
+        let output = command.current_dir(directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let content = devnet.read_file("log");
+        if !(content.starts_with("before\nline,status") && content.ends_with("\nafter\n")) {
+            wrong_results.push((path, content));
+        }
+    }
+    assert_eq!(wrong_results, []);
+}
