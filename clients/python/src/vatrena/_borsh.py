@@ -17,6 +17,7 @@ import uuid
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple, TypeVar
 
+from ._arguments import check_type
 from .errors import FormatError
 
 _T = TypeVar("_T")
@@ -54,6 +55,7 @@ class Codec(NamedTuple):
 
 
 def encode_text(text: str) -> bytes:
+    check_type("text", text, str)
     try:
         return text.encode()
     except UnicodeEncodeError as error:
@@ -63,7 +65,12 @@ def encode_text(text: str) -> bytes:
 def encode_value(value: object, value_type: Any = None) -> bytes:
     """Return the canonical encoding of `value`, as `value_type` or else as its own class."""
     encoded_type: Any = value_type or type(value)
-    return _get_codec(encoded_type).write(value)
+    try:
+        return _get_codec(encoded_type).write(value)
+    except FormatError:
+        raise
+    except (AttributeError, TypeError, ValueError) as error:
+        raise FormatError(f"cannot encode {value!r}: {error}") from error
 
 
 def decode_value(value_type: type[_T], data: bytes) -> _T:

@@ -1,10 +1,10 @@
 """A gRPC channel to one validator, authenticated by its key in the genesis file."""
 
+import os
 import ssl
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
-from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import grpc
@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.serialization import (
 )
 from google.protobuf.message import Message
 
+from ._arguments import convert_file_errors
 from ._borsh import AccountName, Reader
 from .crypto import is_signed_by
 from .errors import FormatError, VerificationError
@@ -32,9 +33,9 @@ _MAX_FEED_PAGE_BYTES = 9 << 20
 _Response = TypeVar("_Response", bound=Message)
 
 
-def load_credential(path: Path) -> bytes:
+def load_credential(path: str | os.PathLike[str]) -> bytes:
     """Return the content of a credential file. gRPC would report a bad one only in its log."""
-    with path.open("rb") as file:
+    with convert_file_errors(path) as file_path, file_path.open("rb") as file:
         content = file.read(_MAX_CREDENTIAL_BYTES)
     try:
         certificate = x509.load_pem_x509_certificate(content)

@@ -5,6 +5,7 @@ import unicodedata
 import uuid
 from dataclasses import replace
 
+from ._arguments import check_type
 from .errors import FormatError
 from .transaction import (
     Issue,
@@ -58,6 +59,7 @@ def _is_valid_iban(iban: str) -> bool:
 
 def normalize_account(name: str) -> str:
     """Return `name`, or the electronic form of an IBAN. A leading `=` takes the rest as it is."""
+    check_type("account name", name, str)
     name = _normalize_text(name)
     compact = "".join(character for character in name if character not in _WHITESPACE)
     if not _IBAN_SHAPE.fullmatch(compact):
@@ -82,6 +84,7 @@ def normalize_operation(operation: Operation) -> Operation:
 
 
 def normalize_reference(reference: str) -> str:
+    check_type("reference", reference, str)
     reference = _normalize_text(reference)
     if _INVISIBLE_CHARACTER.search(reference):
         raise FormatError(f"invalid reference {reference!r}: it has an invisible character")
@@ -95,6 +98,7 @@ def check_uetr(uetr: object) -> None:
 
 def list_payment_ids(payment_id: uuid.UUID | str) -> list[uuid.UUID | str]:
     """Return the ids that `payment_id` may denote: text may be a UETR, or a reference."""
+    check_type("payment_id", payment_id, uuid.UUID | str)
     if isinstance(payment_id, uuid.UUID):
         return [payment_id]
     ids: list[uuid.UUID | str] = list(dict.fromkeys([payment_id, _normalize_text(payment_id)]))

@@ -15,7 +15,6 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime
 from decimal import Decimal
-from pathlib import Path
 from typing import Self, TypeVar
 
 import grpc
@@ -37,6 +36,7 @@ from ._added_ids import (
     may_be_version,
     parse_original_claim,
 )
+from ._arguments import check_duration, check_key, check_type
 from ._borsh import U64, AccountName, Reference, decode_value, encode_text, encode_value
 from ._cancellation import (
     CANCELLATION_REMITTANCE,
@@ -300,6 +300,9 @@ class Client:
         max_answer_age_s: float | None = None,
         preferred_validator: str | None = None,
     ) -> None:
+        check_duration("timeout_s", timeout_s)
+        check_duration("max_answer_age_s", max_answer_age_s or 0)
+        encode_value(high_water_mark, U64)
         self.genesis = genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis)
         self.timeout_s = timeout_s
         self.high_water_mark = high_water_mark
@@ -309,7 +312,7 @@ class Client:
         self._queue = collections.deque[int]()
         if preferred_validator is not None:
             self._queue.append(self.genesis.get_validator_index(preferred_validator))
-        self._credential = None if credential is None else load_credential(Path(credential))
+        self._credential = None if credential is None else load_credential(credential)
         # The validators that have denied access to the current call, in the current epoch.
         self._denials: set[int] = set()
         self._connections: dict[int, Connection] = {}
@@ -377,6 +380,7 @@ class Client:
 
         A network that forgets ids requires a `business_date` with them. A repetition must keep it.
         """
+        check_type("details", details, PaymentDetails | None)
         if (sequence is None) != bool(details and details.list_claims()):
             raise FormatError("expected either a sequence, or details with a UETR or a reference")
         if all(entry.code != currency for entry in self.genesis.currencies):
@@ -746,6 +750,12 @@ class Client:
 
         The default is the timeout plus 60 s. With a UETR or a reference, `sequence` must be 0.
         """
+        check_key(key)
+        check_type("remittance", remittance, bytes | bytearray | memoryview)
+        check_duration("validity_s", 0 if validity_s is None else validity_s)
+        check_type("deadline", deadline, datetime | None)
+        check_type("details", details, PaymentDetails | None)
+        check_type("business_date", business_date, date | None)
         if sequence != 0 and details and details.list_claims():
             raise FormatError(
                 f"sequence is {sequence}, expected 0: a payment with a UETR or a reference "
@@ -797,6 +807,9 @@ class Client:
         Unless all have an outcome, it raises an `OutcomeUnknownError` whose `results` has the
         settlement or the error of each one. Submitting all of them again is safe.
         """
+        check_type("transactions", transactions, Sequence)
+        for transaction in transactions:
+            check_type("an element of transactions", transaction, Transaction)
         results: list[Settlement | VatrenaError] = []
         for start in range(0, len(transactions), _MAX_TRANSACTIONS_IN_FLIGHT):
             results += self._settle_group(transactions[start : start + _MAX_TRANSACTIONS_IN_FLIGHT])
@@ -822,6 +835,7 @@ class Client:
         `OutcomeUnknownError` only if the network finalizes no block within the timeout after the
         expiry, or if it may have forgotten the claim.
         """
+        check_type("transaction", transaction, Transaction)
         body, claim = transaction.body, transaction.list_claims()[0]
         while (started_at_s := time.time()) * 1000 < body.expires_at_ms:
             (result,) = self._settle_group([transaction])
@@ -864,6 +878,8 @@ class Client:
         repetition with `send_payment` does. It raises `OutcomeUnknownError` if an equal transfer
         with other details has settled under one of the ids.
         """
+        check_key(key)
+        check_type("transaction", transaction, Transaction)
         use: _ClaimUse
         try:
             use = _create_settlement(transaction, self._submit_cancellation(key, transaction))
@@ -1092,6 +1108,7 @@ class Client:
         about one empty page per second while there are none. After an `UnavailableError`, call it
         again with the `next_cursor` of the last page.
         """
+        check_type("cursor", cursor, FeedCursor | None)
         subject: MemberSubject | AccountSubject
         if member is not None and account is None:
             subject = MemberSubject(self._find_member_index(member))
@@ -1138,6 +1155,7 @@ class Client:
 
         After an `UnavailableError`, call it again with the height that comes next.
         """
+        encode_value(from_height, U64)
         content = ledger_pb2.LOG_CONTENT_OUTCOMES
         return self._follow_stream(from_height, content, verify_blocks, set())
 
@@ -1146,6 +1164,7 @@ class Client:
 
         No proof shows that a validator sends all of them, so this merges the streams of a quorum.
         """
+        encode_value(from_height, U64)
         content = ledger_pb2.LOG_CONTENT_SETTLEMENTS
         while True:
             epoch, occupied = self.genesis.epoch, set[int]()

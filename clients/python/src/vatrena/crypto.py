@@ -2,11 +2,11 @@
 
 import hashlib
 import os
-from pathlib import Path
 from typing import Protocol, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from ._arguments import convert_file_errors
 from ._zip215 import is_valid_signature
 from .errors import FormatError
 
@@ -41,14 +41,19 @@ class SecretKey:
 
     def __init__(self, seed: bytes) -> None:
         """Expand `seed`, the 32-byte private key of RFC 8032."""
-        self._private_key = Ed25519PrivateKey.from_private_bytes(seed)
+        try:
+            self._private_key = Ed25519PrivateKey.from_private_bytes(seed)
+        except (TypeError, ValueError):
+            raise FormatError("invalid seed: expected 32 bytes") from None
         self.public_key: bytes = self._private_key.public_key().public_bytes_raw()
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> Self:
         """Read a key file that the `vatrena` command wrote."""
+        with convert_file_errors(path) as file_path:
+            content = file_path.read_bytes()
         try:
-            _, digits = Path(path).read_text(encoding="ascii").split(_KEY_FILE_PREFIX)
+            _, digits = content.decode("ascii").split(_KEY_FILE_PREFIX)
             return cls(bytes.fromhex(digits))
         except ValueError:
             raise FormatError(

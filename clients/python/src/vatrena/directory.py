@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from ._arguments import check_type
 from ._borsh import U32, U64, AccountName, AccountPrefix, Bytes32, RoutingId
 
 DEFAULT_MAX_ACCOUNTS = 100_000
@@ -9,6 +10,7 @@ DEFAULT_MAX_ACCOUNTS = 100_000
 
 def normalize_routing_id(text: str) -> str:
     """Return the canonical form: uppercase, no spaces, and a head office's BIC without `XXX`."""
+    check_type("routing id", text, str)
     text = text.strip().replace(" ", "").upper()
     is_bic = len(text) == 11 and text[4:6].isalpha()
     return text.removesuffix("XXX") if is_bic else text

@@ -6,9 +6,9 @@ import re
 import tomllib
 from dataclasses import dataclass, field
 from decimal import Decimal
-from pathlib import Path
 from typing import Any, Self
 
+from ._arguments import convert_file_errors
 from ._borsh import U8, U16, U32, U64, AccountName, Bytes32, CurrencyCode, String, encode_value
 from .crypto import hash_message
 from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize_routing_id
@@ -109,7 +109,9 @@ class Genesis(_LeadingFields):
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
-        return cls.parse_toml(Path(path).read_text(encoding="utf-8"))
+        with convert_file_errors(path) as file_path:
+            text = file_path.read_text(encoding="utf-8")
+        return cls.parse_toml(text)
 
     @classmethod
     def parse_toml(cls, text: str) -> "Genesis":

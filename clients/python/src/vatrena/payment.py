@@ -4,6 +4,7 @@ import uuid
 from collections.abc import Iterable
 from dataclasses import dataclass, fields
 
+from ._arguments import check_type
 from ._borsh import U16, Reference, RoutingId, String, Uetr
 from .directory import normalize_routing_id
 
@@ -55,8 +56,10 @@ class PaymentDetails:
 
     def __post_init__(self) -> None:
         # A list is encoded like a tuple, but is not equal to the tuple in its decoded receipt.
-        if isinstance(self.attributes, Iterable):
-            object.__setattr__(self, "attributes", tuple(self.attributes))
+        check_type("attributes", self.attributes, Iterable)
+        object.__setattr__(self, "attributes", tuple(self.attributes))
+        for attribute in self.attributes:
+            check_type("an element of attributes", attribute, Attribute)
         for name in ("debtor_agent", "creditor_agent"):
             if (agent := getattr(self, name)) is not None:
                 object.__setattr__(self, name, normalize_routing_id(agent))

@@ -4,6 +4,7 @@ import enum
 import itertools
 from dataclasses import dataclass
 
+from ._arguments import check_type
 from ._borsh import decode_value, encode_value
 from .block import BatchHeader, BlockSummary, LaneEntry
 from .certificate import (
@@ -153,6 +154,8 @@ def encode_receipt_file(receipt: Receipt, genesis: Genesis | None = None) -> byt
 
 def verify_receipt_file(content: bytes, genesis: Genesis) -> Receipt:
     """Decode and verify the content of a receipt file."""
+    check_type("content", content, bytes | bytearray)
+    check_type("genesis", genesis, Genesis)
     if content.startswith(_CHANGES_FILE_PREFIX):
         file = decode_value(_ReceiptFileWithChanges, content.removeprefix(_CHANGES_FILE_PREFIX))
         receipt, genesis = file.receipt, apply_changes(genesis, map(encode_value, file.changes))

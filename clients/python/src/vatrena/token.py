@@ -4,11 +4,11 @@ import getpass
 import os
 import threading
 import tomllib
-from pathlib import Path
 from typing import Self, cast
 
 import pkcs11
 
+from ._arguments import convert_file_errors
 from .crypto import frame_message, is_signed_by
 from .errors import FormatError, VatrenaError
 
@@ -23,17 +23,18 @@ class TokenError(VatrenaError):
     """The token refused a login or a signature, or lacks the key."""
 
 
-def _read_private_file(path: Path) -> str:
-    mode = path.stat().st_mode & 0o777
-    if mode & 0o077:
-        raise FormatError(f"{path} has mode {mode:o}, expected 600")
-    return path.read_text(encoding="utf-8")
+def _read_private_file(path: str | os.PathLike[str]) -> str:
+    with convert_file_errors(path) as file_path:
+        mode = file_path.stat().st_mode & 0o777
+        if mode & 0o077:
+            raise FormatError(f"{path} has mode {mode:o}, expected 600")
+        return file_path.read_text(encoding="utf-8")
 
 
 def _read_pin(label: str, pin_file: str | None) -> str:
     if pin_file is None:
         return getpass.getpass(f"PIN of token {label!r}: ")
-    return _read_private_file(Path(pin_file)).rstrip("\r\n")
+    return _read_private_file(pin_file).rstrip("\r\n")
 
 
 class TokenKey:
@@ -49,7 +50,7 @@ class TokenKey:
 
         Without `pin`, the PIN is read from the token's `pin_file`, or else from the terminal.
         """
-        text = _read_private_file(Path(path))
+        text = _read_private_file(path)
         if not text.startswith(_REFERENCE_HEADER):
             raise FormatError(f"key file {path} must start with {_REFERENCE_HEADER!r}")
         try:
