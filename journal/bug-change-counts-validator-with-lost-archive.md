@@ -8,6 +8,7 @@
 
 **Fix.** A node reports `has_unreadable_blocks` while an index names a missing segment, the scan has an unrepaired batch or header, or its archive is unavailable. Such a node does not count toward the next quorum if the change removes, suspends or replaces a running validator that reports no such loss.
 It counts in any other change: the check has no override, and a record that no node has would otherwise prevent every change for good.
+[A later fix](bug-change-removes-holders-with-unmounted-archive.md) ignores the leaving node's report, and adds an override.
 
 **Tests.** `change_that_leaves_only_a_validator_with_a_lost_segment_is_refused` in `crates/cli/tests/change_guards/backfill.rs`, and `unreadable_blocks_prevent_only_the_removal_of_a_node_that_may_have_them`.
 

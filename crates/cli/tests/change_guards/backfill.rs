@@ -64,6 +64,9 @@ fn change_that_leaves_only_a_validator_with_a_lost_segment_is_refused() {
             .stderr
             .contains("member-0 cannot read a part of its log")
     });
+    // The damaged validator also reports a full disk.
+    let submit = format!("{submit} --allow-unreadable-blocks --allow-full-disks");
+    submit_change(&cluster.get_path(""), &submit).assert_exit(0);
 }
 
 #[test]

@@ -2,18 +2,22 @@
 //!
 //! The reports are not proven, so this foresees halts among correct validators only. A report
 //! can exclude only its own sender from a quorum, so a minority cannot prevent its removal.
-//! The exception is [`check_disk_space`], which the submitter can therefore skip.
+//! The exception is [`check_disk_space`], which the submitter can therefore skip. It can also skip
+//! [`check_log_retention`], since no report shows that damage is beyond repair.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use vatrena_client::{
     Credential,
     proto::{GetStatusRequest, GetStatusResponse, MemberLink, Readiness, RefusalCause},
     transport::Endpoint,
 };
-use vatrena_types::{AccountId, Genesis, ParameterName, Parameters, Validator, ValidatorIndex};
+use vatrena_types::{
+    AccountId, ChangeAction, Genesis, MemberStatus, ParameterName, Parameters, Validator,
+    ValidatorIndex,
+};
 
 use super::Proposal;
 use crate::session::Session;
@@ -26,6 +30,7 @@ pub(super) async fn check_readiness(
     session: &Session,
     proposal: &Proposal,
     allows_full_disks: bool,
+    allows_unreadable_blocks: bool,
 ) -> Result<()> {
     let Proposal { current, next, .. } = proposal;
     let credential = session.get_reader().get_group().get_credential();
@@ -37,7 +42,7 @@ pub(super) async fn check_readiness(
         Some((validator.name, result.ok()?.ok()?))
     });
     let statuses: Statuses = join_all(requests).await.into_iter().flatten().collect();
-    check_statuses(proposal, statuses.clone())?;
+    check_statuses(proposal, statuses.clone(), allows_unreadable_blocks)?;
     if !allows_full_disks {
         check_disk_space(proposal, &statuses)?;
     }
@@ -91,7 +96,11 @@ fn discard_unanswerable_probes(current: &Genesis, statuses: &mut Statuses) {
     }
 }
 
-fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
+fn check_statuses(
+    proposal: &Proposal,
+    mut statuses: Statuses,
+    allows_unreadable_blocks: bool,
+) -> Result<()> {
     let Proposal {
         change,
         current,
@@ -107,11 +116,7 @@ fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
         statuses.retain(|_, status| status.readiness.is_some());
     }
     discard_unanswerable_probes(current, &mut statuses);
-    let next_quorum = next.iter_active_members().count() / 2 + 1;
-    let unchanged = current.iter_unchanged_members(next, change);
-    let bounds = Some(&next.parameters);
-    let next_statuses = exclude_partial_holders(proposal, statuses.clone());
-    check_quorum("next", next_quorum, unchanged, bounds, &next_statuses)?;
+    check_next_quorum(proposal, &statuses)?;
     // Only a validator with the whole log signs the boundary (E4). The present bounds are not
     // checked, since the change may be what corrects them.
     let quorum = current.iter_active_members().count() / 2 + 1;
@@ -122,37 +127,54 @@ fn check_statuses(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
         None,
         &statuses,
     )?;
-    check_timing(proposal, &statuses)
+    check_timing(proposal, &statuses)?;
+    if !allows_unreadable_blocks && may_lose_log_copy(proposal) {
+        check_log_retention(proposal, statuses)?;
+    }
+    Ok(())
 }
 
-/// Counts a log with unreadable blocks as incomplete if a node leaves that may have the only copies. Otherwise
-/// the change loses nothing, and damage that no node can repair must not prevent it.
-fn exclude_partial_holders(proposal: &Proposal, mut statuses: Statuses) -> Statuses {
+fn check_next_quorum(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     let Proposal {
         change,
         current,
         next,
     } = proposal;
-    let unchanged = Vec::from_iter(
-        current
-            .iter_unchanged_members(next, change)
-            .map(|(member, _)| member),
-    );
-    let is_holder = |status: &GetStatusResponse| {
-        (status.readiness.as_ref()).is_none_or(|readiness| !readiness.has_unreadable_blocks)
-    };
-    let loses_holder = current.iter_active_members().any(|(member, validator)| {
-        !unchanged.contains(&member) && statuses.get(&validator.name).is_some_and(is_holder)
-    });
-    if loses_holder {
-        for readiness in statuses
-            .values_mut()
-            .flat_map(|status| &mut status.readiness)
-        {
-            readiness.has_complete_log &= !readiness.has_unreadable_blocks;
+    let quorum = next.iter_active_members().count() / 2 + 1;
+    let unchanged = current.iter_unchanged_members(next, change);
+    check_quorum("next", quorum, unchanged, Some(&next.parameters), statuses)
+}
+
+/// Returns whether the change suspends, removes or replaces the node of an active or suspended member.
+///
+/// The node's status is irrelevant: one that reports unreadable blocks, or does not answer, can still have
+/// the only copy of a block.
+fn may_lose_log_copy(proposal: &Proposal) -> bool {
+    let mut members = (proposal.change.actions.iter()).filter_map(|action| match action {
+        ChangeAction::SetStatus { member, status } => {
+            (*status != MemberStatus::Active).then_some(member)
         }
+        ChangeAction::SetValidatorKey { member, .. }
+        | ChangeAction::SetTransportKey { member, .. }
+        | ChangeAction::SetAddresses { member, .. } => Some(member),
+        _ => None,
+    });
+    // A member that this change adds has no copy yet.
+    members.any(|member| (proposal.current.validators.iter()).any(|entry| entry.name == *member))
+}
+
+/// Fails unless the next committee has a quorum without the nodes that report `has_unreadable_blocks`.
+fn check_log_retention(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
+    for readiness in (statuses.values_mut()).flat_map(|status| &mut status.readiness) {
+        readiness.has_complete_log &= !readiness.has_unreadable_blocks;
     }
-    statuses
+    check_next_quorum(proposal, &statuses).map_err(|error| {
+        anyhow!(
+            "{error}; a node that the change suspends, removes or replaces may have the only copy of \
+             those blocks: mount the archives and wait for the repair, or submit with \
+             --allow-unreadable-blocks and keep that node's data and archive"
+        )
+    })
 }
 
 async fn fetch_status(

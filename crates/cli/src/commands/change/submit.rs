@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Submit the change even if only validators that it suspends or removes report disk space for payments
     #[arg(long)]
     allow_full_disks: bool,
+    /// Submit the change even if a node that it suspends, removes or replaces may have the only copy of a block
+    #[arg(long)]
+    allow_unreadable_blocks: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -42,7 +45,13 @@ pub(super) async fn submit_change(arguments: Arguments) -> Result<Exit> {
         proposal.check_open(&session.genesis, session.get_reader().get_ledger_time_ms())?;
         let (approvals, quorum) = read_majority(&arguments.approvals, &proposal)?;
         check_own_credential(&session, &proposal)?;
-        check_readiness(&session, &proposal, arguments.allow_full_disks).await?;
+        check_readiness(
+            &session,
+            &proposal,
+            arguments.allow_full_disks,
+            arguments.allow_unreadable_blocks,
+        )
+        .await?;
         let approvers = match send_approvals(&session, approvals, quorum).await {
             Err(exit) if !is_in_force() => return Ok(exit),
             result => result.unwrap_or_default(),

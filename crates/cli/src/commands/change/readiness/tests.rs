@@ -1,6 +1,6 @@
 //! Reports that real processes cannot be made to send reliably.
 
-use vatrena_types::{Change, ChangeAction, MemberStatus, testing::TestNetwork};
+use vatrena_types::{Change, testing::TestNetwork};
 
 use super::*;
 
@@ -59,24 +59,30 @@ impl Fixture {
     /// Checks the change that removes `member`, and has `other_actions`.
     fn check_removal(&self, member: usize, other_actions: &[ChangeAction]) -> Result<()> {
         let proposal = self.propose_removal(member, other_actions);
-        check_statuses(&proposal, self.statuses.clone())?;
+        check_statuses(&proposal, self.statuses.clone(), false)?;
         check_disk_space(&proposal, &self.statuses)
     }
 
     fn propose_removal(&self, member: usize, other_actions: &[ChangeAction]) -> Proposal {
-        let current = self.network.genesis.clone();
-        let removal = ChangeAction::SetStatus {
-            member: current.validators[member].name,
-            status: MemberStatus::Removed,
-        };
-        let change = Change {
-            chain_id: current.build_committee().get_chain_id(),
-            epoch: 1,
-            expires_at_ms: u64::MAX,
-            actions: [&[removal], other_actions].concat(),
-        };
-        Proposal::new(change, current).unwrap()
+        let removal = self.create_status_action(member, MemberStatus::Removed);
+        let actions = [&[removal], other_actions].concat();
+        propose_change(&self.network.genesis, 1, &actions)
     }
+
+    fn create_status_action(&self, member: usize, status: MemberStatus) -> ChangeAction {
+        let member = self.network.genesis.validators[member].name;
+        ChangeAction::SetStatus { member, status }
+    }
+}
+
+fn propose_change(current: &Genesis, epoch: u64, actions: &[ChangeAction]) -> Proposal {
+    let change = Change {
+        chain_id: current.build_committee().get_chain_id(),
+        epoch,
+        expires_at_ms: u64::MAX,
+        actions: actions.to_vec(),
+    };
+    Proposal::new(change, current.clone()).unwrap()
 }
 
 fn set_delta(value: u64) -> [ChangeAction; 1] {
@@ -120,8 +126,56 @@ fn unreadable_blocks_prevent_only_the_removal_of_a_node_that_may_have_them() {
     fixture.get_readiness(0).has_unreadable_blocks = true;
     assert_refused(fixture.check_removal(2, &[]), "member-0 cannot read a part");
     fixture.check_removal(0, &[]).unwrap();
+}
+
+#[test]
+fn damaged_or_unreachable_node_may_have_the_only_copy_of_a_block() {
+    let mut fixture = Fixture::new(3);
+    let proposal = fixture.propose_removal(2, &[]);
     (0..3).for_each(|member| fixture.get_readiness(member).has_unreadable_blocks = true);
+    assert_refused(fixture.check_removal(2, &[]), "--allow-unreadable-blocks");
+    check_statuses(&proposal, fixture.statuses.clone(), true).unwrap();
+
+    (fixture.statuses).remove(&fixture.network.genesis.validators[2].name);
+    assert_refused(fixture.check_removal(2, &[]), "--allow-unreadable-blocks");
+    check_statuses(&proposal, fixture.statuses.clone(), true).unwrap();
+
+    // The option skips no other check.
+    fixture.get_readiness(0).has_complete_log = false;
+    let result = check_statuses(&proposal, fixture.statuses.clone(), true);
+    assert_refused(result, "no live quorum");
+
+    fixture.get_readiness(0).has_complete_log = true;
+    (0..2).for_each(|member| fixture.get_readiness(member).has_unreadable_blocks = false);
     fixture.check_removal(2, &[]).unwrap();
+}
+
+#[test]
+fn unreadable_blocks_prevent_only_a_change_that_may_lose_a_copy_of_the_log() {
+    let mut fixture = Fixture::new(4);
+    (0..4).for_each(|member| fixture.get_readiness(member).has_unreadable_blocks = true);
+    let suspension = fixture.create_status_action(3, MemberStatus::Suspended);
+    let current = propose_change(&fixture.network.genesis, 1, &[suspension]).next;
+    let check_action = |action| {
+        let proposal = propose_change(&current, 2, &[action]);
+        check_statuses(&proposal, fixture.statuses.clone(), false)
+    };
+    let [increase_delta] = set_delta(current.parameters.delta_ms + 1);
+    check_action(increase_delta).unwrap();
+    check_action(fixture.create_status_action(3, MemberStatus::Active)).unwrap();
+
+    let create_address_action = |member: usize| ChangeAction::SetAddresses {
+        member: current.validators[member].name,
+        addresses: [1, 2, 3].map(|port| format!("127.0.0.9:{port}")),
+    };
+    for action in [
+        fixture.create_status_action(2, MemberStatus::Suspended),
+        fixture.create_status_action(3, MemberStatus::Removed),
+        create_address_action(2),
+        create_address_action(3),
+    ] {
+        assert_refused(check_action(action), "--allow-unreadable-blocks");
+    }
 }
 
 #[test]
