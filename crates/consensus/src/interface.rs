@@ -95,6 +95,9 @@ pub enum Action {
     /// A block is final. Heights ascend, and skip blocks whose headers this validator lacks. The last
     /// block of each consecutive run has a certificate.
     Finalized(FinalizedBlock),
+    /// No block that was committed before this instance started is above the last [`Action::Finalized`].
+    /// Emitted once.
+    FinalityRestored,
     /// Answers [`Input::RequestHeader`].
     HeaderRecovered(BlockHeader),
     /// `peer` claims to hold `batch`, of the own lane, and its ancestors.

@@ -289,9 +289,9 @@ fn run_witness(
     requests: &QueueReceiver<(PeerIndex, Bytes)>,
     outbox: &Outbox,
 ) {
-    // Until a block is finalized, the validator does not know how far it had got before its start. The
-    // requests wait, since no collector repeats one.
-    while context.finalized_height.get_value().0 == 0 && !context.is_stopping() {
+    // Until then, `finalized_height` may be below a block that an earlier run had finalized. The requests
+    // wait, since no collector repeats one.
+    while !context.is_finality_restored.get_value().0 && !context.is_stopping() {
         std::thread::sleep(SEND_INTERVAL);
     }
     let mut queue = WitnessQueue::new(context.committee.get_size());

@@ -11,7 +11,7 @@ use vatrena_replica::{
 use vatrena_runtime::{
     GaugeWriter, QueueReceiver, QueueSender, Supervisor, WatchReader, WatchWriter,
     stages::StageLatencies,
-    watch::{ExecutedHeight, FinalizedHeight},
+    watch::{ExecutedHeight, FinalizedHeight, IsFinalityRestored},
 };
 use vatrena_storage::{FinalizedLog, NodeDirectory, sequence_index::IndexReport};
 use vatrena_types::{Committee, Genesis, Signer};
@@ -33,6 +33,7 @@ pub struct ExecutionContext {
     pub segment_bytes: u32,
     pub log: Arc<FinalizedLog>,
     pub finalized_height: WatchReader<FinalizedHeight>,
+    pub is_finality_restored: WatchReader<IsFinalityRestored>,
     pub executed_height: WatchWriter<ExecutedHeight>,
     pub metrics: ExecutionMetrics,
     pub enter_epoch: crate::EnterEpoch,

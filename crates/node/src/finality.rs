@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use vatrena_replica::routing::{BulkInput, ChainInput, HeapSize};
-use vatrena_runtime::{QueueSender, WatchWriter, watch::FinalizedHeight};
+use vatrena_runtime::{
+    QueueSender, WatchWriter,
+    watch::{FinalizedHeight, IsFinalityRestored},
+};
 use vatrena_types::FinalizedBlock;
 
 use crate::status::Status;
@@ -14,10 +17,15 @@ pub(crate) struct FinalityPublisher {
     pub bulk: QueueSender<BulkInput>,
     pub chain: QueueSender<ChainInput>,
     pub finalized_height: WatchWriter<FinalizedHeight>,
+    pub is_finality_restored: WatchWriter<IsFinalityRestored>,
     pub status: Arc<Status>,
 }
 
 impl FinalityPublisher {
+    pub fn mark_finality_restored(&self) {
+        (self.is_finality_restored).set_value(IsFinalityRestored(true));
+    }
+
     /// Returns whether the chain thread's queue accepted `block`.
     pub fn publish_block(&self, block: &FinalizedBlock) -> bool {
         let header = &block.header;

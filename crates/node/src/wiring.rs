@@ -83,6 +83,7 @@ pub(crate) fn start_subsystems(
     let (share_sender, bulk_shares) = supervisor.create_queue("bulk_shares", MIB);
 
     let (finalized_height_writer, finalized_height) = create_watch();
+    let (restoration_writer, is_finality_restored) = create_watch();
     let (executed_height_writer, executed_height) = create_watch();
     let (connected_count_writer, connected_count) = create_watch();
     let (round_trip_writer, bulk_round_trip) = create_watch();
@@ -99,6 +100,7 @@ pub(crate) fn start_subsystems(
         bulk: to_bulk.clone(),
         chain: to_chain.clone(),
         finalized_height: finalized_height_writer,
+        is_finality_restored: restoration_writer,
         status: status.clone(),
     };
     let (control, follower_finality) = match role {
@@ -197,6 +199,7 @@ pub(crate) fn start_subsystems(
         snapshot_interval_blocks: config.snapshot_interval_blocks,
         log: log.clone(),
         finalized_height: finalized_height.clone(),
+        is_finality_restored,
         executed_height: executed_height_writer,
         enter_epoch: Arc::new({
             let restart = restart.clone();

@@ -13,6 +13,10 @@ use crossbeam_utils::atomic::AtomicCell;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct FinalizedHeight(pub Height);
 
+/// Whether a validator's [`FinalizedHeight`] includes every block that was committed before its start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct IsFinalityRestored(pub bool);
+
 /// The highest block that the node has executed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ExecutedHeight(pub Height);

@@ -40,6 +40,9 @@ pub(super) struct Finality {
     last_sender: Option<ValidatorIndex>,
     /// When the latest certificate arrived.
     pub progressed_at: Duration,
+    /// An upper bound on the view and round of the blocks that were committed before the start. Set
+    /// from the end of start-up until [`Action::FinalityRestored`].
+    startup_bound: Option<(u64, u64)>,
 }
 
 impl Finality {
@@ -51,7 +54,15 @@ impl Finality {
             recent_blocks: VecDeque::new(),
             last_sender: None,
             progressed_at: now,
+            startup_bound: None,
         }
+    }
+
+    /// Call at the end of start-up. Every committed block has q lock holders, and one of them is this
+    /// validator or has answered it. The locked block may never be finalized, but a later one will.
+    pub fn record_startup_bound(&mut self, locked_block: Option<BlockRef>) {
+        let blocks = locked_block.into_iter().chain([self.get_committed_block()]);
+        self.startup_bound = blocks.map(|block| (block.view, block.round)).max();
     }
 
     pub fn insert_certificate(&mut self, certificate: Arc<CommitCertificate>, now: Duration) {
@@ -246,10 +257,13 @@ impl Consensus {
                     .map(|pending| pending.certificate)
                     .filter(|certificate| certificate.statement.0 == header.get_ref());
                 self.headers.mark_emitted(&header);
+                let reached_bound = (self.finality.startup_bound)
+                    .take_if(|bound| (header.view, header.round) >= *bound);
                 self.actions.push_back(Action::Finalized(FinalizedBlock {
                     header,
                     certificate,
                 }));
+                (self.actions).extend(reached_bound.map(|_| Action::FinalityRestored));
             }
         }
         self.finality.pending = self.finality.pending.split_off(&(tip.height + 1));

@@ -244,6 +244,7 @@ impl Consensus {
         }
         self.ledger_clock = LedgerClock::new(self.clock.uptime, self.clock.wall_ms);
         self.trust_finalized_time();
+        self.finality.record_startup_bound(self.get_locked_block());
         self.monitors_restarted_at = self.clock.now;
         // An earlier instance voted at most W past its lock, and some responder's lock is at most W
         // behind that one.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatrena_consensus::{
     Action, BlameReason, Event, Input, Message, Phase, StateSource, WalRecord,
 };
-use vatrena_types::{BatchId, Digest};
+use vatrena_types::{BatchId, BlockHeader, Digest};
 
 use crate::{subject::Subject, voting::propose_first_block};
 
@@ -159,6 +159,43 @@ fn a_validator_without_its_log_needs_more_than_f_peers_that_have_theirs() {
             subject.records.contains(&WalRecord::Joined),
             expected_s.is_some()
         );
+    }
+}
+
+/// Commits `block`, and returns whether that restores the validator's finality.
+fn commit_block(subject: &mut Subject, block: &BlockHeader) -> bool {
+    subject.actions.clear();
+    subject.receive_commit_certificate(block);
+    subject.receive_from_peers(1, &Message::Header(block.clone()));
+    let finalized_index = (subject.actions.iter())
+        .position(|action| matches!(action, Action::Finalized(own) if own.header == *block))
+        .expect("the block is finalized");
+    subject.actions[finalized_index..].contains(&Action::FinalityRestored)
+}
+
+#[test]
+fn old_commit_certificates_do_not_restore_finality_after_a_restart() {
+    for (is_lock_logged, is_lock_abandoned) in [(true, false), (false, false), (true, true)] {
+        let (mut subject, first) = propose_first_block();
+        let second = subject.build_block(Some(&first), 1, 1);
+        let locked = subject.build_block(Some(&second), 1, 2);
+        if is_lock_logged {
+            subject.receive_lock(&locked);
+        }
+        subject.restart_machine();
+        subject.connect_peers();
+        assert!(!commit_block(&mut subject, &first));
+        if !is_lock_logged {
+            subject.receive_lock(&locked);
+        }
+        subject.finish_startup(1);
+        assert_ne!(subject.machine.get_status().phase, Phase::Starting);
+        assert!(!commit_block(&mut subject, &second));
+        let third = match is_lock_abandoned {
+            true => subject.build_block(Some(&second), 2, 0),
+            false => locked,
+        };
+        assert!(commit_block(&mut subject, &third));
     }
 }
 

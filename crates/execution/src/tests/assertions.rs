@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use vatrena_runtime::watch::FinalizedHeight;
+use vatrena_runtime::watch::{FinalizedHeight, IsFinalityRestored};
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
 use vatrena_types::{
     Assertion, Claim, Day, FeedCursor, FeedSubject, Height, Outcome, Predicate, ValidatorIndex,
@@ -136,16 +136,17 @@ fn validator_agrees_only_with_true_assertions() {
     }
 }
 
-fn publish_finality(cluster: &Cluster) {
-    for index in 0..FOLLOWER {
-        (cluster.get_node(index).finalized_height).set_value(FinalizedHeight(cluster.get_height()));
+fn publish_finality(cluster: &Cluster, is_restored: bool) {
+    for node in (0..FOLLOWER).map(|index| cluster.get_node(index)) {
+        (node.finalized_height).set_value(FinalizedHeight(cluster.get_height()));
+        (node.is_finality_restored).set_value(IsFinalityRestored(is_restored));
     }
 }
 
 #[test]
 fn follower_gets_a_certificate_through_its_upstream_while_f_validators_are_silent() {
     let mut cluster = start_cluster();
-    publish_finality(&cluster);
+    publish_finality(&cluster, true);
     cluster.bulk_filter = Box::new(|sender, bytes| (sender.0 != 2).then_some(bytes));
     let assertion = create_assertion(&cluster, BLOCK_COUNT, assert_unused(999));
     let settlements = cluster.get_node(FOLLOWER).settlements.clone();
@@ -163,15 +164,13 @@ fn follower_gets_a_certificate_through_its_upstream_while_f_validators_are_silen
     (certificate.verify_quorum(&cluster.network.committee)).unwrap();
 }
 
-/// Its log and its certified height may both be below what it had finalized before its restart.
+/// Its log, its certified height and its finalized height may all be below what it had finalized before its restart.
 #[test]
-fn validator_signs_no_assertion_until_it_has_finalized_a_block_since_its_start() {
+fn validator_signs_no_assertion_until_its_finality_is_restored() {
     let mut cluster = start_cluster();
     let settlements = cluster.get_node(0).settlements.clone();
-    let mut is_certified = |sequence, has_finality, timeout| {
-        if has_finality {
-            publish_finality(&cluster);
-        }
+    let mut is_certified = |sequence, is_restored, timeout| {
+        publish_finality(&cluster, is_restored);
         let assertion = create_assertion(&cluster, BLOCK_COUNT, assert_unused(sequence));
         let call = RefCell::new(Box::pin(
             settlements.certify_assertion(ValidatorIndex(0), assertion),
@@ -187,7 +186,7 @@ fn validator_signs_no_assertion_until_it_has_finalized_a_block_since_its_start()
     };
     assert!(
         !is_certified(998, false, Duration::from_secs(1)),
-        "a validator has signed without knowing its finalized height"
+        "a validator has signed before its finality was restored"
     );
     assert!(is_certified(999, true, Duration::MAX));
 }

@@ -16,7 +16,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{
     Gauge, QueueReceiver, QueueSender, Supervisor, WatchWriter,
-    watch::{FinalizedHeight, create_watch},
+    watch::{FinalizedHeight, IsFinalityRestored, create_watch},
 };
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
 use vatrena_types::{
@@ -43,6 +43,7 @@ pub struct TestNode {
     pub snapshot_height: Gauge,
     /// 0 until the test sets it, as in a node that has finalized no block since its start.
     pub finalized_height: WatchWriter<FinalizedHeight>,
+    pub is_finality_restored: WatchWriter<IsFinalityRestored>,
     input: QueueSender<ExecutionInput>,
     control: QueueReceiver<ControlInput>,
     bulk: QueueReceiver<BulkInput>,
@@ -218,6 +219,7 @@ impl Cluster {
             let [executed_height, executed_transaction_count, snapshot_height] =
                 [(); 3].map(|()| Gauge::default());
             let (finalized_height, finalized_height_reader) = create_watch();
+            let (is_finality_restored, restoration_reader) = create_watch();
             let context = ExecutionContext {
                 result_signer: None,
                 supervisor: supervisor.clone(),
@@ -231,6 +233,7 @@ impl Cluster {
                 snapshot_interval_blocks: self.snapshot_interval_blocks,
                 log: Arc::new(self.write_log(index)),
                 finalized_height: finalized_height_reader,
+                is_finality_restored: restoration_reader,
                 executed_height: create_watch().0,
                 enter_epoch: Arc::new(drop),
                 metrics: ExecutionMetrics {
@@ -264,6 +267,7 @@ impl Cluster {
                 executed_transaction_count,
                 snapshot_height,
                 finalized_height,
+                is_finality_restored,
                 input: input_sender,
                 control: control_receiver,
                 bulk: bulk_receiver,

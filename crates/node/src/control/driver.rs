@@ -402,6 +402,7 @@ impl ControlIo for Host {
             Action::Send { .. } | Action::StartBarrier(_) | Action::Finalized(_) => {
                 unreachable!("the control plane executes {action:?} itself")
             }
+            Action::FinalityRestored => self.context.finality.mark_finality_restored(),
             Action::AppendWal(record) => self.wal.push_command(WalCommand::Append(record)),
             Action::RewriteWal(records) => self.wal.push_command(WalCommand::Rewrite(records)),
             Action::SyncWal(token) => self.wal.push_command(WalCommand::Sync(token)),

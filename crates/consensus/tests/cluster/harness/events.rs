@@ -203,8 +203,10 @@ impl Cluster {
             Action::HeaderRecovered(header) => validator.recovered_headers.push(header),
             Action::Report(event) => validator.events.push(event),
             Action::SafetyViolation { .. } => panic!("validator {index} reports {action:?}"),
-            Action::Acknowledged { .. } | Action::Equivocation(_) | Action::CheckCertificate(_) => {
-            }
+            Action::FinalityRestored
+            | Action::Acknowledged { .. }
+            | Action::Equivocation(_)
+            | Action::CheckCertificate(_) => {}
         }
     }
 

@@ -186,6 +186,10 @@ impl ControlIo for IterationIo<'_> {
     }
 
     fn execute_action(&mut self, action: Action) {
+        // A node only sets a flag for its witness thread, which is not simulated.
+        if action == Action::FinalityRestored {
+            return;
+        }
         self.meter.count_event(0);
         match action {
             Action::AppendWal(_) | Action::RewriteWal(_) | Action::SyncWal(_) => {

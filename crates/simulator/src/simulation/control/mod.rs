@@ -294,6 +294,7 @@ impl World {
                 let height = batch.height;
                 self.post_bulk_input(host, BulkInput::Acknowledged { peer, height });
             }
+            Action::FinalityRestored => unreachable!("`execute_action` drops it"),
             _ if !is_honest => {}
             Action::CheckCertificate(certificate) => {
                 self.post_chain_input(host, ChainInput::CheckCertificate(certificate));
