@@ -140,6 +140,26 @@ pub(crate) fn check_boundary_blocks(
     }
 }
 
+/// Fails with [`MissingChange`] if the highest intact header has more lanes than `committee`. Only a
+/// change adds a lane, and a node stores it before any such header.
+pub(crate) fn check_stored_lane_count(store: &BlockStore, committee: &Committee) -> Result<()> {
+    let highest_height = store.get_heights().get_highest_height();
+    let highest_block = (1..=highest_height.0)
+        .rev()
+        .map(Height)
+        .take_while(|&height| !store.is_archive_unavailable(height))
+        .map(|height| store.get_block(height))
+        .find(|result| !result.as_ref().is_err_and(StorageError::is_corruption));
+    if let Some(Ok(Some(block))) = highest_block {
+        let known_epoch = committee.get_epoch();
+        ensure!(
+            block.header.lanes.len() <= committee.get_size(),
+            MissingChange { known_epoch }
+        );
+    }
+    Ok(())
+}
+
 /// Stores the two blocks around each boundary. A change proves them, and a commit certificate may not.
 pub(crate) fn store_boundary_blocks(store: &BlockStore, committee: &Committee) -> Result<()> {
     (committee.iter_epochs()).try_for_each(|epoch| store_last_boundary(store, epoch))

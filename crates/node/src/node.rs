@@ -25,8 +25,8 @@ use crate::{
     change_poller::fetch_later_epoch,
     config::{NodeConfig, NodeDirectory},
     epochs::{
-        MissingChange, Restart, check_boundary_blocks, ensure_changes_recorded, read_known_genesis,
-        store_boundary_blocks, store_changes,
+        MissingChange, Restart, check_boundary_blocks, check_stored_lane_count,
+        ensure_changes_recorded, read_known_genesis, store_boundary_blocks, store_changes,
     },
     first_start::consume_unused_key_record,
     fork::{ChainForked, ensure_no_fork},
@@ -178,6 +178,7 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         }
         store_boundary_blocks(&blocks, committee)?;
     }
+    check_stored_lane_count(&blocks, committee)?;
     let batches_directory = directory.get_batches_directory();
     BatchStore::rebuild_lost_index(&batches_directory, committee, &blocks)?;
     let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(

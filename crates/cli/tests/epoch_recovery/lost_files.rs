@@ -155,17 +155,23 @@ fn transport_key_may_ask_for_changes_before_the_first_one() {
 
 #[test]
 fn follower_without_its_changes_starts_after_an_admission() {
-    restart_follower_without_changes(&["follower"]);
+    restart_follower_without_changes(&["follower"], None);
 }
 
 /// It knows no API address of its upstream, and no validator admits its key.
 #[test]
 fn follower_of_a_follower_without_its_changes_starts_after_an_admission() {
-    restart_follower_without_changes(&["relay", "follower"]);
+    restart_follower_without_changes(&["relay", "follower"], None);
+}
+
+/// Only its stored headers show the added lane.
+#[test]
+fn follower_without_its_changes_and_its_batch_checkpoint_starts_after_an_admission() {
+    restart_follower_without_changes(&["follower"], Some("data/batches/checkpoint"));
 }
 
 /// Each of `names` follows the one before it, and the first follows `validator-0`.
-fn restart_follower_without_changes(names: &[&str]) {
+fn restart_follower_without_changes(names: &[&str], other_lost_file: Option<&str>) {
     let mut cluster = start_cluster(3);
     let port = reserve_ports(PORTS_PER_NODE);
     let init = format!("member init --dir added --name added --host 127.0.0.1 --base-port {port}");
@@ -200,6 +206,9 @@ fn restart_follower_without_changes(names: &[&str]) {
     wait_for_follower(&cluster);
     cluster.stop_node("follower", Signal::TERM);
     remove_changes(&cluster.get_path("follower"));
+    if let Some(name) = other_lost_file {
+        fs::remove_file(cluster.get_path("follower").join(name)).unwrap();
+    }
     cluster.start_node("follower");
     wait_until("the follower starts", || {
         let process = cluster.processes.get_mut("follower").unwrap();
