@@ -194,3 +194,50 @@ fn restarted_follower_with_a_slow_clock_is_not_current_without_an_upstream() {
             && report.unix_time_ms > report.finalized.timestamp_ms + 2_000
     });
 }
+
+/// The old blocks that the follower fetches are dated ahead of its clock, so they seem new. An attempt
+/// does not show that if the validator stops before the state of its last block is certified.
+#[test]
+#[should_panic(expected = "the follower is current, although no validator has run since its start")]
+fn follower_with_a_slow_clock_is_not_current_behind_a_detached_upstream() {
+    const ATTEMPT_COUNT: usize = 8;
+    const OBSERVATION_MS: u64 = 4_000;
+    let mut cluster = Cluster::create_stopped(1);
+    upstreams::create_follower(&cluster, "relay", 0);
+    let (key, address) = (
+        cluster.read_key("relay"),
+        cluster.read_config("relay").bulk_listen,
+    );
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init = format!("follower init --dir follower --genesis genesis.toml --base-port {port}");
+    (cluster.run_command(&format!("{init} --upstream {key}@{address}"))).assert_exit(0);
+    let key = cluster.read_key("follower");
+    cluster.edit_config("relay", |config| config.followers.push(key));
+    cluster.start_node("relay");
+    let (offset_path, mut height) = (cluster.get_path("clock-offset"), vatrena_types::Height(0));
+    for _ in 0..ATTEMPT_COUNT {
+        cluster.start_validators();
+        let report = cluster.wait_for_report("relay", "a new certified block", |report| {
+            report.certified_height > height + 1
+                && report.certified_height == report.finalized.height
+                && report.api.read_refusal.is_none()
+        });
+        height = report.certified_height;
+        cluster.stop_node("validator-0", Signal::TERM);
+        fs::write(&offset_path, "-300").unwrap();
+        cluster.start_node("follower");
+        let report = cluster.wait_for_report("follower", "the relay's blocks", |report| {
+            report.certified_height >= height
+        });
+        let end_time_ms = report.unix_time_ms + OBSERVATION_MS;
+        cluster.wait_for_report("follower", "the end of the observation", |report| {
+            assert!(
+                report.api.read_refusal.is_some(),
+                "the follower is current, although no validator has run since its start"
+            );
+            report.unix_time_ms > end_time_ms
+        });
+        cluster.stop_node("follower", Signal::TERM);
+        fs::remove_file(&offset_path).unwrap();
+    }
+}
