@@ -8,10 +8,9 @@
 
 **Fix.** Every row claims its `InstrId` first. A row that is withheld for an unsent one no longer reserves that one's UETR either.
 
-**Still open.** If one version has the UUID as its `TxId` and the other as its `InstrId` and UETR, the first can take the UETR while the second holds the `InstrId`. Both are then withheld, and no money moves.
-The first could ignore a holder whose UETR it has reserved, but it cannot tell its reservation from that of a version that was withheld for a paid one.
+That left a version with the UUID as its `TxId`, which took the UETR while another held the `InstrId`. A row now [reserves its reference](bug-concurrent-moved-id-paid-twice.md) like an `InstrId`, and only then its UETRs.
 
 **Tests.** `one_of_two_versions_with_a_uuid_as_instruction_id_is_paid` and `a_withheld_version_leaves_the_uetr_to_the_unsent_holder_of_its_instruction_id` in `crates/cli/tests/payment_cases`.
-`a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_holder` is expected to fail.
+`a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_holder` covers the second case.
 
-**Cost.** One more read for each UUID that a row with an `InstrId` reserves.
+**Cost.** One more read for each UUID that a row reserves.

@@ -10,11 +10,8 @@
 
 `pay` and Python's `send_payment` read it before every payment with a reference, with the payer's key as authorization. The ledger cannot decide this without a read: if the file consumed the `InstrId` itself, other transfers could not have it as their `TxId`.
 
-**Limits.** The two markers [missed a client of 0.4.0](bug-old-client-instrid-after-feed-check.md) and are removed, so every row is checked. Two concurrent runs can each miss the other.
+**Limits.** The two markers [missed a client of 0.4.0](bug-old-client-instrid-after-feed-check.md) and are removed, so every row is checked. Two concurrent runs [could each miss the other](bug-concurrent-moved-id-paid-twice.md), so a file now reserves instead of reading.
 
 **Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again`, `an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id` and `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again` in `crates/cli/tests/payment_cases`, and `clients/python/tests/test_instruction_ids.py`.
 
 **Cost.** One read for each row with a reference. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.
-
-**Still open.** A row with an id as its `TxId` only reads the reservation of that `InstrId`, and a row with it as its `InstrId` only reads the id. So two concurrent runs can pay both. Four random campaigns of concurrent versions under faults paid 4 of 2,750 transfers twice, all in these two forms.
-A fix needs a write before each read, such as a reservation for every `TxId`. `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id` in `crates/cli/tests/payment_cases` is expected to fail.

@@ -11,7 +11,7 @@
 **Fix.** Each UUID of a payment is looked up under its aliases: the UETR, and the reference with and without hyphens in lower and upper case. That also finds the payments of clients that reserve nothing.
 A file reserves each UUID that is not the row's UETR as a UETR, which covers the other spellings and concurrent files. `vatrena pay` reserves only the other spellings.
 
-**Limits.** `vatrena pay` can miss a concurrent payment under another alias. A reference that an earlier version paid in another spelling, such as in braces, is found only under that spelling.
+**Limits.** `vatrena pay` can [miss a concurrent payment](bug-concurrent-pay-moved-id-paid-twice.md) under another alias. A reference that an earlier version paid in another spelling, such as in braces, is found only under that spelling.
 
 **Tests.** In `crates/cli/tests/payment_cases`: `a_uuid_is_paid_once_in_any_spelling`, `a_uuid_that_an_earlier_version_paid_as_a_reference_is_not_paid_again_as_a_uetr`, and `id_model.rs`.
 The model sends 200 seeded sequences of edits through CSV files and pacs.008 messages, 30 of them also through `pay`, with and without retention. It checks each report against the invariant, and the balance after each step.

@@ -17,6 +17,7 @@ use vatrena_types::{
 use super::identity::{derive_reference, submit_reservation};
 use super::lookups::{IdUse, create_withheld_status, find_use};
 use super::payment::{Duplication, Payment, Status, get_attribute};
+use super::send::LOOKUP_PERMITS;
 use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids, parse_original_id};
 use crate::payment_versions::IdState;
 use crate::session::{Instruction, Session};
@@ -203,17 +204,19 @@ impl TransferReservation<'_> {
         Ok(None)
     }
 
-    /// Returns the payment's status if the reservation withholds it. It reserves nothing.
-    pub async fn find_holder_status(
+    /// Returns the payment's status if the reservation withholds it. With `key`, the payment otherwise becomes
+    /// the holder, unless it shares a claim with the existing one.
+    pub async fn resolve_status(
         &self,
         session: &Session,
+        key: Option<&SigningKey>,
         is_unpaid_before_upgrade: bool,
     ) -> Result<Option<Status>> {
-        match self.resolve_holder(session, self.reference, None).await? {
+        match self.resolve_holder(session, self.reference, key).await? {
             Some(holder) => {
-                (self.follow_holders(session, holder, None, is_unpaid_before_upgrade)).await
+                (self.follow_holders(session, holder, key, is_unpaid_before_upgrade)).await
             }
-            None => (self.follow_payer_successor(session, None, is_unpaid_before_upgrade)).await,
+            None => (self.follow_payer_successor(session, key, is_unpaid_before_upgrade)).await,
         }
     }
 
@@ -303,9 +306,14 @@ impl TransferReservation<'_> {
             ..PaymentDetails::default()
         };
         if key.is_some() {
-            return (Holder::from_payment(self.payment).reserve_reference(session, details, key))
-                .await;
+            // If the reserved id is the payment's reference, it is the required id, so that a version with
+            // that reference and another UETR or none shares the claim.
+            let mut holder = Holder::from_payment(self.payment);
+            let reserved_id = PaymentId::Reference(self.instruction_id.clone());
+            holder.ids.sort_by_key(|id| *id != reserved_id);
+            return holder.reserve_reference(session, details, key).await;
         }
+        let _permit = LOOKUP_PERMITS.acquire().await?;
         // A reservation that has lapsed for the payment's date still withholds it.
         let used = find_use(session, &details, PaymentId::Reference(reference.clone())).await?;
         Ok(used.map(|used| Holder::from_reservation(&used.receipt.transaction)))
@@ -327,6 +335,7 @@ impl TransferReservation<'_> {
                     if holder.shares_claim(instruction, self.instruction_id) {
                         return Ok(None);
                     }
+                    let _permit = LOOKUP_PERMITS.acquire().await?;
                     let Some(used) = find_use(session, &payment.details, id.clone()).await? else {
                         break;
                     };

@@ -78,10 +78,10 @@ pub async fn reserve_instruction_ids(
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
         reserve_in_scope(session, plan, messages, scope, options).await?;
     }
+    withhold_moved_ids(session, plan, messages, options).await?;
     defer_rows(&mut plan.entries, messages);
     let phase = UuidPhase::AfterInstructionIds;
     reserve_uuid_references(session, plan, messages, phase, options.is_dry_run).await?;
-    withhold_moved_ids(session, plan, messages, options).await?;
     // An id that is still used for a row's past date may have lapsed for today, and must then be renewed.
     if !options.is_dry_run && redate_withheld_rows(session, &mut plan.entries).await? {
         reserve_in_scope(session, plan, messages, ReservationScope::Transfer, options).await?;

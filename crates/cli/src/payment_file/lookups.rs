@@ -163,12 +163,23 @@ pub async fn look_up_payment(
     let forgets_ids = !genesis.parameters.id_retention_days.is_unlimited();
     let (mut version, mut rejection): (_, Option<Status>) = (None, None);
     let (own_ids, mut reservation) = (OwnIds::from_payment(instruction, None), None);
+    let (mut partial_cancellation, mut used_id_count) = (None, 0);
     for id in instruction.iter_ids() {
         let Some(used) = find_use(session, &payment.details, id).await? else {
             continue;
         };
         may_have_derived_ids = true;
+        let is_current = !used.is_lapsed && !used.may_hide_use;
+        used_id_count += usize::from(is_current);
         match classify_use(genesis, payment, &used) {
+            // The use of the row's other id decides whether an attempt can still settle.
+            status
+                if is_current
+                    && (instruction.describe_partial_cancellation(&used.receipt.transaction))
+                        .is_some() =>
+            {
+                partial_cancellation = Some((status, used.receipt.proof.header.height));
+            }
             // It names another id of the row, whose use may be the row's own outcome.
             status
                 if !used.is_lapsed
@@ -188,6 +199,17 @@ pub async fn look_up_payment(
     }
     if let Some(status) = version.or(reservation) {
         return Ok(Some(status));
+    }
+    if let Some((status, height)) = partial_cancellation {
+        if used_id_count < instruction.iter_ids().count() {
+            return Ok(Some(status));
+        }
+        rejection = rejection.or(Some(Status::Final {
+            outcome: Outcome::Expired,
+            height,
+            is_repeated: true,
+            added_ids: None,
+        }));
     }
     if !may_have_derived_ids {
         return Ok(None);

@@ -1,7 +1,7 @@
 //! Withholds a row whose `TxId` or `payment_id` is the `InstrId` of an equal transfer.
 //!
-//! That takes a read for each row. No payer is exempt, since a client of version 0.4.0 can reserve an `InstrId`
-//! at any time, and records nothing else.
+//! A read would miss a concurrent run. So a row that will be sent reserves its reference like an `InstrId`: both
+//! rows contend for one claim, and the ledger's order decides which is sent.
 
 use std::collections::{HashMap, HashSet};
 
@@ -16,7 +16,8 @@ use super::instruction_holders::{TransferReservation, derive_transfer_reference}
 use super::instruction_ids::is_refused;
 use super::lookups::{find_by_id, look_up_payment};
 use super::payment::{Entry, Payment, Status};
-use super::plan::{MAX_READS_IN_FLIGHT, Plan};
+use super::plan::{Plan, get_payer_key};
+use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
 use crate::added_ids::AddedIds;
 use crate::session::Session;
 
@@ -139,7 +140,8 @@ pub async fn withhold_ids_moved_within_file(
     Ok(())
 }
 
-/// Sets the status of each row whose reference is reserved as the `InstrId` of an equal transfer.
+/// Sets the status of each row whose reference is reserved as the `InstrId` of an equal transfer, and
+/// reserves the references of the other unsent rows. For a refused row, and in a dry run, it only reads.
 pub async fn withhold_moved_ids(
     session: &Session,
     plan: &mut Plan,
@@ -147,6 +149,7 @@ pub async fn withhold_moved_ids(
     options: RunOptions<'_>,
 ) -> Result<()> {
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
+    let payers = &plan.payers;
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         if let Some((payment, reference)) = get_unchecked_reference(session, entry, instruction_id)
         {
@@ -158,12 +161,16 @@ pub async fn withhold_moved_ids(
             let is_unpaid = options.is_unpaid_before_upgrade;
             let mut status = None;
             if forgets_ids {
+                let _permit = LOOKUP_PERMITS.acquire().await?;
                 status = reservation.find_lapsed_holder(session).await?;
             }
             if status.is_none() {
-                status = reservation.find_holder_status(session, is_unpaid).await?;
+                let key = (get_payer_key(payers, payment.payer).ok())
+                    .filter(|_| entry.is_unsent() && !options.is_dry_run);
+                status = reservation.resolve_status(session, key, is_unpaid).await?;
             }
             if let Some(status) = status {
+                let _permit = LOOKUP_PERMITS.acquire().await?;
                 // The row may have an outcome of its own.
                 let own_status = look_up_payment(session, payment).await?;
                 let is_own = |own: &Status| own.is_final() || own.may_be_paid();
@@ -173,7 +180,7 @@ pub async fn withhold_moved_ids(
         Ok(())
     };
     (stream::iter(plan.entries.iter_mut().zip(iter_instruction_ids(messages))).map(check_entry))
-        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .buffer_unordered(MAX_PAYMENTS_IN_FLIGHT)
         .try_collect()
         .await
 }

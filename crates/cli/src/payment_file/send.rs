@@ -266,9 +266,10 @@ async fn send_payment(
         Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
             let first = FirstOutcome::from_receipt(&receipt);
             let mut status = None;
-            // The reservation names another id of the row, whose use may be the row's own outcome.
+            // After such a reservation or cancellation, the use of the row's other id may be its outcome.
             if OwnIds::from_payment(instruction, None)
                 .is_own_reservation(instruction, first.transaction)
+                || (instruction.describe_partial_cancellation(first.transaction)).is_some()
             {
                 let _permit = LOOKUP_PERMITS.acquire().await;
                 let lookup = look_up_payment(&session, &payment).await;

@@ -67,9 +67,9 @@ async fn find_other_version(
 /// When [`reserve_uuid_references`] runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UuidPhase {
-    /// Every row looks up its aliases, and one without an `InstrId` reserves its UETRs.
+    /// Every row looks up its aliases.
     BeforeInstructionIds,
-    /// Each row that holds its `InstrId` reserves its UETRs.
+    /// Each row that holds the reservations of its `InstrId` and its reference reserves its UETRs.
     AfterInstructionIds,
     /// Each [deferred](defer_rows) row reserves its UETRs.
     AfterOtherRows,
@@ -116,15 +116,13 @@ pub async fn reserve_uuid_references(
         }) else {
             return Ok(());
         };
-        let reservation_phase = match (&instruction_id, payment.is_deferred) {
-            (None, _) => UuidPhase::BeforeInstructionIds,
-            (Some(_), false) => UuidPhase::AfterInstructionIds,
-            (Some(_), true) => UuidPhase::AfterOtherRows,
+        let reservation_phase = match payment.is_deferred {
+            false => UuidPhase::AfterInstructionIds,
+            true => UuidPhase::AfterOtherRows,
         };
         let key = (get_payer_key(payers, payment.payer).ok())
             .filter(|_| entry.is_unsent() && !is_dry_run && phase == reservation_phase);
         let own_ids = OwnIds::from_payment(payment.get_instruction(), instruction_id);
-        // The UETRs come last, so a row that a lookup withholds takes none from a payment that is not yet sent.
         let mut aliases = own_ids.list_aliases();
         if phase != UuidPhase::BeforeInstructionIds {
             aliases.retain(|alias| key.is_some() && matches!(alias, PaymentId::Uetr(_)));

@@ -1,6 +1,6 @@
 //! Payments and reservations that only earlier versions or other programs make. The tests sign them as those do.
 
-use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_client::{ClientGroup, ClientOptions, LogContent};
 use vatrena_keys::SigningKey;
 use vatrena_types::testing::{get_euro, parse_account};
 use vatrena_types::{
@@ -8,8 +8,8 @@ use vatrena_types::{
     TransactionBody, encode,
 };
 
-use crate::harness::Devnet;
 use crate::harness::clock::DAY_S;
+use crate::harness::{Devnet, Output};
 use crate::resending::{create_message, format_ids};
 use crate::retention::RETENTION_DAYS;
 use crate::upgrade::start_fixture;
@@ -477,9 +477,7 @@ fn a_withheld_version_leaves_the_uetr_to_the_unsent_holder_of_its_instruction_id
     network.assert_credits(&[("emma", 1)]);
 }
 
-/// Open bug: see `journal/bug-concurrent-versions-both-withheld.md`.
 #[test]
-#[should_panic(expected = "neither version is paid")]
 fn a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_holder() {
     let network = Network::start();
     let (uetr, instruction_id) = (create_uetr(1), format_uuid(1, 1));
@@ -500,26 +498,118 @@ fn a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_ho
         network.pay_text(&create_message(&[(&ids, 1)]), "");
         network.read_report_fields("TxSts").concat()
     });
-    assert_ne!(statuses, ["PDNG"; 2], "neither version is paid");
+    assert_eq!(statuses, ["PDNG", "ACSC"]);
 }
 
-/// Open bug: see `journal/bug-instrid-moved-to-txid-paid-twice.md`.
+impl Network {
+    /// Returns the transactions of acme that precede its first payment in the log.
+    fn list_transactions_before_payment(&self) -> Vec<Transaction> {
+        let genesis = Genesis::parse_toml(&self.devnet.read_file("genesis.toml")).unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+            let (mut reader, mut transactions) =
+                (client.read_log(1, LogContent::Outcomes), Vec::new());
+            loop {
+                let block = reader.read_block().await.unwrap();
+                for transaction in block.iter_transactions() {
+                    let body = transaction.get_body();
+                    match body.operation {
+                        _ if body.payer != parse_account("acme") => {}
+                        Operation::Pay { .. } => return transactions,
+                        Operation::ReserveId => transactions.push(transaction.clone()),
+                        _ => {}
+                    }
+                }
+            }
+        })
+    }
+}
+
+/// Asserts that a transaction with `other_ids` is withheld while the equal payment of `send_version` is delayed,
+/// and that repeating `send_version` then pays the transfer once.
+///
+/// `send_version` runs on one network. Its transactions before the payment are replayed on a second one.
+fn check_delayed_version(send_version: impl Fn(&Network) -> Output, other_ids: &str) {
+    let transactions = {
+        let network = Network::start();
+        send_version(&network).assert_exit(0);
+        network.list_transactions_before_payment()
+    };
+    let mut network = Network::start();
+    for transaction in transactions {
+        network.settle_transaction(
+            Operation::ReserveId,
+            transaction.get_details().unwrap(),
+            str::from_utf8(transaction.get_remittance()).unwrap(),
+        );
+    }
+    network.pay_text(&create_message(&[(other_ids, 1)]), "");
+    let statuses = network.read_report_fields("TxSts");
+    assert_ne!(statuses, ["ACSC"], "both concurrent versions are paid");
+    assert_eq!(statuses, ["PDNG"]);
+    send_version(&network).assert_exit(0);
+    network.assert_credits(&[("emma", 1)]);
+}
+
+const MOVED_IDS: &str = "<InstrId>T-1</InstrId><TxId>T-2</TxId>";
+
+#[test]
+fn an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id() {
+    let message = create_message(&[(&format_ids("T-1", 1), 1)]);
+    check_delayed_version(|network| network.pay_text(&message, ""), MOVED_IDS);
+}
+
+#[test]
+fn an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_payment_id() {
+    let rows = "payment_id,payer,payee,amount\nT-1,acme,emma,1";
+    check_delayed_version(|network| network.pay_text(rows, ""), MOVED_IDS);
+}
+
+fn pay_reference(network: &Network, reference: &str) -> Output {
+    let arguments = format!("pay --from acme --to emma --amount 1 --reference {reference}");
+    network.devnet.run_command(&arguments)
+}
+
+/// Open bug: see `journal/bug-concurrent-pay-moved-id-paid-twice.md`.
 #[test]
 #[should_panic(expected = "both concurrent versions are paid")]
-fn an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id() {
-    let network = Network::start();
-    // A run has found no reservation of the InstrId T-1, has marked its attempt, and is delayed.
-    let details = create_details("T-1".parse().ok(), &[]);
-    let marker = create_details(
-        derive_attempt_marker(&details),
-        &[("original_reference", "T-1")],
-    );
-    network.settle_transaction(Operation::ReserveId, &marker, "");
-    network.pay_text(
-        &create_message(&[("<InstrId>T-1</InstrId><TxId>T-2</TxId>", 1)]),
+fn an_instruction_id_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference() {
+    check_delayed_version(|network| pay_reference(network, "T-1"), MOVED_IDS);
+}
+
+/// Open bug: see `journal/bug-concurrent-pay-moved-id-paid-twice.md`.
+#[test]
+#[should_panic(expected = "both concurrent versions are paid")]
+fn a_uetr_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference() {
+    let uetr = create_uetr(1);
+    let other_ids = format!("<UETR>{uetr}</UETR>");
+    check_delayed_version(|network| pay_reference(network, &uetr), &other_ids);
+}
+
+#[test]
+fn a_row_with_a_cancelled_id_has_the_outcome_of_its_other_id() {
+    let mut network = Network::start();
+    let send_payment = |options: String, exit_code| {
+        let arguments = format!("pay --from acme --to emma --amount 1 {options}");
+        (network.devnet.run_command(&arguments)).assert_exit(exit_code);
+    };
+    let deadline = "--deadline 2020-01-01T00:00:00Z";
+    // Row 1 has both ids cancelled, row 2 only its UETR, and row 3 is paid under its TxId alone.
+    for number in 1..=3 {
+        send_payment(format!("--uetr {} {deadline}", create_uetr(number)), 3);
+    }
+    send_payment(format!("--reference T-1 {deadline}"), 3);
+    network.assert_message(
+        &[("<EndToEndId>E-3</EndToEndId><TxId>T-3</TxId>", 1)],
         "",
+        &["ACSC"],
     );
-    let statuses = network.read_report_fields("TxSts");
-    network.settle_transaction(create_payment(1), &details, "");
-    assert_ne!(statuses, ["ACSC"], "both concurrent versions are paid");
+    let ids = [1, 2, 3].map(|number| {
+        format!("<EndToEndId>E-{number}</EndToEndId>") + &format_ids(&format!("T-{number}"), number)
+    });
+    let transactions = ids.each_ref().map(|ids| (ids.as_str(), 1));
+    for options in ["--dry-run", "", ""] {
+        network.assert_message(&transactions, options, &["RJCT", "PDNG", "ACSC"]);
+    }
+    network.assert_credits(&[("emma", 1)]);
 }
