@@ -16,19 +16,29 @@ fn rows_in_flight_at_most_double_with_each_block() {
     let rows = String::from_iter(rows);
     devnet.write_file("rows.csv", format!("payer,payee,amount,payment_id\n{rows}"));
     (devnet.run_command("pay-file rows.csv --report report.csv --timeout 100")).assert_exit(0);
-    let mut row_counts = BTreeMap::<u64, usize>::new();
-    for line in devnet.read_file("report.csv").lines().skip(1) {
-        let height = line.split(',').nth(3).unwrap().parse().unwrap();
-        *row_counts.entry(height).or_default() += 1;
+    // Each row submits the reservation of its id and its payment, and both pass through the window.
+    let mut transaction_counts = BTreeMap::<u64, usize>::new();
+    let log = devnet
+        .run_command("log --transactions --json")
+        .assert_exit(0);
+    for line in log.stdout.lines() {
+        let block: serde_json::Value = serde_json::from_str(line).unwrap();
+        let transactions = block["transactions"].as_array().unwrap().iter();
+        let count = transactions
+            .filter(|transaction| {
+                transaction["payer"] == "alice" && transaction["outcome"] == "settled"
+            })
+            .count();
+        transaction_counts.insert(block["height"].as_u64().unwrap(), count);
     }
-    // Each outcome of an earlier block admits at most two further rows.
+    // Each outcome of an earlier block admits at most two further transactions.
     let mut earlier_count = 0;
-    for &row_count in row_counts.values() {
+    for &transaction_count in transaction_counts.values() {
         assert!(
-            row_count <= MIN_WINDOW_SIZE + earlier_count,
-            "{row_counts:?}"
+            transaction_count <= MIN_WINDOW_SIZE + earlier_count,
+            "{transaction_counts:?}"
         );
-        earlier_count += row_count;
+        earlier_count += transaction_count;
     }
-    assert_eq!(earlier_count, ROW_COUNT);
+    assert_eq!(earlier_count, 2 * ROW_COUNT);
 }

@@ -27,7 +27,7 @@ use super::instruction_holders::{
     Holder, TransferReservation, derive_transfer_reference, has_sole_id,
 };
 use super::lookups::{look_up_payment, redate_withheld_rows};
-use super::moved_ids::{withhold_ids_moved_within_file, withhold_moved_ids};
+use super::moved_ids::{assign_original_ids, withhold_ids_moved_within_file, withhold_moved_ids};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
@@ -73,6 +73,7 @@ pub async fn reserve_instruction_ids(
         withhold_lapsed_rows(session, plan, messages).await?;
     }
     withhold_ids_moved_within_file(session, &mut plan.entries, messages).await?;
+    assign_original_ids(&mut plan.entries, messages);
     // One after the other, so that two concurrent runs do not each obtain one reservation. A row
     // that the second scope withholds must hold the first.
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {

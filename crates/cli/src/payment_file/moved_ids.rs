@@ -8,14 +8,14 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_payment_file::Message;
-use vatrena_types::{Digest, Reference};
+use vatrena_types::{Digest, PaymentId, Reference};
 
 use super::RunOptions;
 use super::identity::is_row_reference;
 use super::instruction_holders::{TransferReservation, derive_transfer_reference};
 use super::instruction_ids::is_refused;
 use super::lookups::{find_by_id, look_up_payment};
-use super::payment::{Entry, Payment, Status};
+use super::payment::{Duplication, Entry, Payment, Status};
 use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
 use crate::added_ids::AddedIds;
@@ -138,6 +138,35 @@ pub async fn withhold_ids_moved_within_file(
         }
     }
     Ok(())
+}
+
+/// Sets `original_id` for each row that is withheld for an equal unsent row whose reference is its `InstrId`. A
+/// reservation of that `InstrId` under the withheld row's own UETR would withhold the unsent row too.
+pub fn assign_original_ids(entries: &mut [Entry], messages: &[Message]) {
+    let mut withheld_indexes = HashMap::<_, Vec<_>>::new();
+    let rows = entries.iter().zip(iter_instruction_ids(messages));
+    for (index, (entry, instruction_id)) in rows.enumerate() {
+        if let Some((payment, id)) = entry.payment.as_ref().zip(instruction_id)
+            && let Status::Duplicate(Duplication::PossibleOriginal(added_ids), _) = &entry.status
+            && added_ids.original_id == PaymentId::Reference(id.clone())
+        {
+            let key = (payment.payer, payment.payee, payment.amount, id);
+            withheld_indexes.entry(key).or_default().push(index);
+        }
+    }
+    let payments =
+        (entries.iter().filter(|entry| entry.is_unsent())).flat_map(|entry| &entry.payment);
+    let links = Vec::from_iter(payments.filter_map(|payment| {
+        let id = payment.details.reference.clone()?;
+        withheld_indexes.remove_entry(&(payment.payer, payment.payee, payment.amount, id))
+    }));
+    for ((.., id), indexes) in links {
+        for index in indexes {
+            if let Some(payment) = &mut entries[index].payment {
+                (payment.original_id).get_or_insert(PaymentId::Reference(id.clone()).into());
+            }
+        }
+    }
 }
 
 /// Sets the status of each row whose reference is reserved as the `InstrId` of an equal transfer, and

@@ -39,18 +39,26 @@ async fn find_other_version(
     let reservation = own_ids.find_spelling(&alias).zip(key);
     for (id, is_marker) in [(alias, false), (marker, true)] {
         let mut used = None;
-        // A reservation would hide a use that has lapsed.
+        // A reservation would hide a version whose use has lapsed.
         if reservation.is_none() || forgets_ids {
             let _permit = LOOKUP_PERMITS.acquire().await?;
             used = find_use(session, &payment.details, id.clone()).await?;
         }
-        if let Some((spelling, key)) = reservation.filter(|_| used.is_none()) {
+        // The ledger would execute a payment with a lapsed UETR, so its marker alone does not exclude one.
+        let is_reusable = !is_marker
+            && (used.as_ref())
+                .is_some_and(|used| used.is_lapsed && !used.may_be_version(instruction));
+        if let Some((spelling, key)) = reservation.filter(|_| used.is_none() || is_reusable) {
             let resolution = session.submit_added_id(instruction, &id, spelling, false, key);
             used = convert_reservation(resolution.await?, "UETR")?.map(|receipt| IdUse {
                 receipt,
                 is_lapsed: false,
                 may_hide_use: false,
             });
+            // A version with an earlier date finds the UETR used, and contends only for the marker.
+            if is_reusable && used.is_none() {
+                continue;
+            }
         }
         let Some(used) = used else { break };
         if own_ids.is_own_reservation(instruction, &used.receipt.transaction) && !used.is_lapsed {

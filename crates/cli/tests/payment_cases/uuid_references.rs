@@ -1,5 +1,7 @@
 //! A UUID that moves between fields and spellings.
 
+use crate::resending::create_message;
+use crate::retention::RETENTION_DAYS;
 use crate::{Network, create_uetr};
 
 pub const SPELLING_COUNT: usize = 7;
@@ -130,4 +132,55 @@ fn a_shared_instruction_id_does_not_take_the_uetr_of_a_row_of_its_file() {
     let resent_ids = format!("<TxId>{}</TxId>", format_uuid(1, 2));
     network.assert_message(&[(&resent_ids, 2)], "", &["PDNG"]);
     network.assert_credits(&[("emma", 7)]);
+}
+
+#[test]
+fn two_versions_with_a_uuid_whose_other_use_has_lapsed_are_paid_once() {
+    let mut network = Network::start_with_retention();
+    let uetrs = [1, 2].map(|number| format!("<UETR>{}</UETR>", create_uetr(number)));
+    network.assert_current_message(&[(&uetrs[0], 10), (&uetrs[1], 20)], &["ACSC"; 2]);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    let as_reference = format!("<TxId>{}</TxId>", format_uuid(1, 1));
+    let as_instruction_id = format!("<InstrId>{}</InstrId><TxId>T-1</TxId>", format_uuid(2, 1));
+    let transactions = [
+        (&*uetrs[0], 1),
+        (&as_reference, 1),
+        (&uetrs[1], 2),
+        (&as_instruction_id, 2),
+    ];
+    for _ in 0..2 {
+        network.assert_current_message(&transactions, &["PDNG", "ACSC", "PDNG", "ACSC"]);
+    }
+    network.assert_credits(&[("emma", 33)]);
+}
+
+#[test]
+fn a_repeated_row_with_the_transaction_id_as_its_instruction_id_does_not_block_its_original() {
+    let mut network = Network::start();
+    let repeated_ids = format!(
+        "<InstrId>T-1</InstrId><TxId>T-1</TxId><UETR>{}</UETR>",
+        create_uetr(1)
+    );
+    for _ in 0..2 {
+        network.assert_message(
+            &[("<TxId>T-1</TxId>", 1), (&repeated_ids, 1)],
+            "",
+            &["ACSC", "PDNG"],
+        );
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
+
+/// Open bug: see `journal/bug-refused-row-loses-uetr.md`.
+#[test]
+#[should_panic(expected = "the corrected transaction is not paid")]
+fn a_shared_instruction_id_does_not_take_the_uetr_of_a_refused_row() {
+    let network = Network::start();
+    let instruction_id = format!("<InstrId>{}</InstrId>", format_uuid(1, 1));
+    let ids = [1, 2].map(|number| format!("{instruction_id}<UETR>{}</UETR>", create_uetr(number)));
+    let refused_ids = format!("{}<Unsupported>1</Unsupported>", ids[0]);
+    network.assert_message(&[(&refused_ids, 1), (&ids[1], 2)], "", &["RJCT", "ACSC"]);
+    network.pay_text(&create_message(&[(&ids[0], 1)]), "");
+    let statuses = network.read_report_fields("TxSts");
+    assert_eq!(statuses, ["ACSC"], "the corrected transaction is not paid");
 }
