@@ -10,4 +10,4 @@
 
 **Tests.** `a_sequence_that_a_spreadsheet_has_rounded_is_not_paid` in `crates/cli/tests/payment_cases`, and the refusals in `crates/payment-file/tests/csv.rs`.
 
-**Cost.** Version 0.4.0 accepted such files. Their sender needs shorter sequences, or a `payment_id` with a prefix. `vatrena pay --sequence` and the libraries accept every sequence.
+**Cost.** Version 0.4.0 accepted such files. Their sender needs shorter sequences, or a `payment_id` with a prefix, [for rows that were never sent](bug-long-sequence-advice-with-delayed-attempt.md). `vatrena pay --sequence` and the libraries accept every sequence.

@@ -46,7 +46,8 @@ pub fn check_sequence_digits(sequence: u64) -> Result<(), String> {
     }
     Err(format!(
         "sequence {sequence} has more than {MAX_SEQUENCE_DIGITS} digits, which a spreadsheet rounds when it \
-         saves the file; use a shorter one, unless `vatrena statement` shows that the row is paid"
+         saves the file; do not change it, since an earlier attempt may have settled or may still settle; \
+         `vatrena pay --sequence` with the original, unrounded sequence pays the row at most once"
     ))
 }
 

@@ -87,6 +87,7 @@ pub async fn pay_rows(
             match &identities {
                 Err(error) if error.is::<ReadError>() => {}
                 Err(_) => {
+                    refused_rows::clear_used_sequence_errors(&mut plan, is_identifiable);
                     // The file is refused whether or not the lookups succeed.
                     warn_on_error(
                         refused_rows::resolve_rows(session, &mut plan, None, is_identifiable)

@@ -61,6 +61,20 @@ pub async fn resolve_rows(
     Ok(unresolved_count == 0)
 }
 
+/// Removes the errors of each row whose sequence is used, which no correction can make payable. The caller
+/// must refuse the file. Without `has_distinct_ids`, a duplicate repeats another row, and keeps that error.
+pub fn clear_used_sequence_errors(plan: &mut Plan, has_distinct_ids: bool) {
+    for entry in &mut plan.entries {
+        if let Some(payment) = &entry.payment
+            && let Some(sequence) = payment.sequence
+            && (plan.payers[&payment.payer].used_sequences).contains_sequence(sequence)
+            && (has_distinct_ids || matches!(entry.status, Status::Refused(_)))
+        {
+            entry.status = Status::NotSent;
+        }
+    }
+}
+
 fn concerns_agent(refusal: &Refusal) -> bool {
     matches!(
         refusal.code,

@@ -224,3 +224,40 @@ fn a_sequence_that_a_spreadsheet_has_rounded_is_not_paid() {
     (pay_row("20270109093000000").assert_exit(1)).assert_contains("has more than 15 digits");
     network.assert_credits(&[("emma", 2)]);
 }
+
+#[test]
+fn the_refusal_of_a_long_sequence_advises_no_new_sequence() {
+    let mut network = Network::start();
+    let text = "payer,payee,amount,sequence\nacme,emma,1,20270109093000001";
+    (network.pay_text(text, "").assert_exit(1))
+        .assert_contains("do not change it")
+        .assert_contains("`vatrena pay --sequence`");
+    // The advised command claims the same sequence as an attempt of an earlier version.
+    for _ in 0..2 {
+        let arguments = "pay --from acme --to emma --amount 1 --sequence 20270109093000001";
+        network.devnet.run_command(arguments).assert_exit(0);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+fn the_refusal_of_a_file_omits_the_rows_whose_long_sequences_are_used() {
+    let mut network = Network::start();
+    let arguments = "pay --from acme --to emma --amount 1 --sequence 20270109093000001";
+    network.devnet.run_command(arguments).assert_exit(0);
+    let paid_row = "acme,emma,1,20270109093000001";
+    for (rows, expected_error) in [
+        (format!("{paid_row}\nacme,emma,1O,2"), "line 3"),
+        (format!("{paid_row}\nnobody,emma,1,2"), "line 3"),
+        (
+            paid_row.replace(",1,", ",2,"),
+            "already used by another payment",
+        ),
+    ] {
+        let output = network.pay_text(&format!("payer,payee,amount,sequence\n{rows}"), "");
+        let output = output.assert_exit(1);
+        assert!(!output.stderr.contains("15 digits"), "{}", output.stderr);
+        output.assert_contains(expected_error);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
