@@ -88,6 +88,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             line,
             transfer,
             has_illegible_amount: false,
+            ambiguous_amount: None,
             refusals: refusals.0,
         })?;
     }

@@ -22,6 +22,8 @@ pub struct Row {
     pub transfer: Option<Transfer>,
     /// Whether the amount of `transfer` is zero in place of an illegible one. Its ids must still be looked up.
     pub has_illegible_amount: bool,
+    /// The last of several different amounts. It counts only in sums, so that the other rows stay valid.
+    pub(crate) ambiguous_amount: Option<Decimal>,
     /// The row may be paid only if there are none.
     pub refusals: Vec<Refusal>,
 }
@@ -43,10 +45,10 @@ pub struct Transfer {
 }
 
 impl Row {
-    /// Returns the amount, unless the row or its amount is illegible.
+    /// Returns the amount that counts in sums, or `None` if the row has no legible one.
     pub(crate) fn get_amount(&self) -> Option<Decimal> {
         let amount = self.transfer.as_ref()?.amount;
-        (!self.has_illegible_amount).then_some(amount)
+        (self.ambiguous_amount).or((!self.has_illegible_amount).then_some(amount))
     }
 
     fn estimate_memory_bytes(&self) -> usize {

@@ -5,20 +5,22 @@
 //! - No [marked attempt](super::attempt_markers) with any of its ids is valid.
 //! - The earlier steps have compared its transfer with the uses of its ids. If a field of the transfer is
 //!   invalid, no comparison shows that a use is another payment. Then all its ids must be unused.
+//!   If only its currency is wrong, another payee or amount does show that for the reservation of an `InstrId`.
 
 use std::sync::OnceLock;
 
 use futures_util::{StreamExt, stream};
 use vatrena_client::ReadError;
-use vatrena_payment_file::{Message, TransferIds};
-use vatrena_types::{Claim, PaymentId, Transaction, ValidatorIndex};
+use vatrena_payment_file::{Message, ReasonCode, TransferIds};
+use vatrena_types::{Claim, Genesis, Operation, PaymentId, Transaction, ValidatorIndex};
 
 use super::attempt_markers::has_valid_attempt;
+use super::instruction_holders::{derive_transfer_reference, has_sole_id};
 use super::instruction_ids::{derive_end_to_end_reference, is_refused};
 use super::payment::{Entry, Status};
 use super::plan::MAX_READS_IN_FLIGHT;
 use crate::output::print_diagnostic;
-use crate::session::Session;
+use crate::session::{Instruction, Session};
 use crate::uuid_aliases::{list_common_spellings, parse_uuid};
 
 /// Returns the members at which the row can have been sent, except the unreadable ones. The lookup of its
@@ -31,6 +33,40 @@ fn list_members(session: &Session, entry: &Entry) -> Vec<ValidatorIndex> {
     };
     members.retain(|&member| session.can_read_ids(member));
     members
+}
+
+/// Returns each payment that a row with a wrong currency can denote: its amount in every currency, to its payee
+/// or, if it states none, to every settlement account. It is empty if the amount or the payee is invalid too.
+fn list_possible_instructions(genesis: &Genesis, entry: &Entry) -> Vec<Instruction<'static>> {
+    let (Some(unresolved), Status::Refused(refusals)) = (&entry.unresolved_transfer, &entry.status)
+    else {
+        return Vec::new();
+    };
+    if !(refusals.iter()).any(|refusal| refusal.code == ReasonCode::NotAllowedCurrency) {
+        return Vec::new();
+    }
+    let (transfer, [_, lacks_payee]) = (&unresolved.transfer, unresolved.lacks_accounts);
+    let mut instructions = Vec::new();
+    for currency in &genesis.currencies {
+        let Ok(amount @ 1..) = transfer.amount.to_minor_units(currency.decimals) else {
+            continue;
+        };
+        let settlement_accounts = (genesis.validators.iter().filter(|_| lacks_payee))
+            .filter_map(|member| genesis.find_settlement_account(member.name, currency.code));
+        let payees = (transfer.payee.into_iter()).chain(settlement_accounts);
+        instructions.extend(payees.map(|payee| Instruction {
+            // The reservation of an `InstrId` does not depend on the payer.
+            payer: transfer.payer.unwrap_or(payee),
+            operation: Operation::Pay {
+                payee,
+                currency: currency.code,
+                amount,
+            },
+            details: None,
+            remittance: &[],
+        }));
+    }
+    instructions
 }
 
 /// Returns why the rejection of the row is not proven at `member`. A CSV row has no `stated_ids`.
@@ -76,11 +112,21 @@ async fn find_withholding_cause(
         claimed_ids.push(PaymentId::Uetr(uuid));
         claimed_ids.extend(list_common_spellings(uuid));
     }
-    claimed_ids.extend(
-        instruction_id.map(|id| {
-            PaymentId::Reference(derive_end_to_end_reference(&id, &details.end_to_end_id))
-        }),
-    );
+    // Each id may have been the `InstrId` of a version, which has reserved it in two scopes.
+    let instructions = list_possible_instructions(&session.genesis, entry);
+    let mut reservations = Vec::new();
+    for id in claimed_ids.iter().filter(|_| stated_ids.is_some()) {
+        let PaymentId::Reference(id) = id else {
+            continue;
+        };
+        let derive_reservation = |&instruction| derive_transfer_reference(instruction, id);
+        reservations.extend(instructions.iter().map(derive_reservation));
+        // Other transfers share this reservation. It withholds a valid row only if the kinds of ids differ.
+        if instructions.is_empty() || has_sole_id(details) {
+            reservations.push(derive_end_to_end_reference(id, &details.end_to_end_id));
+        }
+    }
+    claimed_ids.extend(reservations.into_iter().map(PaymentId::Reference));
     for id in claimed_ids {
         if (session
             .look_up_claim(Claim::Payment { member, id }, None)

@@ -217,3 +217,96 @@ fn an_illegible_field_does_not_reject_a_settled_transaction() {
     }
     network.assert_credits(&[("emma", 2)]);
 }
+
+#[test]
+fn an_illegible_transaction_is_not_rejected_if_its_transaction_id_was_an_instruction_id() {
+    let network = Network::start();
+    network.assert_message(
+        &[("<InstrId>I-1</InstrId><TxId>T-1</TxId>", 1)],
+        "",
+        &["ACSC"],
+    );
+    let message = create_message(&[("<TxId>I-1</TxId>", 1), ("<TxId>T-2</TxId>", 1)]);
+    for (from, to) in [
+        (">1</IntrBkSttlmAmt>", ">1,00</IntrBkSttlmAmt>"),
+        ("\"EUR\"", "\"USD\""),
+        (">emma<", ">e m m a!<"),
+    ] {
+        network.pay_text(&message.replace(from, to), "");
+        let statuses = network.read_report_fields("TxSts");
+        assert_eq!(statuses, ["PDNG", "RJCT"], "{to}");
+    }
+}
+
+#[test]
+fn a_second_amount_account_or_agent_does_not_reject_a_settled_transaction() {
+    let network = Network::start();
+    let format_account =
+        |name, account| format!("<{name}><Id><Othr><Id>{account}</Id></Othr></Id></{name}>");
+    let payee_account = format_account("CdtrAcct", "emma");
+    for (index, (removed_element, added_element)) in [
+        ("", "<IntrBkSttlmAmt Ccy=\"EUR\">8</IntrBkSttlmAmt>".into()),
+        ("", format_account("CdtrAcct", "finn")),
+        ("", format_account("DbtrAcct", "acme2")),
+        ("", format_account("DbtrAcct", "nobody")),
+        (
+            &payee_account,
+            "<CdtrAgt><FinInstnId><BICFI>BANKCCCCXXX</BICFI></FinInstnId></CdtrAgt>".into(),
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let paid_ids = format!("<TxId>T-{index}</TxId>");
+        let message = create_message(&[(&paid_ids, 1)]).replace(removed_element, "");
+        network.pay_text(&message, "").assert_exit(0);
+        let message = create_message(&[(&paid_ids, 1), ("<TxId>UNUSED</TxId>", 1)])
+            .replace(removed_element, "")
+            .replace("</CdtTrfTxInf>", &format!("{added_element}</CdtTrfTxInf>"));
+        network.pay_text(&message, "");
+        let statuses = network.read_report_fields("TxSts");
+        assert!(
+            statuses[0] != "RJCT" && statuses[1] == "RJCT",
+            "{added_element}: {statuses:?}"
+        );
+    }
+}
+
+#[test]
+fn a_wrong_currency_is_rejected_unless_an_equal_transfer_has_its_instruction_id() {
+    let network = Network::start();
+    let payee_account = "<CdtrAcct><Id><Othr><Id>emma</Id></Othr></Id></CdtrAcct>";
+    for (index, removed_element) in ["", payee_account].into_iter().enumerate() {
+        let [first, second, third, fourth] = [1, 2, 3, 4]
+            .map(|number| format!("<InstrId>I-{index}</InstrId><TxId>T-{index}-{number}</TxId>"));
+        let message = create_message(&[(&first, 1), (&second, 2)]).replace(removed_element, "");
+        network.pay_text(&message, "").assert_exit(0);
+        // The reservation within the EndToEndId names only the transaction with the amount 1.
+        let message = create_message(&[(&third, 2), (&fourth, 3)])
+            .replace(removed_element, "")
+            .replace("\"EUR\"", "\"USD\"");
+        for options in ["--dry-run", ""] {
+            network.pay_text(&message, options);
+            assert_eq!(network.read_report_fields("TxSts"), ["PDNG", "RJCT"]);
+        }
+    }
+}
+
+/// See `journal/bug-illegible-version-with-other-end-to-end-id.md`.
+#[test]
+#[should_panic(expected = "a version of a settled transaction is rejected")]
+fn an_illegible_version_with_another_end_to_end_id_is_not_rejected() {
+    let network = Network::start();
+    let [paid_ids, resent_ids] = [1, 2].map(|number| {
+        format!("<InstrId>I-1</InstrId><EndToEndId>E-{number}</EndToEndId><TxId>T-{number}</TxId>")
+    });
+    network.assert_message(&[(&paid_ids, 1)], "", &["ACSC"]);
+    let message = create_message(&[(&resent_ids, 1)]);
+    let message = message.replace(">1</IntrBkSttlmAmt>", ">1,00</IntrBkSttlmAmt>");
+    network.pay_text(&message, "");
+    assert_eq!(
+        network.read_report_fields("TxSts"),
+        ["PDNG"],
+        "a version of a settled transaction is rejected"
+    );
+}

@@ -125,7 +125,9 @@ pub fn parse_transaction(
     };
     let mut details = parse_ids(&ids, refusals);
     let remittance = compose_remittance(&details.end_to_end_id, &leaves);
-    let (amount, currency) = take_amount(&mut leaves, refusals);
+    let is_ambiguous = leaves.has_conflicting_leaves("IntrBkSttlmAmt", &[""]);
+    let (last_amount, currency) = take_amount(&mut leaves, refusals);
+    let amount = last_amount.filter(|_| !is_ambiguous);
     let payer = take_account(
         &mut leaves,
         "DbtrAcct",
@@ -192,6 +194,7 @@ pub fn parse_transaction(
             line,
             transfer,
             has_illegible_amount: amount.is_none(),
+            ambiguous_amount: last_amount.filter(|_| is_ambiguous),
             refusals,
         },
         ids,
@@ -340,7 +343,13 @@ fn take_account(
         );
         refusals.add_refusal(NotAllowedCurrency, message);
     }
-    let leaf = leaves.take_leaf(name, &["/Id/IBAN", "/Id/Othr/Id"], refusals);
+    let id_paths = ["/Id/IBAN", "/Id/Othr/Id"];
+    let is_ambiguous = leaves.has_conflicting_leaves(name, &id_paths);
+    let leaf = leaves.take_leaf(name, &id_paths, refusals);
+    if is_ambiguous {
+        refusals.add_refusal(code, format_args!("{name} names more than one account"));
+        return None;
+    }
     let leaf = leaf.ok_or_else(|| format!("{name} has neither Id/IBAN nor Id/Othr/Id"));
     let parse_leaf = |leaf: Leaf| match leaf.path.ends_with("/IBAN") {
         true => {
@@ -359,6 +368,7 @@ fn take_agent(leaves: &mut Leaves, name: &str, refusals: &mut Refusals) -> Vec<R
         &["/FinInstnId/ClrSysMmbId/MmbId"],
         &["/FinInstnId/Othr/Id"],
     ];
+    let is_ambiguous = (id_paths.iter()).any(|paths| agent.has_conflicting_leaves(name, paths));
     let id_leaves = id_paths.map(|suffixes| agent.take_leaf(name, suffixes, refusals));
     let clearing_system = agent.take_leaf(name, &["/FinInstnId/ClrSysMmbId/ClrSysId/Cd"], refusals);
     let is_aba = clearing_system.is_some_and(|leaf| leaf.text == "USABA");
@@ -393,6 +403,10 @@ fn take_agent(leaves: &mut Leaves, name: &str, refusals: &mut Refusals) -> Vec<R
     if is_named && ids.is_empty() {
         let message = format_args!("{name} has no valid BIC or clearing system member id");
         refusals.add_refusal(IncorrectBankIdentifier, message);
+    }
+    // `take_leaf` has refused the transaction. No settlement account may be derived from the last id.
+    if is_ambiguous {
+        ids.clear();
     }
     ids.shrink_to_fit();
     ids

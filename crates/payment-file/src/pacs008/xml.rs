@@ -244,6 +244,15 @@ impl Leaves {
         Some(leaf)
     }
 
+    /// Returns whether the leaves that [`Self::take_leaf`] matches have different values.
+    pub fn has_conflicting_leaves(&self, parent: &str, suffixes: &[&str]) -> bool {
+        let leaves = self.0.iter().filter(|leaf| {
+            (leaf.path.strip_prefix(parent)).is_some_and(|suffix| suffixes.contains(&suffix))
+        });
+        let mut values = leaves.map(|leaf| (&leaf.text, &leaf.currency));
+        (values.next()).is_some_and(|first| values.any(|value| value != first))
+    }
+
     /// Takes the text at `path`, unless it is empty.
     pub fn take_text(&mut self, path: &str, refusals: &mut Refusals) -> Option<String> {
         let leaf = self.take_leaf(path, &[""], refusals)?;
