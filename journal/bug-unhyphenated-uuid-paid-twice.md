@@ -20,4 +20,5 @@ The model sends 200 seeded sequences of edits through CSV files and pacs.008 mes
 
 A pacs.008 file of 10,000 transactions with a UETR and a `TxId` took 12.9 s, and 0.6 s with the client of 0.4.0. A second run under more load took 45.5 s and 1.6 s; with only a `TxId`, 16.9 s and 2.0 s.
 These are single runs against four validators on loopback, on 32 cores with a load average above 150. They include the read of each `TxId` and the markers of attempts.
+On an idle machine at 3d12c84, one run each against three validators, 20,000 CSV rows took 4.5 s with a `payment_id`, 14.0 s with a UETR and 16.2 s with both. One thread of the client verifies all proofs, so a larger quorum takes longer.
 The reads stay, since earlier versions, `vatrena pay` and Python can pay a UUID as a reference without reserving its UETR.

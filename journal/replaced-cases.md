@@ -1,7 +1,7 @@
 # Reproductions that a fix outdated
 
-Ten of the 107 scripts that reproduce the bugs of 0.4.0 cannot pass on a fixed version. [replaced-cases.patch](replaced-cases.patch) adapts them; some need the program of 0.4.0 in `VATRENA_0_4_0`.
-The other 97 passed unchanged at 9f0a922, on a busy machine. Models that wrote neither the fix nor the replacement compared each with its original.
+Eleven of the 107 scripts that reproduce the bugs of 0.4.0 cannot pass on a fixed version. [replaced-cases.patch](replaced-cases.patch) adapts them; some need the program of 0.4.0 in `VATRENA_0_4_0`.
+The other 96 passed unchanged at 3d12c84, on a busy machine. Models that wrote neither the fix nor the replacement compared each with its original.
 
 | Script | Why it changed | Verdict |
 |---|---|---|
@@ -14,3 +14,4 @@ The other 97 passed unchanged at 9f0a922, on a busy machine. Models that wrote n
 | `scoped-log-witness-count` | Its mock needs one connection per stream | As strict |
 | `expired-reason-unverified` | Its lookup may find the cancellation | As strict |
 | `own-lane-fills-disks` | It paid as the flood's own payer, whose member has used its disk share | Stricter in requiring the owner's suspension; weaker in not requiring that member to pay |
+| `add-member-archive-halt` | Its set-up pays 205,000 UETRs, whose checks outlast its timeout, so the client of 0.4.0 pays them | As strict |
