@@ -10,7 +10,7 @@
 The reference is that id, so a version with the same reference and another UETR is still decided by the reference. The other row is withheld, and rerunning the holder's file pays the transfer.
 Reading the markers of attempts was rejected: they name no transfer, CSV files have none, and both rows could be withheld.
 
-**Limits.** [Single payments](bug-concurrent-pay-moved-id-paid-twice.md) and clients before 0.5.0 reserve no reference. Two concurrent rows with swapped `TxId` and `InstrId` can each obtain one reservation, and are then both withheld.
+**Limits.** Clients before 0.5.0 reserve no reference. [Single payments](bug-concurrent-pay-moved-id-paid-twice.md) now do. Two concurrent rows with swapped `TxId` and `InstrId` can each obtain one reservation, and are then both withheld.
 
 **Tests.** `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id` and `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_payment_id` in `crates/cli/tests/payment_cases`.
 Each records what a real run writes before its payment, and replays that on a second network.

@@ -215,5 +215,6 @@ def test_unproven_answers_end_the_call_after_two_of_three_validators(
         open_stream = Mock(side_effect=lambda *_, answer=batch: nullcontext(iter([answer])))
         monkeypatch.setattr(Connection, "open_stream", open_stream)
         with Client(devnet / "genesis.toml") as client, pytest.raises(error_type):
-            send_payment(client, devnet, details=PaymentDetails(0, reference="A"))
+            # A reference would be reserved first, and the mock answers every submission alike.
+            send_payment(client, devnet, details=PaymentDetails(0, uetr=uuid.uuid4()))
         assert open_stream.call_count == 2

@@ -1,5 +1,6 @@
 """A reference that a payment file has used as an `InstrId`, and the read that checks it."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ import pytest
 from conftest import run_devnet
 
 from vatrena import Client, OutcomeUnknownError, PaymentDetails, SecretKey, Settlement
+from vatrena.transaction import Pay, ReserveId
 
 SECOND_PAYER = "member-0.EUR"
 
@@ -68,6 +70,43 @@ def test_an_instruction_id_is_not_paid_again_as_a_reference(
         details = PaymentDetails(0, reference="X-3")
         assert send_payment(client, tmp_path, SECOND_PAYER, details).is_settled
         assert client.get_balance("bob") == Decimal("1000005")
+
+
+@pytest.mark.parametrize("options", [(), ("--id-retention-days=5",)])
+@pytest.mark.parametrize("has_deadline", [False, True])
+def test_a_file_that_runs_before_a_submission_of_send_payment_is_not_paid_too(
+    binary: str, tmp_path: Path, options: tuple[str, ...], has_deadline: bool
+) -> None:
+    class DelayedClient(Client):
+        """Runs a file with `instruction_id` before it first submits a `delayed_operation`."""
+
+        delayed_operation: type | None = None
+        instruction_id = ""
+
+        def _settle_group(self, transactions: Any) -> Any:
+            if type(transactions[0].body.operation) is self.delayed_operation:
+                self.delayed_operation = None
+                with contextlib.suppress(subprocess.CalledProcessError):
+                    pay_message(binary, tmp_path, "alice", self.instruction_id)
+            return super()._settle_group(transactions)
+
+    deadline = datetime.now(UTC) + timedelta(minutes=10) if has_deadline else None
+    with (
+        run_devnet(binary, tmp_path, 1, options),
+        DelayedClient(tmp_path / "genesis.toml") as client,
+    ):
+        opening_balance = client.get_balance("bob")
+        client.delayed_operation, client.instruction_id = Pay, "X-1"
+        details = PaymentDetails(0, reference="X-1")
+        assert send_payment(client, tmp_path, "alice", details, deadline=deadline).is_settled
+        assert client.delayed_operation is None
+        assert client.get_balance("bob") == opening_balance + 1
+
+        client.delayed_operation, client.instruction_id = ReserveId, "X-2"
+        details = PaymentDetails(0, reference="X-2")
+        with pytest.raises(OutcomeUnknownError, match="its reference is the InstrId"):
+            send_payment(client, tmp_path, "alice", details, deadline=deadline)
+        assert client.get_balance("bob") == opening_balance + 2
 
 
 def test_a_deadline_outlasts_a_stall_before_the_submission(binary: str, tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 //! The ledger answers a used id with one receipt, but each id of a payment may belong to another transaction.
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use vatrena_keys::SigningKey;
 use vatrena_types::{
     AccountId, Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt, Transaction,
@@ -27,6 +28,18 @@ impl IdState {
             Self::Unused | Self::Unreadable => None,
         }
     }
+}
+
+/// What the reads before a single payment require of it.
+#[derive(PartialEq, Eq)]
+pub enum Precheck {
+    /// It has no reference, or the ledger will answer with the receipt of a used id.
+    Submit,
+    /// A concurrent run may have its reference as an `InstrId`, which only a reservation excludes.
+    ReserveReference,
+    /// The ledger would execute it, although an equal transfer has its reference as an `InstrId`, one of its
+    /// aliases, or the marker of one of its ids.
+    Withhold,
 }
 
 pub fn generate_unused_id() -> PaymentId {
@@ -75,22 +88,23 @@ impl Session {
         self.find_alias_version(instruction, key).await
     }
 
-    /// Returns whether the ledger would execute `instruction`, although an equal transfer has its reference
-    /// as an `InstrId`, one of its aliases, or the marker of one of its ids.
-    pub async fn must_withhold_payment(
+    /// Reads the claims that decide whether `instruction` may be submitted.
+    pub async fn precheck_payment(
         &self,
         instruction: Instruction<'_>,
         key: &SigningKey,
-    ) -> Result<bool> {
+    ) -> Result<Precheck> {
         // The submission reports an invalid date.
         let Some(Ok(date)) =
             (instruction.details).map(|details| self.select_business_date(details))
         else {
-            return Ok(false);
+            return Ok(Precheck::Submit);
         };
-        let (holder, version) = tokio::try_join!(
+        let has_reference = (instruction.details).is_some_and(|own| own.reference.is_some());
+        let (holder, version, is_new_reference) = tokio::try_join!(
             self.find_instruction_holder(instruction, key),
-            self.find_alias_version(instruction, key)
+            self.find_alias_version(instruction, key),
+            async { Ok(has_reference && !self.has_used_id(instruction, key).await?) }
         )?;
         let mut is_marked = holder.is_some() || version.is_some();
         // Only on a network that forgets ids can a marker outlast the other use of its id.
@@ -99,15 +113,22 @@ impl Session {
             is_marked |= (state.into_receipt())
                 .is_some_and(|receipt| receipt.transaction.get_body().payer == instruction.payer);
         }
-        if !is_marked {
-            return Ok(false);
-        }
-        for id in instruction.iter_ids() {
-            if let IdState::Used(_) = self.find_id_state(instruction, id, key).await? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(match is_marked {
+            true if !self.has_used_id(instruction, key).await? => Precheck::Withhold,
+            false if is_new_reference => Precheck::ReserveReference,
+            _ => Precheck::Submit,
+        })
+    }
+
+    /// Returns whether an id of `instruction` has a receipt that its payer can read.
+    pub async fn has_used_id(
+        &self,
+        instruction: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<bool> {
+        let lookups = (instruction.iter_ids()).map(|id| self.find_id_state(instruction, id, key));
+        let states = try_join_all(lookups).await?;
+        Ok(states.iter().any(|state| matches!(state, IdState::Used(_))))
     }
 
     /// Looks up `id` at the member and for the date of `instruction`. Its payer's `key` authorizes that

@@ -16,6 +16,7 @@ use crate::added_ids::describe_unresolved_id;
 use crate::client_config::write_file;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
+use crate::payment_versions::Precheck;
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session, Validity};
 
 /// The least time between two starts of a read that is repeated until a deadline.
@@ -240,10 +241,10 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
-    let is_withheld = loop {
+    let precheck = loop {
         let retry_at = Instant::now() + MIN_READ_INTERVAL;
-        match session.must_withhold_payment(instruction, key).await {
-            Ok(is_withheld) => break is_withheld,
+        match session.precheck_payment(instruction, key).await {
+            Ok(precheck) => break precheck,
             Err(error)
                 if deadline.is_some_and(|deadline| Timestamp::now() < deadline.time)
                     && (error.downcast_ref::<ReadError>())
@@ -254,9 +255,23 @@ async fn submit_attempt(
             Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
         }
     };
-    if let Err(error) = session.reserve_uncommon_uuid(instruction, key).await {
-        return Ok(Resolution::NotSent(format!("{error:#}")));
-    }
+    // The reference precedes the UETR, as in a file, or each of two versions could obtain one reservation.
+    let reserve_ids = async {
+        let deadline_ms = deadline.map(Deadline::get_unix_ms);
+        let is_withheld = match precheck {
+            Precheck::ReserveReference => {
+                (session.reserve_payment_reference(instruction, key, deadline_ms)).await?
+                    && !session.has_used_id(instruction, key).await?
+            }
+            _ => precheck == Precheck::Withhold,
+        };
+        session.reserve_uncommon_uuid(instruction, key).await?;
+        anyhow::Ok(is_withheld)
+    };
+    let is_withheld = match reserve_ids.await {
+        Ok(is_withheld) => is_withheld,
+        Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
+    };
     // `reconcile_ids` then reports the other version.
     if is_withheld {
         return Ok(Resolution::IdUsed);

@@ -49,10 +49,6 @@ fn feed_lists_resumes_and_follows_within_the_credential() {
         ),
         (format!("--account bob --from {last_cursor}"), &[]),
         ("--account bob --include-rejected".into(), &["1.00", "2.00"]),
-        (
-            "--account alice --include-rejected".into(),
-            &["1.00", "9999999.00", "2.00"],
-        ),
         ("--member member-2".into(), &[]),
     ] {
         assert_eq!(
@@ -61,6 +57,10 @@ fn feed_lists_resumes_and_follows_within_the_credential() {
             "{options}"
         );
     }
+    // The payer's feed starts with the reservation of R1.
+    let entries = read_feed(&devnet, "--account alice --include-rejected");
+    assert_eq!(entries[0]["operation"], "reserve_id");
+    assert_eq!(list_amounts(&entries[1..]), ["1.00", "9999999.00", "2.00"]);
 
     let arguments = format!("feed --account bob --follow --from {last_cursor}");
     let follower = Process::spawn_command(devnet.get_directory(), &arguments);
@@ -78,7 +78,9 @@ fn feed_lists_resumes_and_follows_within_the_credential() {
         .run_command("credential issue reader --scope read-own")
         .assert_exit(0);
     devnet.write_file("reader.toml", "credential = \"reader.pem\"");
-    assert_eq!(read_feed(&devnet, "--config reader.toml").len(), 3);
+    let entries = read_feed(&devnet, "--config reader.toml");
+    assert_eq!(entries[0]["operation"], "reserve_id");
+    assert_eq!(list_amounts(&entries[1..]), ["1.00", "2.00", "3.00"]);
     for (options, exit_code, expected) in [
         ("--account nobody", 1, "does not exist"),
         ("--member nobody", 1, "not a member bank"),

@@ -19,6 +19,8 @@ from .transaction import Operation, ReserveId, Transaction
 ADDED_ID_KIND = b"an id that was added to a settled payment"
 # The same for a row of a file that is not known to be the original. Readers do not follow it.
 UNCONFIRMED_ID_KIND = b"an id of a row that may repeat a settled payment"
+# The remittance of the reservation of a reference within a payee and an amount.
+HOLDER_KIND = b"transactions with a UETR or a TxId"
 _ORIGINAL_UETR_ATTRIBUTE = "original_uetr"
 _ORIGINAL_REFERENCE_ATTRIBUTE = "original_reference"
 # The digest of the payer, the payee and the amount for which the id is reserved.
@@ -156,10 +158,20 @@ def create_attributes(
     submitted: Transaction, original_id: uuid.UUID | str
 ) -> tuple[Attribute, ...]:
     """Return the attributes of a `ReserveId` for an id that `submitted` adds to `original_id`."""
-    is_uetr = isinstance(original_id, uuid.UUID)
-    name = _ORIGINAL_UETR_ATTRIBUTE if is_uetr else _ORIGINAL_REFERENCE_ATTRIBUTE
     transfer = Attribute(_TRANSFER_ATTRIBUTE, _hash_transfer(submitted))
-    return Attribute(name, str(original_id)), transfer
+    return _create_id_attribute(original_id), transfer
+
+
+def create_holder_attributes(submitted: Transaction) -> tuple[Attribute, ...]:
+    """Return the attributes that name `submitted` as a holder. The reference is the required id."""
+    ids = sorted(list_ids(submitted), key=lambda payment_id: isinstance(payment_id, uuid.UUID))
+    return tuple(map(_create_id_attribute, ids))
+
+
+def _create_id_attribute(payment_id: uuid.UUID | str) -> Attribute:
+    is_uetr = isinstance(payment_id, uuid.UUID)
+    name = _ORIGINAL_UETR_ATTRIBUTE if is_uetr else _ORIGINAL_REFERENCE_ATTRIBUTE
+    return Attribute(name, str(payment_id))
 
 
 def describe_version(version: SettlementReceipt) -> str:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import enum
 import functools
 import itertools
 import math
@@ -21,9 +22,11 @@ import grpc
 
 from ._added_ids import (
     ADDED_ID_KIND,
+    HOLDER_KIND,
     UNCONFIRMED_ID_KIND,
     IdState,
     create_attributes,
+    create_holder_attributes,
     create_id_details,
     derive_marker,
     describe_holder,
@@ -165,6 +168,14 @@ class Settlement:
     @property
     def height(self) -> int:
         return self.receipt.proof.header.height
+
+
+class _Precheck(enum.Enum):
+    """What the reads before a payment require of it."""
+
+    SUBMIT = enum.auto()
+    RESERVE_REFERENCE = enum.auto()
+    WITHHOLD = enum.auto()
 
 
 class _NoEffectError(OutcomeUnknownError):
@@ -403,7 +414,10 @@ class Client:
         if deadline is not None:
             settle = functools.partial(self._settle_or_cancel, key)
         transaction = sign_payment()
-        is_withheld = self._read_withholding(key, transaction, deadline)
+        precheck = self._repeat_precheck(key, transaction, deadline)
+        is_withheld = precheck is _Precheck.WITHHOLD
+        if precheck is _Precheck.RESERVE_REFERENCE:
+            is_withheld = self._reserve_reference(key, transaction, deadline)
         self._reserve_uncommon_uuid(key, transaction)
         if is_withheld:
             self._check_no_version_settled(key, transaction, None)
@@ -606,14 +620,49 @@ class Client:
             business_date=submitted.business_date,
         )
 
-    def _read_withholding(
+    def _reserve_reference(
         self, key: SigningKey, submitted: Transaction, deadline: datetime | None
     ) -> bool:
-        """Return `_must_withhold_payment`, whose reads are repeated until `deadline`."""
+        """Reserve the reference of `submitted` like an `InstrId`, within its payee and amount.
+
+        Return whether an equal transfer holds that reservation, and `submitted` must be withheld.
+        """
+        attributes = create_holder_attributes(submitted)
+        settle = self._settle_transaction if deadline is None else self.submit_until_final
+
+        def consume_id(reference: str) -> IdState:
+            sign_reservation = functools.partial(
+                self._sign_reservation, key, submitted, reference, HOLDER_KIND, attributes, deadline
+            )
+            reservation = sign_reservation()
+            try:
+                try:
+                    return IdState(settle(reservation).receipt, is_readable=True)
+                except _NoEffectError:
+                    if deadline or not self._has_log_passed(reservation.body.expires_at_ms):
+                        raise
+                    return IdState(settle(sign_reservation()).receipt, is_readable=True)
+            except IdUsedError:
+                return IdState(None, is_readable=False)
+            except ExpiredError:
+                # The log has passed `deadline`, so `submitted` cannot take effect either.
+                return IdState(None, is_readable=True)
+
+        forgets_ids = self.genesis.id_retention_days is not None
+        try:
+            holder_ids = find_instruction_holder(submitted, consume_id, forgets_ids)
+            return bool(holder_ids) and not self._has_used_id(key, submitted)
+        except (OutcomeUnknownError, UnavailableError) as error:
+            raise NotSentError(f"the reference cannot be reserved: {error}") from error
+
+    def _repeat_precheck(
+        self, key: SigningKey, submitted: Transaction, deadline: datetime | None
+    ) -> _Precheck:
+        """Return `_precheck_payment`, whose reads are repeated until `deadline`."""
         while True:
             retry_at_s = time.time() + self.timeout_s
             try:
-                return self._must_withhold_payment(key, submitted)
+                return self._precheck_payment(key, submitted)
             except OutcomeUnknownError as error:
                 # The reads precede the submission, so this call has sent no payment.
                 if isinstance(error.__cause__, AccessDeniedError):
@@ -622,8 +671,8 @@ class Client:
                     raise NotSentError(str(error)) from error
                 time.sleep(max(min(retry_at_s, deadline.timestamp()) - time.time(), 0))
 
-    def _must_withhold_payment(self, key: SigningKey, submitted: Transaction) -> bool:
-        """Return whether no id of `submitted` is used, but an equal transfer has one of them.
+    def _precheck_payment(self, key: SigningKey, submitted: Transaction) -> _Precheck:
+        """Return `WITHHOLD` if no id of `submitted` is used, but an equal transfer has one of them.
 
         It has the reference as its `InstrId`, an alias of a UUID or, on a network that forgets
         ids, a marker.
@@ -638,7 +687,14 @@ class Client:
             receipts = (find_receipt(derive_marker(submitted, payment_id)) for payment_id in ids)
             payers = (receipt.transaction.body.payer for receipt in receipts if receipt)
             is_marked = submitted.body.payer in payers
-        return is_marked and not any(map(find_receipt, ids))
+        has_reference = any(isinstance(payment_id, str) for payment_id in ids)
+        if not (is_marked or has_reference) or self._has_used_id(key, submitted):
+            return _Precheck.SUBMIT
+        return _Precheck.WITHHOLD if is_marked else _Precheck.RESERVE_REFERENCE
+
+    def _has_used_id(self, key: SigningKey, submitted: Transaction) -> bool:
+        find_receipt = functools.partial(self._find_payer_receipt, key, submitted)
+        return any(map(find_receipt, list_ids(submitted)))
 
     def _find_instruction_holder(
         self, key: SigningKey, submitted: Transaction

@@ -8,10 +8,12 @@
 //! So every payer there also has the successor that is derived from its name.
 
 use anyhow::{Result, bail};
+use vatrena_client::SubmitError;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::INSTRUCTION_ID_ATTRIBUTE;
 use vatrena_types::{
-    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, Transaction, encode,
+    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, Transaction,
+    TransactionBody, encode,
 };
 
 use super::identity::{derive_reference, submit_reservation};
@@ -147,14 +149,89 @@ impl Session {
         payment: Instruction<'_>,
         key: &SigningKey,
     ) -> Result<Option<AddedIds>> {
+        let find_state = async |reference| {
+            (self.find_id_state(payment, PaymentId::Reference(reference), key)).await
+        };
+        self.follow_reservations(payment, find_state).await
+    }
+
+    /// Reserves the reference of `payment`, which is from no file, like an `InstrId`. Returns whether an equal
+    /// transfer holds that reservation, so that `payment` must be withheld.
+    pub async fn reserve_payment_reference(
+        &self,
+        payment: Instruction<'_>,
+        key: &SigningKey,
+        deadline_ms: Option<u64>,
+    ) -> Result<bool> {
+        let Some(own) = payment.details else {
+            return Ok(false);
+        };
+        // The reference is the required id, as it is for a row.
+        let mut ids = Vec::from_iter(own.iter_ids());
+        ids.sort_by_key(|id| matches!(id, PaymentId::Uetr(_)));
+        let reserve_reference = async |reference| {
+            let details = PaymentDetails {
+                member: own.member,
+                reference: Some(reference),
+                business_date: self.get_business_date(own),
+                attributes: ids.iter().map(format_id_attribute).collect(),
+                ..PaymentDetails::default()
+            };
+            let reservation = Instruction {
+                payer: payment.payer,
+                operation: Operation::ReserveId,
+                details: Some(&details),
+                remittance: OTHER_ID_KIND,
+            };
+            (self.consume_id(reservation, key, deadline_ms)).await
+        };
+        let holder = self.follow_reservations(payment, reserve_reference).await?;
+        Ok(holder.is_some())
+    }
+
+    /// Submits `reservation`, and returns the state of its id afterwards. The id stays unused only if the log
+    /// has passed `deadline_ms`, so that no payment with that deadline can take effect either.
+    async fn consume_id(
+        &self,
+        reservation: Instruction<'_>,
+        key: &SigningKey,
+        deadline_ms: Option<u64>,
+    ) -> Result<IdState> {
+        let body = TransactionBody {
+            expires_at_ms: deadline_ms.unwrap_or(self.compute_default_expiry_ms()?),
+            ..reservation.create_body(self.chain_id, key, 0)
+        };
+        let (details, remittance) = (reservation.details, reservation.remittance);
+        let transaction =
+            Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
+        let mut submission = self.get_reader().submit(transaction);
+        let result = match deadline_ms {
+            Some(_) => submission.wait_for_final_outcome().await.cloned(),
+            None => submission.wait_for_settlement().await.cloned(),
+        };
+        match result {
+            Ok(settled) => Ok(IdState::Used(settled.receipt.into())),
+            Err(SubmitError::IdUsed) => Ok(IdState::Unreadable),
+            Err(SubmitError::NoEffect {
+                is_expired: true, ..
+            }) if deadline_ms.is_some() => Ok(IdState::Unused),
+            Err(error) => bail!("cannot reserve the reference: {error}"),
+        }
+    }
+
+    /// Returns the result of [`Self::find_instruction_holder`], given the state of each reservation.
+    async fn follow_reservations(
+        &self,
+        payment: Instruction<'_>,
+        resolve_state: impl AsyncFn(Reference) -> Result<IdState>,
+    ) -> Result<Option<AddedIds>> {
         let Some(instruction_id) = payment.details.and_then(|own| own.reference.as_ref()) else {
             return Ok(None);
         };
         let forgets_ids = !self.genesis.parameters.id_retention_days.is_unlimited();
         let mut reference = derive_transfer_reference(payment, instruction_id);
         for index in 0..MAX_HOLDER_COUNT {
-            let id = PaymentId::Reference(reference.clone());
-            let has_other_payer = match self.find_id_state(payment, id, key).await? {
+            let has_other_payer = match resolve_state(reference.clone()).await? {
                 IdState::Unused => false,
                 IdState::Unreadable => true,
                 IdState::Used(receipt) => {

@@ -570,9 +570,7 @@ fn pay_reference(network: &Network, reference: &str) -> Output {
     network.devnet.run_command(&arguments)
 }
 
-/// Open bug: see `journal/bug-concurrent-pay-moved-id-paid-twice.md`.
 #[test]
-#[should_panic(expected = "both concurrent versions are paid")]
 fn an_instruction_id_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference() {
     check_delayed_version(|network| pay_reference(network, "T-1"), MOVED_IDS);
 }
