@@ -6,7 +6,7 @@
 
 **Cause.** The first only read the reservation of that `InstrId`, and the second only read the id. Each read could precede the other run's write.
 
-**Fix.** A row that will be sent reserves its reference within its payee and amount, under the same claim as an `InstrId`. The ledger executes one of the two reservations, and only a transaction with the holder's required id is sent.
+**Fix.** A row that will be sent reserves its reference within its payee and amount, under a claim that an `InstrId` also takes: [the payer's successor](bug-reserved-reference-hides-legacy-payment.md). The ledger executes one of the two reservations, and only a transaction with the holder's required id is sent.
 The reference is that id, so a version with the same reference and another UETR is still decided by the reference. The other row is withheld, and rerunning the holder's file pays the transfer.
 Reading the markers of attempts was rejected: they name no transfer, CSV files have none, and both rows could be withheld.
 
@@ -15,4 +15,4 @@ Reading the markers of attempts was rejected: they name no transfer, CSV files h
 **Tests.** `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id` and `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_payment_id` in `crates/cli/tests/payment_cases`.
 Each records what a real run writes before its payment, and replays that on a second network.
 
-**Cost.** One transaction instead of one read for each `TxId` and `payment_id`, and two with retention. With retention, an equal row is withheld while lookups find the lapsed reservation, even if the first was rejected; that already held for an `InstrId`.
+**Cost.** One transaction for each `TxId` and `payment_id`.

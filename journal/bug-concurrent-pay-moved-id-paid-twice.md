@@ -15,8 +15,8 @@ The payment cannot be submitted together with its reservation: the ledger would 
 
 **Tests.** `an_instruction_id_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference` in `crates/cli/tests/payment_cases`, and `test_a_file_that_runs_before_a_submission_of_send_payment_is_not_paid_too` in `clients/python/tests/test_instruction_ids.py`.
 
-**Cost.** A new payment with a reference takes one more read for each id, and one more commit, or two with retention. The payer's feed has each reservation as a settled `ReserveId`, which has no amount.
-An attempt that ends between the two commits withholds an equal row with that `InstrId` until it is repeated or cancelled. With retention, an equal row is withheld while lookups find the lapsed reservation, even if the payment was rejected.
+**Cost.** A new payment with a reference takes one more read for each id, and one more commit. The payer's feed has each reservation as a settled `ReserveId`, which has no amount.
+An attempt that ends between the two commits withholds an equal row with that `InstrId` until it is repeated or cancelled.
 
 ## UETR: open
 

@@ -1,14 +1,13 @@
-# The model of ids forbade the payment of an unsent original
+# A rejected row was paid after a version was withheld for it
 
 **Found by** a model that worked on the code, with the seed 13 of `id_model.rs`.
 
 **Symptom.** A row was rejected because another transfer had its UETR. An equal version with another spelling of its UUID reference was withheld. The first row was resent without the UETR and paid, which the model reported as "paid after a paid or withheld version".
 
-**Cause.** The model was wrong. The first row had reserved its UUID, and its reference was unused, so the second was withheld for it. A row that is withheld for an unsent one must not block that one, or neither of two concurrent versions would be paid.
-The transfer was paid once, by the remedy that the rejection names.
+**Cause.** The rejected row had reserved its UUID, although it could never be paid. The model first got an exemption for this case, which hid the fault.
 
-**Fix.** The model allows that payment only if no equal version is paid, and if a rejected one with the same spelling of the UUID reference precedes every withheld one. `docs/payment-files.md` states the exception.
+**Fix.** A row with a used id [reserves nothing](bug-rejected-row-keeps-reference-reserved.md), and the exemption is removed.
 
-**Test.** `only_the_unsent_original_is_paid_after_a_withheld_version` in `crates/cli/tests/payment_cases`.
+**Tests.** `no_rejected_row_is_paid_after_a_withheld_version` in `crates/cli/tests/payment_cases`.
 
-**Cost.** None in the product.
+**Cost.** That of the linked fix.

@@ -15,6 +15,7 @@ import pytest
 from conftest import run_devnet
 
 from vatrena import Client, OutcomeUnknownError, PaymentDetails, SecretKey, Settlement
+from vatrena._added_ids import HOLDER_KIND, _derive_transfer_reference
 from vatrena.transaction import Pay, ReserveId
 
 SECOND_PAYER = "member-0.EUR"
@@ -107,6 +108,52 @@ def test_a_file_that_runs_before_a_submission_of_send_payment_is_not_paid_too(
         with pytest.raises(OutcomeUnknownError, match="its reference is the InstrId"):
             send_payment(client, tmp_path, "alice", details, deadline=deadline)
         assert client.get_balance("bob") == opening_balance + 2
+
+
+def test_a_repetition_after_a_timeout_reads_the_reservation_of_an_instruction_id(
+    binary: str, tmp_path: Path
+) -> None:
+    class TimeoutClient(Client):
+        """Submits reservations, and times out before it submits a payment."""
+
+        def _settle_group(self, transactions: Any) -> Any:
+            if isinstance(transactions[0].body.operation, Pay):
+                raise TimeoutError
+            return super()._settle_group(transactions)
+
+    with (
+        run_devnet(binary, tmp_path, 1),
+        TimeoutClient(tmp_path / "genesis.toml") as timeout_client,
+        Client(tmp_path / "genesis.toml") as client,
+    ):
+        first, second = (PaymentDetails(0, reference=reference) for reference in ("X-1", "X-2"))
+        for details in (first, second):
+            with pytest.raises(TimeoutError):
+                send_payment(timeout_client, tmp_path, "alice", details)
+
+        # A file of this version is withheld for the attempt, and does not withhold it.
+        with pytest.raises(subprocess.CalledProcessError):
+            pay_message(binary, tmp_path, "alice", "X-1")
+        assert send_payment(client, tmp_path, "alice", first).is_settled
+
+        # Version 0.4.0 submits this reservation, and pays whether or not it exists already.
+        key = SecretKey.load_file(tmp_path / "keys" / "alice.key")
+        payment = client.sign_operation(key, "alice", 0, Pay("bob", "EUR", 100), details=second)
+        details = PaymentDetails(0, reference=_derive_transfer_reference(payment))
+        client._settle_transaction(
+            client.sign_operation(key, "alice", 0, ReserveId(), HOLDER_KIND, details=details)
+        )
+        with pytest.raises(OutcomeUnknownError, match="its reference is the InstrId"):
+            send_payment(client, tmp_path, "alice", second)
+
+
+def test_a_uuid_of_32_digits_in_braces_is_not_paid_again_as_a_uetr(devnet: Path) -> None:
+    uetr = uuid.uuid4()
+    with Client(devnet / "genesis.toml") as client:
+        details = PaymentDetails(0, reference=f"{{{uetr.hex}}}")
+        assert send_payment(client, devnet, "alice", details).is_settled
+        with pytest.raises(OutcomeUnknownError, match="under new ids"):
+            send_payment(client, devnet, "alice", PaymentDetails(0, uetr))
 
 
 def test_a_deadline_outlasts_a_stall_before_the_submission(binary: str, tmp_path: Path) -> None:

@@ -9,7 +9,8 @@ use tokio::sync::Semaphore;
 use vatrena_client::ReadError;
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Claim, Operation, PaymentDetails, PaymentId, Reference, SettlementReceipt, Transaction, encode,
+    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, SettlementReceipt,
+    Transaction, encode,
 };
 
 use crate::describe::describe_claims;
@@ -234,6 +235,20 @@ impl Session {
         is_confirmed: bool,
         key: &SigningKey,
     ) -> Result<Resolution> {
+        let signer = repetition.payer;
+        (self.submit_added_id_as(signer, repetition, id, original_id, is_confirmed, key)).await
+    }
+
+    /// Like [`Self::submit_added_id`], from the account `signer`, which need not be the transfer's payer.
+    pub async fn submit_added_id_as(
+        &self,
+        signer: AccountId,
+        repetition: Instruction<'_>,
+        id: &PaymentId,
+        original_id: &PaymentId,
+        is_confirmed: bool,
+        key: &SigningKey,
+    ) -> Result<Resolution> {
         let own = repetition.details.context("the payment has no ids")?;
         let mut details = PaymentDetails {
             member: own.member,
@@ -249,7 +264,7 @@ impl Session {
             PaymentId::Reference(reference) => details.reference = Some(reference.clone()),
         }
         let reservation = Instruction {
-            payer: repetition.payer,
+            payer: signer,
             operation: Operation::ReserveId,
             details: Some(&details),
             remittance: match is_confirmed {

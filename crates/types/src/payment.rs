@@ -17,7 +17,13 @@ impl FromStr for Uetr {
     type Err = NameError;
 
     fn from_str(text: &str) -> Result<Self, NameError> {
-        let uuid = uuid::Uuid::try_parse(text).map_err(|_| NameError::Uetr(text.to_owned()))?;
+        // `try_parse` accepts braces only around the hyphenated form.
+        let digits = (text
+            .strip_prefix('{')
+            .and_then(|rest| rest.strip_suffix('}')))
+        .filter(|digits| digits.len() == uuid::fmt::Simple::LENGTH);
+        let uuid = uuid::Uuid::try_parse(digits.unwrap_or(text))
+            .map_err(|_| NameError::Uetr(text.to_owned()))?;
         Ok(Self(uuid.into_bytes()))
     }
 }

@@ -116,35 +116,82 @@ def list_version_ids(version: SettlementReceipt) -> list[uuid.UUID | str]:
     return [*([claim.id] if claim else []), *list_ids(version.transaction)]
 
 
+def _derive_transfer_reference(submitted: Transaction) -> str | None:
+    """Return the claim of the reference of `submitted` as an `InstrId`, within its transfer."""
+    if submitted.details is None or submitted.details.reference is None:
+        return None
+    operation = encode_value(submitted.body.operation, _OPERATION_TYPE)
+    content = encode_value(submitted.details.reference, Reference) + operation
+    return _derive_reference("instrid-transfer", content)
+
+
+def _derive_payer_successor(submitted: Transaction, reference: str) -> str:
+    content = encode_value(reference, Reference) + encode_value(submitted.body.payer, AccountName)
+    return _derive_reference("instrid-next", content)
+
+
+def is_own_reservation(submitted: Transaction, receipt: SettlementReceipt) -> bool:
+    """Return whether `receipt` reserves an id for `submitted`, and names one of its own ids."""
+    claim = parse_original_claim(receipt)
+    return bool(claim and claim.id in list_ids(submitted) and may_be_version(submitted, receipt))
+
+
+def _list_other_holder_ids(
+    submitted: Transaction, reservation: Transaction
+) -> list[uuid.UUID | str] | None:
+    """Return the ids of the holder of `reservation`, if it withholds `submitted`."""
+    holder_ids = _list_named_ids(reservation)
+    if not holder_ids:
+        # Before 0.5.0, all payers shared one reservation, which named no ids.
+        return list_ids(reservation)
+    has_same_payer = reservation.body.payer == submitted.body.payer
+    return holder_ids if has_same_payer and holder_ids[0] not in list_ids(submitted) else None
+
+
 def find_instruction_holder(
-    submitted: Transaction, find_state: Callable[[str], IdState], forgets_ids: bool
+    submitted: Transaction, find_state: Callable[[uuid.UUID | str], IdState]
 ) -> list[uuid.UUID | str] | None:
     """Return the ids of an equal transfer whose `InstrId` is the reference of `submitted`.
 
     `vatrena pay-file` reserves an `InstrId` within the payee and the amount, and names those ids.
-    If another payer has that reservation, a successor that is derived from the payer has them.
+    It then reserves a successor that is derived from the payer.
     """
-    if submitted.details is None or submitted.details.reference is None:
+    if (reference := _derive_transfer_reference(submitted)) is None:
         return None
-    payer, operation = submitted.body.payer, encode_value(submitted.body.operation, _OPERATION_TYPE)
-    content = encode_value(submitted.details.reference, Reference) + operation
-    reference = _derive_reference("instrid-transfer", content)
-    for index in range(_MAX_HOLDER_COUNT):
-        receipt, is_readable = find_state(reference)
-        has_other_payer = not is_readable
-        if receipt:
-            has_other_payer = receipt.transaction.body.payer != payer
-            holder_ids = _list_named_ids(receipt.transaction)
-            if not holder_ids:
-                # Before 0.5.0, all payers shared one reservation, which named no ids.
-                return [reference]
-            if not has_other_payer and holder_ids[0] not in list_ids(submitted):
-                return holder_ids
-        # The payer's own successor may outlast the first reservation.
-        if not has_other_payer and (index > 0 or not forgets_ids):
+    first = find_state(reference).receipt
+    if not (first and (holder_ids := _list_other_holder_ids(submitted, first.transaction))):
+        return find_successor_holder(submitted, find_state)
+    # An unpaid holder is withheld for `submitted` if that has the payer's successor.
+    if (
+        _list_named_ids(first.transaction)
+        and (successor := find_state(_derive_payer_successor(submitted, reference)).receipt)
+        and successor.transaction.body.payer == submitted.body.payer
+        and not _list_other_holder_ids(submitted, successor.transaction)
+    ):
+        receipt = find_state(holder_ids[0]).receipt
+        if receipt is None or is_own_reservation(submitted, receipt):
             return None
-        content = encode_value(reference, Reference) + encode_value(payer, AccountName)
-        reference = _derive_reference("instrid-next", content)
+    return holder_ids
+
+
+def find_successor_holder(
+    submitted: Transaction, resolve_state: Callable[[str], IdState]
+) -> list[uuid.UUID | str] | None:
+    """Like `find_instruction_holder`, from the payer's successor on.
+
+    A reference reserves only that, since the first reservation is the only trace of version 0.4.0.
+    """
+    if (reference := _derive_transfer_reference(submitted)) is None:
+        return None
+    for _ in range(_MAX_HOLDER_COUNT):
+        reference = _derive_payer_successor(submitted, reference)
+        receipt, is_readable = resolve_state(reference)
+        if receipt:
+            holder_ids = _list_other_holder_ids(submitted, receipt.transaction)
+            if holder_ids or receipt.transaction.body.payer == submitted.body.payer:
+                return holder_ids
+        elif is_readable:
+            return None
     raise OutcomeUnknownError(f"{_MAX_HOLDER_COUNT} other payers hold reservations of its InstrId")
 
 

@@ -9,14 +9,14 @@ import re
 import uuid
 from collections.abc import Callable
 
-from ._added_ids import IdState, derive_marker, list_ids, may_be_version, parse_original_claim
+from ._added_ids import IdState, derive_marker, is_own_reservation, list_ids, may_be_version
 from .receipt import SettlementReceipt
 from .transaction import Transaction
 
 _HYPHENATED = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 # The spellings that the command line parses. `uuid.UUID` accepts more.
 _UUID_SPELLING = re.compile(
-    rf"([0-9a-f]{{32}})|(?:urn:uuid:)?({_HYPHENATED})|\{{({_HYPHENATED})\}}",
+    rf"([0-9a-f]{{32}})|(?:urn:uuid:)?({_HYPHENATED})|\{{({_HYPHENATED}|[0-9a-f]{{32}})\}}",
     re.ASCII | re.IGNORECASE,
 )
 
@@ -57,12 +57,6 @@ def find_alias_version(
             continue
         if not (receipt and may_be_version(submitted, receipt)):
             receipt = find_state(derive_marker(submitted, alias)).receipt
-        if receipt and not _is_own_reservation(submitted, receipt):
+        if receipt and not is_own_reservation(submitted, receipt):
             return receipt
     return None
-
-
-def _is_own_reservation(submitted: Transaction, receipt: SettlementReceipt) -> bool:
-    """Return whether `receipt` reserves an id for `submitted`, and names one of its own ids."""
-    claim = parse_original_claim(receipt)
-    return bool(claim and claim.id in list_ids(submitted) and may_be_version(submitted, receipt))

@@ -32,6 +32,7 @@ from ._added_ids import (
     describe_holder,
     describe_version,
     find_instruction_holder,
+    find_successor_holder,
     has_conflicting_ids,
     is_original_receipt,
     list_ids,
@@ -648,9 +649,8 @@ class Client:
                 # The log has passed `deadline`, so `submitted` cannot take effect either.
                 return IdState(None, is_readable=True)
 
-        forgets_ids = self.genesis.id_retention_days is not None
         try:
-            holder_ids = find_instruction_holder(submitted, consume_id, forgets_ids)
+            holder_ids = find_successor_holder(submitted, consume_id)
             return bool(holder_ids) and not self._has_used_id(key, submitted)
         except (OutcomeUnknownError, UnavailableError) as error:
             raise NotSentError(f"the reference cannot be reserved: {error}") from error
@@ -700,8 +700,7 @@ class Client:
         self, key: SigningKey, submitted: Transaction
     ) -> list[uuid.UUID | str] | None:
         find_state = functools.partial(self._find_id_state, key, submitted)
-        forgets_ids = self.genesis.id_retention_days is not None
-        return find_instruction_holder(submitted, find_state, forgets_ids)
+        return find_instruction_holder(submitted, find_state)
 
     def _find_alias_version(
         self, key: SigningKey, submitted: Transaction

@@ -4,16 +4,18 @@
 //! transaction with the first of them is sent. So the ledger executes at most one. If that id can never pay
 //! the transfer, or if the holder has another payer, a successor reservation decides in the same way.
 //!
-//! On a network that forgets ids, another payer can take a lapsed reservation, which hides it from lookups.
-//! So every payer there also has the successor that is derived from its name.
+//! Version 0.4.0 continues if the first reservation exists, and leaves no other trace within the transfer. So a
+//! transaction that has the id as its reference only reads that one. Every transaction reserves the successor that
+//! is derived from its payer's name, which decides between concurrent runs. On a network that forgets ids, that
+//! successor also remains if another payer takes the lapsed first reservation.
 
 use anyhow::{Result, bail};
 use vatrena_client::SubmitError;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::INSTRUCTION_ID_ATTRIBUTE;
 use vatrena_types::{
-    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, Transaction,
-    TransactionBody, encode,
+    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, SettlementReceipt,
+    Transaction, TransactionBody, encode,
 };
 
 use super::identity::{derive_reference, submit_reservation};
@@ -23,6 +25,7 @@ use super::send::LOOKUP_PERMITS;
 use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids, parse_original_id};
 use crate::payment_versions::IdState;
 use crate::session::{Instruction, Session};
+use crate::uuid_aliases::OwnIds;
 
 /// The remittances of the two kinds of reservation. They are stored on the ledger.
 const SOLE_ID_KIND: &[u8] = b"transactions with only an InstrId";
@@ -52,8 +55,8 @@ pub fn derive_transfer_reference(payment: Instruction, instruction_id: &Referenc
     )
 }
 
-/// Returns the reference that `payer` reserves if another payer has `reference`.
-fn derive_payer_successor(reference: &Reference, payer: AccountId) -> Reference {
+/// Returns the reference that `payer` reserves after `reference`.
+pub fn derive_payer_successor(reference: &Reference, payer: AccountId) -> Reference {
     derive_reference("instrid-next", &encode(&(reference, payer)))
 }
 
@@ -94,6 +97,16 @@ impl Holder {
     pub fn shares_claim(&self, payment: Instruction, instruction_id: &Reference) -> bool {
         (self.get_required_id(instruction_id))
             .is_some_and(|required_id| payment.iter_ids().any(|id| id == required_id))
+    }
+
+    /// Returns whether `reservation` is held by `payment`, or by a transaction that shares a claim with it.
+    fn is_own_holder(
+        reservation: &Transaction,
+        payment: Instruction,
+        instruction_id: &Reference,
+    ) -> bool {
+        let holder = Self::from_reservation(reservation);
+        holder.payer == payment.payer && holder.shares_claim(payment, instruction_id)
     }
 
     /// Returns the ids of `payment` that the holder, which may be about to be sent, does not need.
@@ -152,7 +165,36 @@ impl Session {
         let find_state = async |reference| {
             (self.find_id_state(payment, PaymentId::Reference(reference), key)).await
         };
-        self.follow_reservations(payment, find_state).await
+        let Some(instruction_id) = payment.details.and_then(|own| own.reference.as_ref()) else {
+            return Ok(None);
+        };
+        let reference = derive_transfer_reference(payment, instruction_id);
+        let (first, added_ids) = tokio::try_join!(
+            find_state(reference.clone()),
+            self.follow_reservations(payment, &find_state)
+        )?;
+        let holder =
+            (first.into_receipt()).map(|first| Holder::from_reservation(&first.transaction));
+        let Some(holder) = holder.filter(|holder| {
+            holder.binds_payer(payment.payer) && !holder.shares_claim(payment, instruction_id)
+        }) else {
+            return Ok(added_ids);
+        };
+        // An unpaid holder is withheld for `payment` if that has the payer's successor.
+        if let Some(id) = holder
+            .get_required_id(instruction_id)
+            .filter(|_| !holder.ids.is_empty())
+            && let IdState::Used(successor) =
+                find_state(derive_payer_successor(&reference, payment.payer)).await?
+            && Holder::is_own_holder(&successor.transaction, payment, instruction_id)
+            && (self.find_id_state(payment, id, key).await?.into_receipt()).is_none_or(|receipt| {
+                OwnIds::from_payment(payment, None)
+                    .is_own_reservation(payment, &receipt.transaction)
+            })
+        {
+            return Ok(None);
+        }
+        Ok(Some(holder.list_added_ids(payment, instruction_id)))
     }
 
     /// Reserves the reference of `payment`, which is from no file, like an `InstrId`. Returns whether an equal
@@ -219,7 +261,7 @@ impl Session {
         }
     }
 
-    /// Returns the result of [`Self::find_instruction_holder`], given the state of each reservation.
+    /// Like [`Self::find_instruction_holder`] from the payer's successor on, given the state of each reservation.
     async fn follow_reservations(
         &self,
         payment: Instruction<'_>,
@@ -228,27 +270,20 @@ impl Session {
         let Some(instruction_id) = payment.details.and_then(|own| own.reference.as_ref()) else {
             return Ok(None);
         };
-        let forgets_ids = !self.genesis.parameters.id_retention_days.is_unlimited();
         let mut reference = derive_transfer_reference(payment, instruction_id);
-        for index in 0..MAX_HOLDER_COUNT {
-            let has_other_payer = match resolve_state(reference.clone()).await? {
-                IdState::Unused => false,
-                IdState::Unreadable => true,
-                IdState::Used(receipt) => {
-                    let holder = Holder::from_reservation(&receipt.transaction);
-                    if holder.binds_payer(payment.payer)
-                        && !holder.shares_claim(payment, instruction_id)
-                    {
-                        return Ok(Some(holder.list_added_ids(payment, instruction_id)));
-                    }
-                    holder.payer != payment.payer
-                }
+        for _ in 0..MAX_HOLDER_COUNT {
+            reference = derive_payer_successor(&reference, payment.payer);
+            let holder = match resolve_state(reference.clone()).await? {
+                IdState::Unused => return Ok(None),
+                IdState::Unreadable => continue,
+                IdState::Used(receipt) => Holder::from_reservation(&receipt.transaction),
             };
-            // The payer's own successor may outlast the first reservation.
-            if !has_other_payer && (index > 0 || !forgets_ids) {
+            if holder.binds_payer(payment.payer) && !holder.shares_claim(payment, instruction_id) {
+                return Ok(Some(holder.list_added_ids(payment, instruction_id)));
+            }
+            if holder.payer == payment.payer {
                 return Ok(None);
             }
-            reference = derive_payer_successor(&reference, payment.payer);
         }
         bail!("{MAX_HOLDER_COUNT} other payers hold reservations of the InstrId {instruction_id}")
     }
@@ -262,7 +297,8 @@ pub struct TransferReservation<'a> {
 }
 
 impl TransferReservation<'_> {
-    /// Withholds the payment if its payer's reservation has lapsed for its date. A new one would hide that.
+    /// Withholds the payment if its payer's reservation has lapsed for its date, and its holder may be paid. A
+    /// new reservation would hide that.
     pub async fn find_lapsed_holder(&self, session: &Session) -> Result<Option<Status>> {
         let (payment, genesis) = (self.payment, &session.genesis);
         let successor = derive_payer_successor(self.reference, payment.payer);
@@ -271,6 +307,9 @@ impl TransferReservation<'_> {
             if let Some(used) = find_use(session, &payment.details, id).await?
                 && used.is_lapsed
                 && Holder::from_reservation(&used.receipt.transaction).binds_payer(payment.payer)
+                && !self
+                    .are_holders_unpaid(session, used.receipt.clone())
+                    .await?
             {
                 let subject = "an equal transaction with an earlier date has its InstrId, and may be this one";
                 return Ok(Some(create_withheld_status(
@@ -281,15 +320,61 @@ impl TransferReservation<'_> {
         Ok(None)
     }
 
-    /// Returns the payment's status if the reservation withholds it. With `key`, the payment otherwise becomes
-    /// the holder, unless it shares a claim with the existing one.
+    /// Returns whether lookups prove that no holder of `reservation` or of its successors is paid, and that none
+    /// can be paid in addition to the payment.
+    async fn are_holders_unpaid(
+        &self,
+        session: &Session,
+        mut reservation: SettlementReceipt,
+    ) -> Result<bool> {
+        let (details, instruction) = (&self.payment.details, self.payment.get_instruction());
+        let retention = session.genesis.parameters.id_retention_days;
+        for _ in 0..MAX_HOLDER_COUNT {
+            let holder = Holder::from_reservation(&reservation.transaction);
+            let Some(id) = holder.get_required_id(self.instruction_id).filter(|_| {
+                holder.payer == instruction.payer
+                    && reservation.transaction.get_remittance() == OTHER_ID_KIND
+            }) else {
+                break;
+            };
+            let is_unpaid = match find_use(session, details, id.clone()).await? {
+                // A use under a date that the reservation does not cover may hide the holder's payment.
+                Some(used) => {
+                    let date = used.receipt.transaction.get_business_date();
+                    !used.may_be_version(instruction)
+                        && retention.is_receipt_in_force(&reservation, date)
+                        // An earlier use lapses before the reservation does, and an attempt may be valid since.
+                        && (!used.is_lapsed
+                            || used.receipt.proof.header.height > reservation.proof.header.height
+                            || holder.shares_claim(instruction, self.instruction_id))
+                }
+                // An attempt under the last date that the reservation covers may still be valid.
+                None => holder.shares_claim(instruction, self.instruction_id),
+            };
+            if !is_unpaid {
+                break;
+            }
+            let successor = PaymentId::Reference(instruction.derive_marker(&id));
+            match find_use(session, details, successor).await? {
+                Some(used) => reservation = used.receipt,
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the status of a payment whose reference is the reserved id, if a reservation withholds it. With
+    /// `key`, the payment otherwise takes its payer's successor, unless it shares a claim with that one's holder.
     pub async fn resolve_status(
         &self,
         session: &Session,
         key: Option<&SigningKey>,
         is_unpaid_before_upgrade: bool,
     ) -> Result<Option<Status>> {
-        match self.resolve_holder(session, self.reference, key).await? {
+        match self
+            .resolve_holder(session, self.reference, None, false)
+            .await?
+        {
             Some(holder) => {
                 (self.follow_holders(session, holder, key, is_unpaid_before_upgrade)).await
             }
@@ -352,17 +437,15 @@ impl TransferReservation<'_> {
         }
     }
 
-    /// Like [`Self::follow_holders`], from the successor that every payer has on a network that forgets ids.
-    async fn follow_payer_successor(
+    /// Like [`Self::follow_holders`], from the successor of the payment's payer.
+    pub async fn follow_payer_successor(
         &self,
         session: &Session,
         key: Option<&SigningKey>,
         is_unpaid_before_upgrade: bool,
     ) -> Result<Option<Status>> {
         let reference = derive_payer_successor(self.reference, self.payment.payer);
-        if !session.genesis.parameters.id_retention_days.is_unlimited()
-            && let Some(holder) = self.resolve_holder(session, &reference, key).await?
-        {
+        if let Some(holder) = self.resolve_holder(session, &reference, key, false).await? {
             return (self.follow_chain(session, reference, holder, key, is_unpaid_before_upgrade))
                 .await;
         }
@@ -370,11 +453,13 @@ impl TransferReservation<'_> {
     }
 
     /// Returns the earlier holder of `reference`. If there is none, the payment reserves it with `key`.
+    /// Without `includes_lapsed`, a lookup omits a lapsed reservation, which [`Self::find_lapsed_holder`] checks.
     async fn resolve_holder(
         &self,
         session: &Session,
         reference: &Reference,
         key: Option<&SigningKey>,
+        includes_lapsed: bool,
     ) -> Result<Option<Holder>> {
         let details = PaymentDetails {
             member: self.payment.details.member,
@@ -391,9 +476,31 @@ impl TransferReservation<'_> {
             return holder.reserve_reference(session, details, key).await;
         }
         let _permit = LOOKUP_PERMITS.acquire().await?;
-        // A reservation that has lapsed for the payment's date still withholds it.
         let used = find_use(session, &details, PaymentId::Reference(reference.clone())).await?;
+        let used = used.filter(|used| includes_lapsed || !used.is_lapsed);
         Ok(used.map(|used| Holder::from_reservation(&used.receipt.transaction)))
+    }
+
+    /// Returns whether a holder whose required id has the use `used` is unpaid, and is withheld because the
+    /// payment has its payer's successor.
+    async fn is_holder_withheld(&self, session: &Session, used: Option<&IdUse>) -> Result<bool> {
+        let (payment, instruction) = (self.payment, self.payment.get_instruction());
+        let own_ids = OwnIds::from_payment(instruction, None);
+        if used
+            .is_some_and(|used| !own_ids.is_own_reservation(instruction, &used.receipt.transaction))
+        {
+            return Ok(false);
+        }
+        let id = PaymentId::Reference(derive_payer_successor(self.reference, payment.payer));
+        let successor = find_use(session, &payment.details, id).await?;
+        Ok(successor.is_some_and(|successor| {
+            !successor.is_lapsed
+                && Holder::is_own_holder(
+                    &successor.receipt.transaction,
+                    instruction,
+                    self.instruction_id,
+                )
+        }))
     }
 
     /// Follows the successors of `reference`, which `holder` has.
@@ -413,9 +520,11 @@ impl TransferReservation<'_> {
                         return Ok(None);
                     }
                     let _permit = LOOKUP_PERMITS.acquire().await?;
-                    let Some(used) = find_use(session, &payment.details, id.clone()).await? else {
-                        break;
-                    };
+                    let used = find_use(session, &payment.details, id.clone()).await?;
+                    if self.is_holder_withheld(session, used.as_ref()).await? {
+                        return Ok(None);
+                    }
+                    let Some(used) = used else { break };
                     if used.may_be_version(instruction) {
                         let subject = "an equal payment has its InstrId, and may be this one";
                         let genesis = &session.genesis;
@@ -439,7 +548,7 @@ impl TransferReservation<'_> {
                 }
                 _ => derive_payer_successor(&reference, payment.payer),
             };
-            match self.resolve_holder(session, &reference, key).await? {
+            match self.resolve_holder(session, &reference, key, true).await? {
                 Some(successor) => holder = successor,
                 None => return Ok(None),
             }

@@ -30,7 +30,7 @@ use super::lookups::{look_up_payment, redate_withheld_rows};
 use super::moved_ids::{assign_original_ids, withhold_ids_moved_within_file, withhold_moved_ids};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
-use super::send::MAX_PAYMENTS_IN_FLIGHT;
+use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
 use super::uuid_references::{UuidPhase, defer_rows, reserve_uuid_references};
 use crate::output::print_diagnostic;
 use crate::session::Session;
@@ -140,7 +140,7 @@ async fn reserve_in_scope(
     for takes_refused_rows in [false, true] {
         for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
             if is_refused(entry) == takes_refused_rows
-                && let Some((payment, _, key)) = derive_key(session, entry, ids, scope)
+                && let Some((payment, instruction_id, key)) = derive_key(session, entry, ids, scope)
             {
                 let is_original = |id: &&PaymentId| {
                     entry.is_unsent() && payment.details.iter_ids().any(|own| own == **id)
@@ -165,6 +165,11 @@ async fn reserve_in_scope(
                     Some(_) => &mut reservations,
                     None => &mut lookups,
                 };
+                // A row whose TxId is its InstrId only reads the first reservation, as for any reference.
+                let secret_key = secret_key.filter(|_| {
+                    has_sole_id(&payment.details)
+                        || payment.details.reference.as_ref() != Some(&instruction_id)
+                });
                 (requests.entry(key)).or_insert((payment, secret_key, takes_refused_rows));
             }
         }
@@ -214,12 +219,18 @@ async fn reserve_in_scope(
                 instruction_id: &instruction_id,
                 reference: &key.reference,
             };
-            if let Some(ReservationState { holder, .. }) = state {
-                let (holder, secret_key) = (holder.clone(), get_secret_key(entry, payment));
-                let is_unpaid = options.is_unpaid_before_upgrade;
-                status =
-                    (reservation.follow_holders(session, holder, secret_key, is_unpaid)).await?;
-            }
+            let (secret_key, is_unpaid) = (
+                get_secret_key(entry, payment),
+                options.is_unpaid_before_upgrade,
+            );
+            status = match state.map(|state| state.holder.clone()) {
+                Some(holder) => {
+                    (reservation.follow_holders(session, holder, secret_key, is_unpaid)).await?
+                }
+                None => {
+                    (reservation.follow_payer_successor(session, secret_key, is_unpaid)).await?
+                }
+            };
             if status.is_none() && !has_status {
                 status = reservation.find_unreserved_payment(session).await?;
             }
@@ -305,6 +316,10 @@ async fn resolve_reservation(
     is_refused: bool,
 ) -> Result<(ReservationKey, Option<ReservationState>)> {
     let (mut reference, mut has_other_payer) = (key.reference.clone(), false);
+    let _permit = match secret_key {
+        Some(_) => None,
+        None => Some(LOOKUP_PERMITS.acquire().await?),
+    };
     let (holder, is_reserved) = loop {
         let details = PaymentDetails {
             member: key.member,

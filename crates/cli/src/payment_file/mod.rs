@@ -25,8 +25,9 @@ mod withholding;
 
 use anyhow::{Context, Result, bail, ensure};
 use vatrena_client::ReadError;
-use vatrena_payment_file::PaymentFile;
-use vatrena_types::{BusinessDateError, Day};
+use vatrena_node::signals::StopSignals;
+use vatrena_payment_file::{Message, PaymentFile};
+use vatrena_types::{BusinessDateError, Day, PaymentId, Reference};
 
 pub use identity::{UnknownReservation, derive_reference};
 pub use payment::Entry;
@@ -34,8 +35,9 @@ pub use plan::MAX_READS_IN_FLIGHT;
 pub use report::{Summary, write_report};
 pub use scopes::UnreadablePayers;
 
-use crate::output::warn_on_error;
+use crate::output::{print_diagnostic, warn_on_error};
 use crate::session::{Session, explain_date_error};
+use crate::uuid_aliases::parse_uuid;
 use identity::Scheme;
 use payment::{Duplication, Status};
 
@@ -140,15 +142,21 @@ pub async fn pay_rows(
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
     let looks_up_unsent_rows = is_dry_run || plan.lacks_directory || forgets_ids;
     let entries = (plan.entries.iter_mut()).zip(was_duplicate.into_iter().zip(repeats_row));
-    let unsent_entries = entries.filter(|(entry, (was_duplicate, repeats))| match &entry.status {
-        // One outcome is never that of two equal rows.
-        _ if *repeats => false,
-        Status::NotSent => looks_up_unsent_rows && may_have_outcomes,
-        Status::Duplicate(Duplication::Possible, _) => !was_duplicate && may_have_outcomes,
-        Status::Duplicate(..) | Status::Refused(_) => true,
-        Status::Unknown | Status::Final { .. } => false,
-    });
-    lookups::find_by_id(session, unsent_entries.map(|(entry, _)| entry)).await?;
+    let entries = entries.zip(moved_ids::iter_instruction_ids(&file.messages));
+    let unsent_entries =
+        entries.filter(
+            |((entry, (was_duplicate, repeats)), instruction_id)| match &entry.status {
+                // One outcome is never that of two equal rows.
+                _ if *repeats => false,
+                // A row with a used id cannot be paid, so a reservation of its other ids would withhold their rows for ever.
+                Status::NotSent if has_several_ids(entry, instruction_id.clone()) => true,
+                Status::NotSent => looks_up_unsent_rows && may_have_outcomes,
+                Status::Duplicate(Duplication::Possible, _) => !was_duplicate && may_have_outcomes,
+                Status::Duplicate(..) | Status::Refused(_) => true,
+                Status::Unknown | Status::Final { .. } => false,
+            },
+        );
+    lookups::find_by_id(session, unsent_entries.map(|((entry, _), _)| entry)).await?;
     lookups::find_at_other_members(session, &mut plan.entries).await?;
     plan.load_found_payers(session).await?;
     ensure!(
@@ -175,29 +183,72 @@ pub async fn pay_rows(
                 payment.details.creditor_agent = session.find_settling_agent(payment.payee).await?;
             }
         }
-        send_rows(session, &mut plan, &file.messages).await?;
-    }
-    lookups::withhold_rejections(session, &mut plan.entries).await;
-    rejections::withhold_unproven_rejections(session, &mut plan.entries, &file.messages).await;
-    if !is_dry_run {
-        if forgets_ids {
-            transfer_markers::mark_paid_rows(session, &mut plan, &file.messages).await;
+        let mut signals = StopSignals::install_handlers()?;
+        send_rows(session, &mut plan, &file.messages, &mut signals).await?;
+        tokio::select! {
+            biased;
+            () = confirm_statuses(session, &mut plan, &file.messages, false) => {}
+            () = signals.wait_for_signal() => {
+                print_diagnostic("stopped: interrupted");
+                clear_unconfirmed_statuses(&mut plan.entries, forgets_ids);
+            }
         }
-        send::reserve_added_ids(session, &mut plan, &file.messages).await;
+    } else {
+        confirm_statuses(session, &mut plan, &file.messages, true).await;
     }
     Ok(plan.entries)
+}
+
+/// Makes the lookups and, unless `is_dry_run`, the reservations that must precede the report.
+async fn confirm_statuses(
+    session: &Session,
+    plan: &mut plan::Plan,
+    messages: &[Message],
+    is_dry_run: bool,
+) {
+    lookups::withhold_rejections(session, &mut plan.entries).await;
+    rejections::withhold_unproven_rejections(session, &mut plan.entries, messages).await;
+    if !is_dry_run {
+        if !session.genesis.parameters.id_retention_days.is_unlimited() {
+            transfer_markers::mark_paid_rows(session, plan, messages).await;
+        }
+        send::reserve_added_ids(session, plan, messages).await;
+    }
+}
+
+/// Sets each status that may depend on an interrupted [`confirm_statuses`] to unknown, so that the command is repeated.
+fn clear_unconfirmed_statuses(entries: &mut [Entry], forgets_ids: bool) {
+    for Entry { status, .. } in entries {
+        match status {
+            Status::NotSent => {}
+            Status::Final {
+                is_repeated: false, ..
+            } if !(forgets_ids && status.may_be_paid()) => {}
+            _ => *status = Status::Unknown,
+        }
+    }
+}
+
+/// Returns whether the row would reserve an id, or the UETR that an id spells, and claims a different one.
+fn has_several_ids(entry: &Entry, instruction_id: Option<Reference>) -> bool {
+    entry.get_details().is_some_and(|details| {
+        let reserved_ids = details.reference.clone().into_iter().chain(instruction_id);
+        (reserved_ids.map(PaymentId::Reference))
+            .any(|id| parse_uuid(&id).is_some() || details.iter_ids().any(|own| own != id))
+    })
 }
 
 /// Sends the unsent rows. The [deferred](uuid_references::defer_rows) ones follow if all others have an outcome.
 async fn send_rows(
     session: &std::sync::Arc<Session>,
     plan: &mut plan::Plan,
-    messages: &[vatrena_payment_file::Message],
+    messages: &[Message],
+    signals: &mut StopSignals,
 ) -> Result<()> {
     let is_deferred =
         |entry: &Entry| (entry.payment.as_ref()).is_some_and(|payment| payment.is_deferred);
     let marks_attempts = !messages.is_empty();
-    send::send_payments(session, plan, marks_attempts, |payment| {
+    send::send_payments(session, plan, marks_attempts, signals, |payment| {
         !payment.is_deferred
     })
     .await?;
@@ -209,8 +260,13 @@ async fn send_rows(
     if plan.entries.iter().all(is_finished) && plan.entries.iter().any(Entry::is_unsent) {
         let phase = uuid_references::UuidPhase::AfterOtherRows;
         let send_deferred_rows = async {
-            uuid_references::reserve_uuid_references(session, plan, messages, phase, false).await?;
-            send::send_payments(session, plan, marks_attempts, |_| true).await
+            let reserve_uetrs =
+                uuid_references::reserve_uuid_references(session, plan, messages, phase, false);
+            tokio::select! {
+                result = reserve_uetrs => result?,
+                () = signals.wait_for_signal() => bail!("interrupted"),
+            }
+            send::send_payments(session, plan, marks_attempts, signals, |_| true).await
         };
         // Rows have been paid, so an error leaves the deferred ones as not sent.
         warn_on_error(send_deferred_rows.await);

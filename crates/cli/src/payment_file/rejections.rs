@@ -15,7 +15,7 @@ use vatrena_payment_file::{Message, ReasonCode, TransferIds};
 use vatrena_types::{Claim, Genesis, Operation, PaymentId, Transaction, ValidatorIndex};
 
 use super::attempt_markers::has_valid_attempt;
-use super::instruction_holders::{derive_transfer_reference, has_sole_id};
+use super::instruction_holders::{derive_payer_successor, derive_transfer_reference, has_sole_id};
 use super::instruction_ids::{derive_end_to_end_reference, is_refused};
 use super::payment::{Entry, Status};
 use super::plan::MAX_READS_IN_FLIGHT;
@@ -55,7 +55,7 @@ fn list_possible_instructions(genesis: &Genesis, entry: &Entry) -> Vec<Instructi
             .filter_map(|member| genesis.find_settlement_account(member.name, currency.code));
         let payees = (transfer.payee.into_iter()).chain(settlement_accounts);
         instructions.extend(payees.map(|payee| Instruction {
-            // The reservation of an `InstrId` does not depend on the payer.
+            // The first reservation of an `InstrId` does not depend on the payer.
             payer: transfer.payer.unwrap_or(payee),
             operation: Operation::Pay {
                 payee,
@@ -114,13 +114,23 @@ async fn find_withholding_cause(
     }
     // Each id may have been the `InstrId` of a version, which has reserved it in two scopes.
     let instructions = list_possible_instructions(&session.genesis, entry);
+    let lacks_payer =
+        (entry.unresolved_transfer.as_ref()).is_some_and(|unresolved| unresolved.lacks_accounts[0]);
     let mut reservations = Vec::new();
     for id in claimed_ids.iter().filter(|_| stated_ids.is_some()) {
         let PaymentId::Reference(id) = id else {
             continue;
         };
-        let derive_reservation = |&instruction| derive_transfer_reference(instruction, id);
-        reservations.extend(instructions.iter().map(derive_reservation));
+        for &instruction in &instructions {
+            let reference = derive_transfer_reference(instruction, id);
+            // A row that states no payer denotes a settlement account of its member.
+            let (genesis, name) = (&session.genesis, session.genesis.validators[member].name);
+            let settlement_accounts = (genesis.currencies.iter().filter(|_| lacks_payer))
+                .filter_map(|currency| genesis.find_settlement_account(name, currency.code));
+            let payers = settlement_accounts.chain([instruction.payer]);
+            reservations.extend(payers.map(|payer| derive_payer_successor(&reference, payer)));
+            reservations.push(reference);
+        }
         // Other transfers share this reservation. It withholds a valid row only if the kinds of ids differ.
         if instructions.is_empty() || has_sole_id(details) {
             reservations.push(derive_end_to_end_reference(id, &details.end_to_end_id));

@@ -37,6 +37,7 @@ pub async fn send_payments(
     session: &Arc<Session>,
     plan: &mut Plan,
     marks_attempts: bool,
+    signals: &mut StopSignals,
     is_selected: fn(&Payment) -> bool,
 ) -> Result<()> {
     let Plan {
@@ -60,7 +61,6 @@ pub async fn send_payments(
     queue.sort_by_key(|(_, payment, ..)| payment.sequence);
     let progress_bar = create_progress_bar(queue.len() as u64, "payments");
     let mut indexes = 0..queue.len();
-    let mut signals = StopSignals::install_handlers()?;
     let (mut tasks, mut bytes_in_flight, mut stop_cause) = (JoinSet::new(), 0, None);
     loop {
         while stop_cause.is_none()

@@ -12,7 +12,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::Message;
-use vatrena_types::{PaymentId, Reference};
+use vatrena_types::{Operation, PaymentId, Reference};
 
 use super::identity::convert_reservation;
 use super::instruction_ids::is_refused;
@@ -21,8 +21,42 @@ use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, Payment, Status};
 use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
-use crate::session::Session;
+use crate::added_ids::parse_original_id;
+use crate::session::{Instruction, Resolution, Session};
 use crate::uuid_aliases::{OwnIds, parse_uuid};
+
+/// Reserves the marker of `uetr` for the settled transfer that `used` is or names, before the reservation of
+/// `payment` hides `used` from lookups. Only a file of this version leaves [other markers](super::transfer_markers).
+async fn mark_hidden_transfer(
+    session: &Session,
+    payment: &Payment,
+    uetr: &PaymentId,
+    used: &IdUse,
+    key: &SigningKey,
+) -> Result<()> {
+    let mut original = None;
+    if let Some(id) = parse_original_id(&used.receipt.transaction) {
+        let _permit = LOOKUP_PERMITS.acquire().await?;
+        original = find_use(session, &payment.details, id).await?;
+    }
+    let receipt = &original.as_ref().unwrap_or(used).receipt;
+    let body = receipt.transaction.get_body();
+    let transfer = Instruction {
+        payer: body.payer,
+        operation: body.operation,
+        ..payment.get_instruction()
+    };
+    if matches!(body.operation, Operation::Pay { .. }) && used.may_be_version(transfer) {
+        let marker = PaymentId::Reference(transfer.derive_marker(uetr));
+        match (session.submit_added_id_as(payment.payer, transfer, &marker, uetr, false, key))
+            .await?
+        {
+            Resolution::IdUsed => {}
+            resolution => _ = convert_reservation(resolution, "marker of a UETR")?,
+        }
+    }
+    Ok(())
+}
 
 /// Returns the use of `alias`, or else of its marker, if it may belong to another version of `payment`. With
 /// `key`, the payment reserves the first of them that is unused, provided that `alias` is a UETR.
@@ -49,6 +83,9 @@ async fn find_other_version(
             && (used.as_ref())
                 .is_some_and(|used| used.is_lapsed && !used.may_be_version(instruction));
         if let Some((spelling, key)) = reservation.filter(|_| used.is_none() || is_reusable) {
+            if let Some(used) = &used {
+                mark_hidden_transfer(session, payment, &id, used, key).await?;
+            }
             let resolution = session.submit_added_id(instruction, &id, spelling, false, key);
             used = convert_reservation(resolution.await?, "UETR")?.map(|receipt| IdUse {
                 receipt,

@@ -199,16 +199,6 @@ fn has_retained_marker(history: &[(Version, Report)], version: &Version) -> bool
     })
 }
 
-/// Returns whether `version` is the unsent original for which the equal versions in `history` were withheld:
-/// none of them is paid, and a rejected one with its reference has reserved that UUID before any was withheld.
-fn is_unsent_original(history: &[(Version, Report)], version: &Version) -> bool {
-    let equal_versions = (history.iter()).filter(|(earlier, _)| earlier.amount == version.amount);
-    version.values[1].is_some_and(|value| value < UUID_COUNT)
-        && (equal_versions.clone()).all(|(_, report)| *report != Report::Paid)
-        && (equal_versions.take_while(|(_, report)| *report == Report::Rejected))
-            .any(|(earlier, _)| earlier.texts[1] == version.texts[1])
-}
-
 /// Returns the part of the invariant that `report` for `version` breaks after `history`.
 fn find_violation(
     history: &[(Version, Report)],
@@ -223,7 +213,6 @@ fn find_violation(
             && earlier.is_retained(version)
     }) && has_retained_marker(history, version);
     match report {
-        Report::Paid if is_unsent_original(history, version) => None,
         Report::Paid => has_equal_version.then_some("paid after a paid or withheld version"),
         Report::Rejected if has_equal_version => Some("rejected after a paid or withheld version"),
         _ => is_new.then_some("a new payment was not paid"),
@@ -279,9 +268,9 @@ fn no_move_of_an_id_pays_or_rejects_a_paid_transfer() {
     check_invariant(Network::start(), 1, &steps);
 }
 
-/// With the seed 13, a rejected row is resent without its used UETR after another version was withheld for it.
+/// With the seed 13, a rejected row is resent without its used UETR after a version with another spelling of its reference.
 #[test]
-fn only_the_unsent_original_is_paid_after_a_withheld_version() {
+fn no_rejected_row_is_paid_after_a_withheld_version() {
     let interfaces = [Command, Pacs008, Csv, Command, Pacs008, Csv];
     let steps = interfaces.map(|interface| (interface, 0));
     check_invariant(Network::start(), 13, &steps);

@@ -16,12 +16,12 @@ use crate::upgrade::start_fixture;
 use crate::uuid_references::format_uuid;
 use crate::{Network, create_uetr};
 
-fn derive_reference(kind: &str, content: &[u8]) -> Option<Reference> {
+pub fn derive_reference(kind: &str, content: &[u8]) -> Option<Reference> {
     let digest = Digest::hash_value("vatrena/2/payment-file/reference", &(kind, content));
     format!("{kind}-{}", &digest.to_string()[..32]).parse().ok()
 }
 
-fn create_payment(euros: u64) -> Operation {
+pub fn create_payment(euros: u64) -> Operation {
     Operation::Pay {
         payee: parse_account("emma"),
         currency: get_euro(),
@@ -29,7 +29,7 @@ fn create_payment(euros: u64) -> Operation {
     }
 }
 
-fn create_details(reference: Option<Reference>, attributes: &[(&str, &str)]) -> PaymentDetails {
+pub fn create_details(reference: Option<Reference>, attributes: &[(&str, &str)]) -> PaymentDetails {
     PaymentDetails {
         reference,
         attributes: Vec::from_iter(
@@ -43,7 +43,12 @@ fn create_details(reference: Option<Reference>, attributes: &[(&str, &str)]) -> 
 
 impl Network {
     /// Submits a transaction of acme, and asserts that its ids lead to a settled one.
-    fn settle_transaction(&self, operation: Operation, details: &PaymentDetails, remittance: &str) {
+    pub fn settle_transaction(
+        &self,
+        operation: Operation,
+        details: &PaymentDetails,
+        remittance: &str,
+    ) {
         let genesis = Genesis::parse_toml(&self.devnet.read_file("genesis.toml")).unwrap();
         let key =
             SigningKey::read_file(&self.devnet.get_directory().join("keys/acme.key")).unwrap();
@@ -365,7 +370,8 @@ fn no_refusal_rejects_a_transaction_with_an_id_of_a_valid_attempt() {
             network.read_report_fields("TxSts").concat()
         }))
     };
-    // The attempt with the used TxId takes the first marker of the UETR, and can never settle.
+    // An attempt that lost a race for the used TxId has the first marker of the UETR, and can never settle.
+    network.mark_delayed_attempt(1, "USED", 0);
     assert_eq!(list_statuses(), ["RJCT"; 6]);
     network.mark_delayed_attempt(1, "T-1", 1);
     assert_eq!(list_statuses(), ["PDNG"; 6]);
@@ -375,6 +381,7 @@ fn no_refusal_rejects_a_transaction_with_an_id_of_a_valid_attempt() {
 fn an_attempt_with_other_ids_takes_the_next_marker() {
     let network = Network::start();
     network.assert_message(&[("<TxId>USED</TxId>", 5)], "", &["ACSC"]);
+    network.mark_delayed_attempt(1, "USED", 0);
     for (transaction_id, status) in [("USED", "RJCT"), ("USED", "RJCT"), ("T-1", "ACSC")] {
         network.assert_message(&[(&format_ids(transaction_id, 1), 1)], "", &[status]);
     }
@@ -389,6 +396,7 @@ fn a_rejection_of_one_id_is_not_final_while_an_attempt_with_the_other_is_valid()
     let network = Network::start();
     let amount = 1_000_000;
     network.assert_message(&[("<TxId>T-1</TxId>", amount)], "", &["RJCT"]);
+    network.mark_delayed_attempt(1, "T-1", 0);
     network.assert_message(&[(&format_ids("T-1", 1), amount)], "", &["RJCT"]);
     network.mark_delayed_attempt(1, "T-2", 1);
     network.assert_message(&[(&format_ids("T-1", 1), amount)], "", &["PDNG"]);
@@ -502,8 +510,18 @@ fn a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_ho
 }
 
 impl Network {
+    pub fn replay_reservations(&self, transactions: &[Transaction]) {
+        for transaction in transactions {
+            self.settle_transaction(
+                Operation::ReserveId,
+                transaction.get_details().unwrap(),
+                str::from_utf8(transaction.get_remittance()).unwrap(),
+            );
+        }
+    }
+
     /// Returns the transactions of acme that precede its first payment in the log.
-    fn list_transactions_before_payment(&self) -> Vec<Transaction> {
+    pub fn list_transactions_before_payment(&self) -> Vec<Transaction> {
         let genesis = Genesis::parse_toml(&self.devnet.read_file("genesis.toml")).unwrap();
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
@@ -525,24 +543,24 @@ impl Network {
     }
 }
 
-/// Asserts that a transaction with `other_ids` is withheld while the equal payment of `send_version` is delayed,
-/// and that repeating `send_version` then pays the transfer once.
+/// Returns a network in the state that `send_version` leaves if its payments are delayed or time out.
 ///
 /// `send_version` runs on one network. Its transactions before the payment are replayed on a second one.
-fn check_delayed_version(send_version: impl Fn(&Network) -> Output, other_ids: &str) {
+pub fn start_with_delayed_version(send_version: impl Fn(&Network) -> Output) -> Network {
     let transactions = {
         let network = Network::start();
         send_version(&network).assert_exit(0);
         network.list_transactions_before_payment()
     };
-    let mut network = Network::start();
-    for transaction in transactions {
-        network.settle_transaction(
-            Operation::ReserveId,
-            transaction.get_details().unwrap(),
-            str::from_utf8(transaction.get_remittance()).unwrap(),
-        );
-    }
+    let network = Network::start();
+    network.replay_reservations(&transactions);
+    network
+}
+
+/// Asserts that a transaction with `other_ids` is withheld while the equal payment of `send_version` is delayed,
+/// and that repeating `send_version` then pays the transfer once.
+fn check_delayed_version(send_version: impl Fn(&Network) -> Output, other_ids: &str) {
+    let mut network = start_with_delayed_version(&send_version);
     network.pay_text(&create_message(&[(other_ids, 1)]), "");
     let statuses = network.read_report_fields("TxSts");
     assert_ne!(statuses, ["ACSC"], "both concurrent versions are paid");
@@ -565,7 +583,7 @@ fn an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_payment_id() {
     check_delayed_version(|network| network.pay_text(rows, ""), MOVED_IDS);
 }
 
-fn pay_reference(network: &Network, reference: &str) -> Output {
+pub fn pay_reference(network: &Network, reference: &str) -> Output {
     let arguments = format!("pay --from acme --to emma --amount 1 --reference {reference}");
     network.devnet.run_command(&arguments)
 }

@@ -12,6 +12,7 @@ mod legacy_claims;
 mod other_members;
 mod reports;
 mod resending;
+mod reservations;
 mod retention;
 mod swapped_ids;
 mod titles;

@@ -5,7 +5,7 @@ use std::io::Read;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use vatrena_client::MAX_READ_QUEUE_DELAY;
 
-use crate::harness::{Process, Signal};
+use crate::harness::{Process, Signal, wait_until};
 use crate::resending::{create_message, format_ids};
 use crate::{Network, read_message};
 
@@ -257,4 +257,37 @@ fn a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows() 
         assert_eq!(summary["settled"], ROW_COUNT / 2);
     }
     network.assert_credits(&[("emma", ROW_COUNT + 1)]);
+}
+
+/// The run installs its signal handlers for the send phase. It then sends nothing, and checks each rejection.
+#[test]
+fn sigint_ends_the_lookups_after_the_send_phase() {
+    const ROW_COUNT: usize = 5_000;
+    let network = Network::start();
+    let ids = Vec::from_iter(
+        (0..ROW_COUNT).map(|index| format!("<TxId>T-{index}</TxId><Unsupported>1</Unsupported>")),
+    );
+    let transactions = Vec::from_iter(ids.iter().map(|ids| (&**ids, 1)));
+    (network.devnet).write_file("input", create_message(&transactions));
+    let arguments = "pay-file input --report report --timeout 3000";
+    let mut run = Process::spawn_command(network.devnet.get_directory(), arguments);
+    wait_until("the run handles SIGINT", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", run.get_pid())).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:"));
+        let mask = u64::from_str_radix(mask.unwrap().trim(), 16).unwrap();
+        mask & (1 << (Signal::INT.as_raw() - 1)) != 0
+    });
+    let signal_validators =
+        |signal| (0..3).for_each(|index| network.devnet.signal_validator(index, signal));
+    signal_validators(Signal::STOP);
+    let exit_code = run.stop_with(Signal::INT).code();
+    signal_validators(Signal::CONT);
+    // The run may have finished before the validators were stopped.
+    let expected_status = match exit_code {
+        Some(3) => "RJCT",
+        Some(4) => "PDNG",
+        _ => panic!("exit code {exit_code:?}: {}", run.read_output()),
+    };
+    let statuses = network.read_report_fields("TxSts");
+    assert_eq!(statuses, vec![expected_status; ROW_COUNT]);
 }

@@ -1,0 +1,12 @@
+# The reservation of an `InstrId` hides a payment of version 0.4.0
+
+**Open. Found by** a model that worked on the code.
+
+**Symptom.** A transaction whose `InstrId` differs from its `TxId` is reserved and not paid. Version 0.4.0 pays an equal transfer with that `InstrId` and other ids. A rerun of the first pays it again.
+
+**Cause.** Version 0.4.0 continues if a reservation of the same kind exists, and does not record the `InstrId` in its payment. With the same `EndToEndId`, it leaves no claim that can be derived from the first transaction.
+
+**Why it is open.** [A reference](bug-reserved-reference-hides-legacy-payment.md) can leave that claim to 0.4.0, since the reference itself excludes a transaction with only that `InstrId`. For an `InstrId`, the reservation is all that stops 0.4.0 from paying such a transaction.
+So leaving it unreserved would exchange one double payment for another. Version 0.4.0 also pays both transactions by itself.
+
+**Tests.** `a_reserved_instruction_id_does_not_hide_a_payment_of_version_0_4_0` in `crates/cli/tests/payment_cases` is expected to fail.

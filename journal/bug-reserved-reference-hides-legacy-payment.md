@@ -1,0 +1,14 @@
+# The reservation of a reference hid a payment of version 0.4.0
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A run with the `payment_id` X timed out after its reservation. Version 0.4.0 then paid an equal transfer with the `InstrId` X. The rerun paid it again.
+
+**Cause.** The reference took the claim that 0.4.0 reserves for an `InstrId` within its payee and amount. That version continues if the claim exists, so it left no trace. The rerun took its own reservation as proof that no other version was sent.
+
+**Fix.** A reference only reads that claim, and reserves its successor, which is derived from the payer. An `InstrId` reserves both, so the successor decides between concurrent runs. That holds for files, for a `TxId` that equals the `InstrId`, for `vatrena pay` and for `send_payment`.
+A row that takes the first claim and loses the successor does not withhold the winner, unless its own id is paid. [A related case](bug-reserved-instrid-hides-legacy-payment.md) is open.
+
+**Tests.** `a_reserved_payment_id_does_not_hide_a_payment_of_version_0_4_0`, the two tests after it, and `a_reserved_reference_does_not_hide_an_instruction_id_that_is_added_to_a_payment` in `crates/cli/tests/payment_cases`. In Python, `test_a_repetition_after_a_timeout_reads_the_reservation_of_an_instruction_id`.
+
+**Cost.** One read for each reference. Without retention, one more transaction for each `InstrId` that differs from its `TxId`.
