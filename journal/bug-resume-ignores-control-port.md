@@ -7,9 +7,9 @@
 **Cause.** A suspended node has no control plane, and reported no defect for it. No node reported a link to a suspended member, so two resumed members were not checked against each other on either plane.
 
 **Fix.** Every member's node reports its bulk link and clock offset to each suspended member. A suspended node listens on `control_listen`. For each pair with a suspended member, the one that would dial
-connects, shuts down its sending direction, and times the peer's close. A failed or missing probe, or a port that cannot be bound, counts as no control link. The probes run on a timer, so a client cannot cause one.
+connects and times a round trip. A failed or missing probe, or a port that cannot be bound, counts as no control link. The probes run on a timer, so a client cannot cause one.
 `submit` ignores failed probes of a suspended node before 0.5.0, which does not listen.
 
-**Tests.** The four tests with `resumed_member` in their names that pass in `crates/cli/tests/change_guards/readiness.rs`.
+**Tests.** The tests with `resumed_member` in their names in `crates/cli/tests/change_guards/readiness.rs`.
 
-**Cost.** One TCP connection a second per pair with a suspended member. `submit` may refuse for up to a second after a node has started. The probe [authenticates nothing](bug-resume-trusts-any-control-listener.md).
+**Cost.** One TCP connection a second per pair with a suspended member. `submit` may refuse for up to a second after a node has started. [A later fix](bug-resume-trusts-any-control-listener.md) authenticates the listener.

@@ -16,6 +16,7 @@
 //! connection closes are lost; [`Event::Connected`] is the signal to send current state again.
 
 mod budget;
+mod challenge;
 mod clock;
 mod config;
 mod connection;
@@ -46,6 +47,7 @@ mod usage;
 mod window_risk;
 
 pub use budget::ReceiveLimit;
+pub use challenge::{Challenge, ListenerIdentity};
 pub use config::{
     CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, MeshConfig, PeerConfig, Plane,
 };

@@ -329,7 +329,7 @@ pub(crate) fn start_subsystems(
         role: role.clone(),
         member: identity.member,
         has_current_keys: identity.has_current_keys(),
-        transport_key: identity.transport_key.get_public_key(),
+        transport_key: transport_key.clone(),
         peers: peers.clone(),
         log: log.clone(),
         own_lane,

@@ -1,7 +1,14 @@
 //! Changes whose next quorum needs a validator with a wrong clock, a closed link or a full disk.
 
-use std::{fs, net::TcpListener, thread};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
+    thread,
+};
 
+use vatrena_network::Challenge;
+use vatrena_node::operator::FindingCode;
 use vatrena_types::Validator;
 
 use super::*;
@@ -194,14 +201,24 @@ fn two_resumed_members_need_links_to_each_other_on_both_planes() {
     cluster.run_command(PAY).assert_exit(0);
 }
 
-/// See `journal/bug-resume-trusts-any-control-listener.md`.
 #[test]
-#[should_panic(expected = "submit counted a member whose control connections reach no validator")]
 fn resumed_member_behind_a_proxy_without_a_backend_does_not_count() {
-    let mut cluster = start_changed_cluster("--suspend member-1");
+    let cluster = start_changed_cluster("--suspend member-1");
     let proxy = TcpListener::bind(("127.0.0.1", reserve_ports(1))).unwrap();
     let address = proxy.local_addr().unwrap().to_string();
     thread::spawn(move || proxy.incoming().for_each(drop));
+    assert_swap_is_refused(cluster, address);
+}
+
+#[test]
+fn resumed_member_that_dials_another_validator_does_not_count() {
+    let cluster = start_changed_cluster("--suspend member-1");
+    let address = cluster.read_config("validator-2").control_listen;
+    assert_swap_is_refused(cluster, address.to_string());
+}
+
+/// Asserts that member-1 does not count while it dials `address` for the control port of member-0.
+fn assert_swap_is_refused(mut cluster: Cluster, address: String) {
     restart_with_peer_entry(&mut cluster, "validator-1", 0, |entry| {
         entry.control_address = address;
     });
@@ -226,6 +243,40 @@ fn resumed_member_behind_a_proxy_without_a_backend_does_not_count() {
         !is_sent,
         "submit counted a member whose control connections reach no validator"
     );
+}
+
+/// The proxy forwards only probes, like a link that fails between the check and the change.
+#[test]
+fn network_that_a_resumed_member_has_stopped_recovers_when_its_link_is_repaired() {
+    let mut cluster = start_changed_cluster("--suspend member-1");
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let dialer_key = genesis.validators[1].get_transport_key();
+    let target = cluster.read_config("validator-0").control_listen;
+    let forward_probe = move |mut client: TcpStream| {
+        let mut preface = [0; Challenge::REQUEST_BYTES];
+        client.read_exact(&mut preface)?;
+        if preface.ends_with(&dialer_key.0) {
+            return Ok(0);
+        }
+        let mut server = TcpStream::connect(target)?;
+        server.write_all(&preface)?;
+        io::copy(&mut server, &mut client)
+    };
+    let proxy = TcpListener::bind(("127.0.0.1", reserve_ports(1))).unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    thread::spawn(move || proxy.incoming().flatten().map(forward_probe).for_each(drop));
+    restart_with_peer_entry(&mut cluster, "validator-1", 0, |entry| {
+        entry.control_address = address;
+    });
+    let submit = prepare_swap(&cluster).replace("--timeout 100", "--timeout 10");
+    harness::wait_until("the change is sent", || {
+        cluster.run_command(&submit).exit_code != Some(1)
+    });
+    cluster.wait_for_report("validator-0", "no quorum in epoch 2", |report| {
+        report.epoch == 2 && report.get_finding(FindingCode::NoQuorum).is_some()
+    });
+    restart_with_peer_entry(&mut cluster, "validator-1", 0, |_| {});
+    cluster.run_command(PAY).assert_exit(0);
 }
 
 #[test]

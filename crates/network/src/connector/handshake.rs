@@ -18,6 +18,7 @@ use rustls::{ClientConnection, ServerConnection};
 
 use super::admission::Source;
 use super::dial_proof::{DialProof, HelloState, encode_dial_proof, parse_client_hello};
+use crate::challenge::Challenge;
 use crate::config::MeshConfig;
 use crate::error::ConnectionError;
 use crate::hooks::LinkLayer;
@@ -37,8 +38,10 @@ const VERDICT_RECORD_BYTES: usize = 5 + 1 + 1 + 16;
 
 pub(super) enum Progress {
     Pending,
-    /// The preface is valid and the ClientHello has arrived. TLS starts once `is_admitted` is set.
+    /// A challenge, or a valid preface and a ClientHello, has arrived. The answer waits for `is_admitted`.
     AwaitingAdmission,
+    /// The response to a challenge is sent, and the connection must be closed.
+    ChallengeAnswered,
     Complete,
 }
 
@@ -82,6 +85,8 @@ enum Stage {
         preface: [u8; PREFACE_BYTES],
         received_bytes: usize,
     },
+    /// A challenge waits for its admission, which bounds the rate of signatures.
+    Challenged(Challenge),
     AwaitingHello,
     AwaitingAdmission,
     AwaitingVerdict(Box<rustls::Connection>),
@@ -197,6 +202,11 @@ impl Handshake {
             Stage::AwaitingAdmission if self.is_admitted => {
                 self.start_server(now, config, link_layer)?
             }
+            Stage::Challenged(challenge) if self.is_admitted => {
+                let response = challenge.sign_response(&config.identity.secret_key);
+                self.transport.socket.write_all(&response)?;
+                return Ok(Progress::ChallengeAnswered);
+            }
             _ => {}
         }
         self.peek_client_hello()?;
@@ -209,7 +219,7 @@ impl Handshake {
             _ if now >= self.started_at + timeout => {
                 Err(ConnectionError::HandshakeTimeout(timeout))
             }
-            Stage::AwaitingAdmission => Ok(Progress::AwaitingAdmission),
+            Stage::AwaitingAdmission | Stage::Challenged(_) => Ok(Progress::AwaitingAdmission),
             _ => Ok(Progress::Pending),
         }
     }
@@ -286,6 +296,10 @@ impl Handshake {
                 Some(byte_count) => *received_bytes += byte_count,
                 None => return Ok(()),
             }
+        }
+        if let Some(challenge) = Challenge::decode_request(config.plane, config.chain_id, preface) {
+            self.stage = Stage::Challenged(challenge);
+            return Ok(());
         }
         let verdict = preface::check_preface(config, preface);
         socket.write_all(&[verdict.map_or_else(|refusal| refusal as u8, |_| ACCEPTED)])?;

@@ -210,6 +210,7 @@ impl Worker {
         let result = match handshake.advance_stage(now, &self.config, &mut self.link_layer) {
             Ok(Progress::Pending) => return,
             Ok(Progress::AwaitingAdmission) => return self.queue_handshake(token),
+            Ok(Progress::ChallengeAnswered) => return drop(self.remove_handshake(token)),
             Ok(Progress::Complete) => self.transfer_stream(token),
             Err(error) => Err(error),
         };

@@ -5,7 +5,8 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
-use vatrena_network::{Event, MeshHooks, Plane};
+use vatrena_network::{Challenge, Event, ListenerIdentity, MeshHooks, Plane};
+use vatrena_types::Digest;
 
 use crate::raw_peer::{connect_peer, create_dialer, take_records};
 use crate::support::*;
@@ -228,4 +229,54 @@ fn dialer_slows_down_when_the_acceptor_closes_every_connection() {
             == 5
     });
     assert_connection_limit(&nodes[1], 0, started_at);
+}
+
+fn fetch_response(node: &Node, challenge: &Challenge) -> Vec<u8> {
+    let mut response = Vec::new();
+    let mut stream = connect_stranger(node, challenge.get_request());
+    stream.read_to_end(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn response_to_a_challenge_proves_the_key_the_plane_the_chain_and_the_nonce() {
+    let nodes = start_nodes(1, |_, _, _| {});
+    let chain_id = create_config(0, &[]).chain_id;
+    let [key, other_key] = [0, 1].map(|index| create_key(index).get_public_key());
+    let challenge = Challenge::new(Plane::Bulk, chain_id, [1; 16]);
+    let response = fetch_response(&nodes[0], &challenge);
+    assert_eq!(
+        challenge.verify_response(&key, &response),
+        Some(ListenerIdentity::Proven)
+    );
+    assert_eq!(challenge.verify_response(&other_key, &response), None);
+    let later_challenge = Challenge::new(Plane::Bulk, chain_id, [2; 16]);
+    assert_eq!(later_challenge.verify_response(&key, &response), None);
+    for (plane, chain_id) in [
+        (Plane::Control, chain_id),
+        (Plane::Bulk, Digest([0xab; 32])),
+    ] {
+        let challenge = Challenge::new(plane, chain_id, [1; 16]);
+        for response in [&response, &fetch_response(&nodes[0], &challenge)] {
+            assert_eq!(challenge.verify_response(&key, response), None);
+        }
+    }
+}
+
+#[test]
+fn challenges_have_the_rate_limit_of_handshakes_and_never_reach_the_mesh() {
+    let mut nodes = start_nodes(1, |_, _, _| {});
+    let challenge = Challenge::new(Plane::Bulk, create_config(0, &[]).chain_id, [1; 16]);
+    let started_at = Instant::now();
+    // The limit is a burst of 64, and 500 a second.
+    for _ in 0..64 + 260 {
+        assert_eq!(
+            fetch_response(&nodes[0], &challenge).len(),
+            Challenge::RESPONSE_BYTES
+        );
+    }
+    assert!(started_at.elapsed() >= Duration::from_millis(500));
+    let mut events = Vec::new();
+    nodes[0].mesh.poll_events(Duration::ZERO, &mut events);
+    assert!(events.is_empty());
 }

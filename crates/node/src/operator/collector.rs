@@ -11,7 +11,7 @@ use vatrena_api::OwnLane;
 use vatrena_replica::{Peer, Role};
 use vatrena_runtime::{Supervisor, get_unix_time_ms};
 use vatrena_storage::{FinalizedLog, find_oldest_sync};
-use vatrena_types::{Committee, Genesis, Height, MemberStatus, PublicKey, ValidatorIndex};
+use vatrena_types::{Committee, Genesis, Height, MemberStatus, SecretKey, ValidatorIndex};
 
 use super::{
     archive_check::ArchiveCheck,
@@ -44,7 +44,7 @@ pub(crate) struct OperatorContext {
     pub role: Role,
     pub member: Option<ValidatorIndex>,
     pub has_current_keys: bool,
-    pub transport_key: PublicKey,
+    pub transport_key: SecretKey,
     pub peers: Arc<[Peer]>,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
@@ -179,7 +179,7 @@ impl StatusCollector {
             epoch: context.committee.get_epoch(),
             own_index: context.role.get_validator_index(),
             membership: context.describe_membership(),
-            transport_key: Some(context.transport_key),
+            transport_key: Some(context.transport_key.get_public_key()),
             open_sync: open_sync.map(|(path, wait)| OpenSync {
                 path: path.display().to_string(),
                 wait_ms: wait.as_millis() as u64,

@@ -1,8 +1,8 @@
 //! Probes of the control links that a member's resumption would need.
 //!
 //! A suspended node has no control plane, so it answers probes on `control_listen`. As in the mesh,
-//! the member with the higher index dials. A probe connects, shuts down its sending direction, and
-//! waits until the peer closes, as a validator does after an empty handshake. It authenticates nothing.
+//! the member with the higher index dials. A probe sends a [`Challenge`], and times the response,
+//! which proves the listener's transport key, plane and epoch.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,7 +22,8 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use vatrena_types::{MemberStatus, ValidatorIndex};
+use vatrena_network::{Challenge, ListenerIdentity, Plane};
+use vatrena_types::{Digest, MemberStatus, SecretKey, Validator, ValidatorIndex};
 
 use super::collector::OperatorContext;
 
@@ -37,15 +38,16 @@ const SAMPLE_COUNT: usize = 3;
 const MAX_CONNECTION_COUNT: usize = 64;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The recent round trips to one address, since its last failed probe.
-type RoundTrips = Arc<Mutex<VecDeque<Duration>>>;
+type SharedResult = Arc<Mutex<ProbeResult>>;
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) enum ProbeResult {
     /// The last probe has failed or none has finished, or this node cannot bind `control_listen`.
+    #[default]
     Unreachable,
     Reachable {
         round_trip: Duration,
+        identity: ListenerIdentity,
     },
 }
 
@@ -54,7 +56,9 @@ pub(crate) struct ControlProbe {
     listen_address: Option<SocketAddr>,
     is_listening: AtomicBool,
     probe_timeout: Duration,
-    targets: BTreeMap<ValidatorIndex, (String, RoundTrips)>,
+    epoch_id: Digest,
+    transport_key: SecretKey,
+    targets: BTreeMap<ValidatorIndex, (Validator, SharedResult)>,
 }
 
 impl ControlProbe {
@@ -72,13 +76,15 @@ impl ControlProbe {
         };
         let targets = ValidatorIndex::enumerate(&genesis.validators)
             .filter(|&(peer, _)| is_target(peer))
-            .map(|(peer, entry)| (peer, (entry.control_address.clone(), Arc::default())));
+            .map(|(peer, entry)| (peer, (entry.clone(), Arc::default())));
         let timing = context.config.apply_lower_bounds(genesis.parameters);
         Self {
             listen_address: (own_member.is_some_and(is_suspended))
                 .then_some(context.config.control_listen),
             is_listening: false.into(),
             probe_timeout: BASE_PROBE_TIMEOUT + 4 * Duration::from_millis(timing.delta_ms),
+            epoch_id: context.committee.get_epoch_id(),
+            transport_key: context.transport_key.clone(),
             targets: targets.collect(),
         }
     }
@@ -88,25 +94,33 @@ impl ControlProbe {
         if self.listen_address.is_some() && !self.is_listening.load(Relaxed) {
             return Some(ProbeResult::Unreachable);
         }
-        let (_, round_trips) = self.targets.get(&peer)?;
-        Some(match round_trips.lock().iter().min() {
-            Some(&round_trip) => ProbeResult::Reachable { round_trip },
-            None => ProbeResult::Unreachable,
-        })
+        let (_, result) = self.targets.get(&peer)?;
+        Some(*result.lock())
     }
 
     /// Never returns.
     pub(super) async fn run_probes(&self) {
         let mut tasks = JoinSet::new();
-        for (address, round_trips) in self.targets.values().cloned() {
-            tasks.spawn(probe_address(address, round_trips, self.probe_timeout));
+        for (validator, result) in self.targets.values().cloned() {
+            tasks.spawn(probe_validator(
+                validator,
+                self.epoch_id,
+                result,
+                self.probe_timeout,
+            ));
         }
         let Some(address) = self.listen_address else {
             return std::future::pending().await;
         };
         let listener = bind_with_retries(address).await;
         self.is_listening.store(true, Relaxed);
-        answer_probes(listener, self.probe_timeout).await;
+        answer_probes(
+            listener,
+            self.epoch_id,
+            &self.transport_key,
+            self.probe_timeout,
+        )
+        .await;
     }
 }
 
@@ -127,44 +141,109 @@ async fn bind_with_retries(address: SocketAddr) -> TcpListener {
     }
 }
 
-/// Closes each connection at its first byte or at the end of its stream. Never returns.
-async fn answer_probes(listener: TcpListener, probe_timeout: Duration) {
-    let mut connections = JoinSet::new();
+/// Never returns.
+async fn answer_probes(
+    listener: TcpListener,
+    epoch_id: Digest,
+    key: &SecretKey,
+    probe_timeout: Duration,
+) {
+    let (mut connections, mut abort_handles) = (JoinSet::new(), VecDeque::new());
     loop {
-        let result = listener.accept().await;
+        if let Ok((stream, _)) = listener.accept().await {
+            let answer = timeout(
+                probe_timeout,
+                answer_challenge(stream, epoch_id, key.clone()),
+            );
+            abort_handles.push_front(connections.spawn(answer));
+        }
         while connections.try_join_next().is_some() {}
-        if let Ok((mut stream, _)) = result
-            && connections.len() < MAX_CONNECTION_COUNT
-        {
-            connections.spawn(async move { _ = timeout(probe_timeout, stream.read_u8()).await });
+        abort_handles.retain(|handle| !handle.is_finished());
+        // The oldest connection is evicted, so that idle ones cannot make a probe fail.
+        if let Some(handle) = abort_handles.remove(MAX_CONNECTION_COUNT) {
+            handle.abort();
         }
         sleep(ACCEPT_INTERVAL).await;
     }
 }
 
+async fn answer_challenge(
+    mut stream: TcpStream,
+    epoch_id: Digest,
+    key: SecretKey,
+) -> io::Result<()> {
+    let mut request = [0; Challenge::REQUEST_BYTES];
+    stream.read_exact(&mut request).await?;
+    let challenge = Challenge::decode_request(Plane::Control, epoch_id, &request)
+        .ok_or(io::ErrorKind::InvalidData)?;
+    stream.write_all(&challenge.sign_response(&key)).await
+}
+
 /// Never returns.
-async fn probe_address(address: String, round_trips: RoundTrips, probe_timeout: Duration) {
-    let mut interval = MIN_PROBE_INTERVAL;
+async fn probe_validator(
+    validator: Validator,
+    epoch_id: Digest,
+    result: SharedResult,
+    probe_timeout: Duration,
+) {
+    let (mut interval, mut round_trips) = (MIN_PROBE_INTERVAL, VecDeque::new());
     loop {
-        if let Ok(Ok(round_trip)) = timeout(probe_timeout, measure_round_trip(&address)).await {
-            let mut round_trips = round_trips.lock();
+        let sample = timeout(probe_timeout, measure_round_trip(&validator, epoch_id)).await;
+        *result.lock() = if let Ok(Ok((round_trip, identity))) = sample {
             round_trips.push_front(round_trip);
             round_trips.truncate(SAMPLE_COUNT);
+            let round_trip = round_trips.iter().copied().fold(round_trip, Duration::min);
+            ProbeResult::Reachable {
+                round_trip,
+                identity,
+            }
         } else {
-            round_trips.lock().clear();
-        }
+            round_trips.clear();
+            ProbeResult::Unreachable
+        };
         sleep(interval).await;
         interval = (2 * interval).min(MAX_PROBE_INTERVAL);
     }
 }
 
-async fn measure_round_trip(address: &str) -> io::Result<Duration> {
-    let mut stream = TcpStream::connect(address).await?;
-    let started_at = Instant::now();
-    stream.shutdown().await?;
-    match stream.read(&mut [0]).await? {
-        0 => Ok(started_at.elapsed()),
-        // No node sends before the dialer's preface.
-        _ => Err(io::ErrorKind::InvalidData.into()),
+async fn measure_round_trip(
+    validator: &Validator,
+    epoch_id: Digest,
+) -> io::Result<(Duration, ListenerIdentity)> {
+    let challenge = Challenge::new(Plane::Control, epoch_id, rand::random());
+    let mut stream = TcpStream::connect(&validator.control_address).await?;
+    let (started_at, mut response) = (Instant::now(), Vec::new());
+    stream.write_all(challenge.get_request()).await?;
+    let mut reader = stream.take(Challenge::RESPONSE_BYTES as u64);
+    reader.read_to_end(&mut response).await?;
+    let round_trip = started_at.elapsed();
+    let identity = challenge.verify_response(&validator.get_transport_key(), &response);
+    Ok((round_trip, identity.ok_or(io::ErrorKind::InvalidData)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::{TestNetwork, derive_key};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_connections_do_not_make_a_probe_fail() {
+        let (key, epoch_id) = (derive_key("listener"), Digest([1; 32]));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let validator = Validator {
+            transport_key: Some(key.get_public_key()),
+            control_address: address.to_string(),
+            ..TestNetwork::new(1).genesis.validators[0].clone()
+        };
+        tokio::spawn(async move { answer_probes(listener, epoch_id, &key, Duration::MAX).await });
+        let mut idle_streams = Vec::new();
+        for _ in 0..2 * MAX_CONNECTION_COUNT {
+            idle_streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        let (_, identity) = measure_round_trip(&validator, epoch_id).await.unwrap();
+        assert_eq!(identity, ListenerIdentity::Proven);
+        assert_eq!(idle_streams[0].read(&mut [0]).await.unwrap(), 0);
     }
 }

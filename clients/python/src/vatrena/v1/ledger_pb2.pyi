@@ -361,20 +361,22 @@ class Readiness(_message.Message):
     def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., is_caught_up: _Optional[bool] = ..., blocking_findings: _Optional[_Iterable[str]] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., links: _Optional[_Iterable[_Union[MemberLink, _Mapping]]] = ..., min_delta_ms: _Optional[int] = ..., min_clock_skew_ms: _Optional[int] = ..., has_unreadable_blocks: _Optional[bool] = ..., lacks_disk_space: _Optional[bool] = ...) -> None: ...
 
 class MemberLink(_message.Message):
-    __slots__ = ("member", "lacks_control", "lacks_bulk", "is_late", "delay_ms", "clock_offset_ms")
+    __slots__ = ("member", "lacks_control", "lacks_bulk", "is_late", "delay_ms", "clock_offset_ms", "is_listener_unproven")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     LACKS_CONTROL_FIELD_NUMBER: _ClassVar[int]
     LACKS_BULK_FIELD_NUMBER: _ClassVar[int]
     IS_LATE_FIELD_NUMBER: _ClassVar[int]
     DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_OFFSET_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_LISTENER_UNPROVEN_FIELD_NUMBER: _ClassVar[int]
     member: int
     lacks_control: bool
     lacks_bulk: bool
     is_late: bool
     delay_ms: int
     clock_offset_ms: int
-    def __init__(self, member: _Optional[int] = ..., lacks_control: _Optional[bool] = ..., lacks_bulk: _Optional[bool] = ..., is_late: _Optional[bool] = ..., delay_ms: _Optional[int] = ..., clock_offset_ms: _Optional[int] = ...) -> None: ...
+    is_listener_unproven: bool
+    def __init__(self, member: _Optional[int] = ..., lacks_control: _Optional[bool] = ..., lacks_bulk: _Optional[bool] = ..., is_late: _Optional[bool] = ..., delay_ms: _Optional[int] = ..., clock_offset_ms: _Optional[int] = ..., is_listener_unproven: _Optional[bool] = ...) -> None: ...
 
 class GetChangesRequest(_message.Message):
     __slots__ = ("after_epoch",)

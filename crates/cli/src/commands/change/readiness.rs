@@ -79,18 +79,17 @@ fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     Ok(())
 }
 
-/// Discards the failed probes of each suspended node of a version before 0.5.0, which does not listen
-/// on its control port.
+/// Discards the failures of probes that a node before 0.5.0 cannot avoid: it proves no key, and does
+/// not listen on its control port while it is suspended.
 fn discard_unanswerable_probes(current: &Genesis, statuses: &mut Statuses) {
     for (member, Validator { name, .. }) in ValidatorIndex::enumerate(&current.validators) {
-        if !current.is_active_member(member)
-            && (statuses.get(name)).is_some_and(|status| status.readiness.is_none())
-        {
+        if (statuses.get(name)).is_some_and(|status| status.readiness.is_none()) {
             (statuses
                 .values_mut()
                 .flat_map(|status| &mut status.readiness))
             .flat_map(|readiness| &mut readiness.links)
             .filter(|link| link.member == u32::from(member.0))
+            .filter(|link| link.is_listener_unproven || !current.is_active_member(member))
             .for_each(|link| link.lacks_control = false);
         }
     }

@@ -243,3 +243,19 @@ fn failed_probes_of_a_suspended_node_count_only_if_its_version_answers_probes() 
     fixture.get_status(1).readiness = None;
     assert_eq!(count_failures(fixture.statuses.clone()), 0);
 }
+
+#[test]
+fn unproven_listener_counts_only_for_a_validator_that_cannot_prove_its_key() {
+    let lacks_control = |is_listener_unproven, is_old_version: bool| {
+        let mut fixture = Fixture::new(2);
+        fixture.edit_links(0, 1, |link| {
+            (link.lacks_control, link.is_listener_unproven) = (true, is_listener_unproven);
+        });
+        fixture.get_status(0).readiness.take_if(|_| is_old_version);
+        discard_unanswerable_probes(&fixture.network.genesis, &mut fixture.statuses);
+        fixture.get_readiness(1).links[0].lacks_control
+    };
+    assert!(!lacks_control(true, true));
+    assert!(lacks_control(true, false));
+    assert!(lacks_control(false, true));
+}
