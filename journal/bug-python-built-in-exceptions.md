@@ -11,4 +11,4 @@ Other functions, such as the methods of proofs, do not check the types of their 
 
 **Tests.** `clients/python/tests/test_arguments.py`.
 
-**Cost.** A few type checks for each transaction; not measured. `attributes=None` and a timeout that is not finite are refused at once.
+**Cost.** A few type checks for each transaction; not measured. `attributes=None` and a timeout of NaN are refused at once.

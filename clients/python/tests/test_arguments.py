@@ -1,7 +1,9 @@
 """A malformed argument raises a `VatrenaError`, and no built-in exception."""
 
 import functools
+import math
 from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +12,7 @@ import pytest
 from vatrena import (
     Attribute,
     Client,
+    ExpiredError,
     FormatError,
     Genesis,
     Pay,
@@ -84,3 +87,33 @@ def test_arguments_of_a_wrong_type_raise_format_error(devnet: Path) -> None:
                         failures.append(f"{name}={value!r}: {error!r}")
         assert failures == []
         assert client.get_balance("bob") == balance
+
+
+@pytest.mark.parametrize("name", ["timeout_s", "max_answer_age_s"])
+def test_infinite_limit_allows_reads_and_submissions(devnet: Path, name: str) -> None:
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    limits: dict[str, Any] = {name: math.inf}
+    with Client(devnet / "genesis.toml", **limits) as client:
+        client.get_balance("bob")
+        deadline = datetime.now(UTC) + timedelta(seconds=60)
+        payment = client.send_payment(
+            key,
+            payer="alice",
+            payee="bob",
+            amount="1",
+            currency="EUR",
+            sequence=1,
+            deadline=deadline,
+        )
+        assert payment.is_settled
+        assert client.find_receipt("alice", 1) is not None
+
+
+def test_validity_is_finite_under_an_infinite_timeout(devnet: Path) -> None:
+    key, payment = SecretKey.load_file(devnet / "keys/alice.key"), Pay("bob", "EUR", 1)
+    with Client(devnet / "genesis.toml", timeout_s=math.inf) as client:
+        with pytest.raises(FormatError, match="validity_s is inf"):
+            client.sign_operation(key, "alice", 1, payment, validity_s=math.inf)
+        transaction = client.sign_operation(key, "alice", 1, payment)
+        with pytest.raises(ExpiredError):
+            client.cancel_transaction(key, transaction)

@@ -27,9 +27,9 @@ def check_type(name: str, value: object, expected_type: Any) -> None:
         raise FormatError(f"{name} has the type {type(value).__name__}, expected {type_name}")
 
 
-def check_duration(name: str, value: Any) -> None:
+def check_duration(name: str, value: Any, *, allows_infinity: bool = False) -> None:
     with contextlib.suppress(TypeError, OverflowError):
-        if math.isfinite(value + 0.0):
+        if math.isfinite(value + 0.0) or (allows_infinity and value == math.inf):
             return
     raise FormatError(f"{name} is {value!r}, expected a finite number of seconds")
 

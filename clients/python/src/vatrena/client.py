@@ -123,6 +123,7 @@ _LOG_STREAM_TIMEOUT_FACTOR = 3
 _RETRY_PAUSE_S = 0.2
 # A transaction stays valid for this long after the timeout, which allows for clock differences.
 _EXPIRY_MARGIN_S = 60
+_DEFAULT_TIMEOUT_S = 30.0
 _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
 # A message of `SubmitBatches` ends with the request that takes it past this size, which keeps it
 # within the node's limits. Each request counts `_REQUEST_OVERHEAD_BYTES` extra.
@@ -307,13 +308,13 @@ class Client:
         genesis: Genesis | str | os.PathLike[str],
         *,
         credential: str | os.PathLike[str] | None = None,
-        timeout_s: float = 30.0,
+        timeout_s: float = _DEFAULT_TIMEOUT_S,
         high_water_mark: int = 0,
         max_answer_age_s: float | None = None,
         preferred_validator: str | None = None,
     ) -> None:
-        check_duration("timeout_s", timeout_s)
-        check_duration("max_answer_age_s", max_answer_age_s or 0)
+        check_duration("timeout_s", timeout_s, allows_infinity=True)
+        check_duration("max_answer_age_s", max_answer_age_s or 0, allows_infinity=True)
         encode_value(high_water_mark, U64)
         self.genesis = genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis)
         self.timeout_s = timeout_s
@@ -788,6 +789,10 @@ class Client:
                         return original
         return receipt
 
+    def _compute_default_validity_s(self) -> float:
+        timeout_s = _DEFAULT_TIMEOUT_S if self.timeout_s == math.inf else self.timeout_s
+        return timeout_s + _EXPIRY_MARGIN_S
+
     def sign_operation(
         self,
         key: SigningKey,
@@ -803,7 +808,8 @@ class Client:
     ) -> Transaction:
         """Sign a transaction that expires at `deadline`, or else after `validity_s`.
 
-        The default is the timeout plus 60 s. With a UETR or a reference, `sequence` must be 0.
+        The default is the timeout plus 60 s, or 90 s if the timeout is infinite. With a UETR or a
+        reference, `sequence` must be 0.
         """
         check_key(key)
         check_type("remittance", remittance, bytes | bytearray | memoryview)
@@ -820,7 +826,7 @@ class Client:
             raise FormatError("expected either deadline or validity_s")
         details = details and self._normalize_details(details)
         if validity_s is None:
-            validity_s = self.timeout_s + _EXPIRY_MARGIN_S
+            validity_s = self._compute_default_validity_s()
         now_s = max(time.time(), self._account_timestamp_ms / 1000)
         expires_at_s = now_s + validity_s if deadline is None else deadline.timestamp()
         body = TransactionBody(
@@ -951,7 +957,7 @@ class Client:
         def sign_cancellation() -> Transaction:
             log_time_ms = max(self._absence_timestamp_ms, self._account_timestamp_ms)
             now_s = max(time.time(), log_time_ms / 1000)
-            expires_at_ms = int((now_s + self.timeout_s + _EXPIRY_MARGIN_S) * 1000)
+            expires_at_ms = int((now_s + self._compute_default_validity_s()) * 1000)
             body = replace(
                 transaction.body, key=key.public_key, expires_at_ms=expires_at_ms, operation=payment
             )
