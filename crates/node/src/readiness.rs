@@ -83,6 +83,8 @@ impl ReadinessReader {
     }
 
     fn derive_readiness(&self, collector: &StatusCollector) -> Readiness {
+        // This is read first, so that `report` has the result that it refers to.
+        let has_recent_archive_check = collector.has_recent_archive_check();
         let report = &collector.diagnose_memory();
         let faults = (report.control.as_ref())
             .map(|control| control.storage_faults)
@@ -123,6 +125,7 @@ impl ReadinessReader {
                 || report.get_finding(FindingCode::DataLost).is_some(),
             has_unreadable_blocks: report.has_lost_records
                 || report.scan.has_unrepaired_blocks()
+                || !has_recent_archive_check
                 || !report.unavailable_archives.is_empty(),
             links: links.collect(),
             ..self.constant_fields.clone()

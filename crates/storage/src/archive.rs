@@ -3,7 +3,7 @@
 //! Readers follow the links, so the log stays complete for clients, peers and `audit`. Sealed
 //! segments are immutable and each link replaces its file atomically, so the node can keep running.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -123,10 +123,7 @@ pub fn list_unavailable_archives(
     next_number: &mut u32,
 ) -> Result<Vec<(PathBuf, io::Error)>> {
     let files = RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files;
-    let read_target = |number| {
-        let target = fs::read_link(files.get_path(number)).ok()?;
-        Some((number, target.parent()?.to_owned(), target))
-    };
+    let read_target = |number| read_archive_link(&files.get_path(number), number);
     let (mut newest_targets, mut sample) = (BTreeMap::new(), Vec::new());
     for (number, archive, target) in files.list_numbers()?.into_iter().filter_map(read_target) {
         if number >= *next_number && sample.len() < MAX_SAMPLED_SEGMENTS {
@@ -134,15 +131,16 @@ pub fn list_unavailable_archives(
         }
         newest_targets.insert(archive, target);
     }
-    let check_segment = |target: PathBuf| check_file_readable(&File::open(target)?);
-    let find_error = |(archive, target)| Some((archive, check_segment(target).err()?));
-    let mut failures: BTreeMap<_, _> = newest_targets.into_iter().filter_map(find_error).collect();
+    let mut failures: BTreeMap<_, _> = newest_targets
+        .into_iter()
+        .filter_map(find_archive_error)
+        .collect();
     *next_number = match sample.get(MAX_SAMPLED_SEGMENTS - 1) {
         Some((number, ..)) => number + 1,
         None => 0,
     };
     for (number, archive, target) in sample {
-        if let Err(error) = check_segment(target)
+        if let Some((archive, error)) = find_archive_error((archive, target))
             && error.kind() != io::ErrorKind::NotFound
         {
             failures.entry(archive).or_insert(error);
@@ -151,6 +149,60 @@ pub fn list_unavailable_archives(
         }
     }
     Ok(failures.into_iter().collect())
+}
+
+/// Returns `number`, the archive directory and the target, if the segment at `path` is archived.
+fn read_archive_link(path: &Path, number: u32) -> Option<(u32, PathBuf, PathBuf)> {
+    let target = fs::read_link(path).ok()?;
+    Some((number, target.parent()?.to_owned(), target))
+}
+
+fn find_archive_error((archive, target): (PathBuf, PathBuf)) -> Option<(PathBuf, io::Error)> {
+    let result = File::open(target).and_then(|file| check_file_readable(&file));
+    Some((archive, result.err()?))
+}
+
+/// Probes only the newest segment of each archive of a store. It lists the segments once, so later
+/// calls take no time in proportion to the log.
+pub struct ArchiveMonitor {
+    directory: PathBuf,
+    newest_numbers: BTreeSet<u32>,
+    /// The segment that is archived next, or `None` until the store has a segment.
+    next_number: Option<u32>,
+}
+
+impl ArchiveMonitor {
+    pub fn new(store_directory: &Path) -> Self {
+        Self {
+            directory: store_directory.join(SEGMENT_DIRECTORY),
+            newest_numbers: BTreeSet::new(),
+            next_number: None,
+        }
+    }
+
+    /// Returns and blocks like [`list_unavailable_archives`].
+    pub fn list_failures(&mut self) -> Result<Vec<(PathBuf, io::Error)>> {
+        let files = RecordReader::new(&self.directory).files;
+        if self.next_number.is_none() {
+            self.newest_numbers.extend(files.list_numbers()?);
+            self.next_number = self.newest_numbers.first().copied();
+        }
+        let read_target = |number| read_archive_link(&files.get_path(number), number);
+        let known_links = self.newest_numbers.iter().copied().filter_map(read_target);
+        let mut links = Vec::from_iter(known_links);
+        let get_end = |links: &[(u32, _, _)]| links.last().map(|(number, ..)| number + 1);
+        if let Some(first_number) = get_end(&links).max(self.next_number) {
+            links.extend((first_number..).map_while(read_target));
+        }
+        self.next_number = get_end(&links).max(self.next_number);
+        let newest_links = BTreeMap::from_iter(
+            (links.into_iter()).map(|(number, archive, target)| (archive, (number, target))),
+        );
+        self.newest_numbers = newest_links.values().map(|(number, _)| *number).collect();
+        Ok((newest_links.into_iter())
+            .filter_map(|(archive, (_, target))| find_archive_error((archive, target)))
+            .collect())
+    }
 }
 
 /// Measures the segments of a store that are not archived.

@@ -51,8 +51,8 @@ pub mod snapshot_store;
 mod wal;
 
 pub use archive::{
-    ArchivePlan, LocalSegmentMeter, SealedSegment, archive_readable_segments, archive_segment,
-    check_archive_mounted, is_archive_read_at_restart, list_sealed_segments,
+    ArchiveMonitor, ArchivePlan, LocalSegmentMeter, SealedSegment, archive_readable_segments,
+    archive_segment, check_archive_mounted, is_archive_read_at_restart, list_sealed_segments,
     list_unavailable_archives, plan_archive, remove_abandoned_copies,
 };
 pub use archive_timeout::set_archive_timeout;

@@ -141,6 +141,10 @@ impl StatusCollector {
         report
     }
 
+    pub fn has_recent_archive_check(&self) -> bool {
+        self.archive_check.has_recent_result()
+    }
+
     /// Returns the state of the bulk connection to the node of `member`, which may be suspended.
     pub fn get_bulk_link(&self, member: ValidatorIndex) -> BulkLinkStatus {
         let links = self.context.status.bulk_links.lock();
