@@ -11,4 +11,4 @@ to the transport key of that epoch, so a stranger at that address learns nothing
 
 **Tests.** `validator_learns_an_admission_from_the_new_member` and `only_a_certified_change_is_accepted_from_a_stranger` in `crates/cli/tests/epoch_recovery`.
 
-**Cost.** One more call without a credential. It reveals the epoch's number, and lets strangers cause 20 verifications of a certificate a second; a flood of them can delay a true offer. A node that is still transferring its state has no API yet.
+**Cost.** One more call without a credential. It reveals the epoch's number, and lets strangers cause 20 verifications of a certificate a second; a flood of them can delay a true offer. [A later fix](bug-state-transfer-misses-offered-change.md) covers a node in state transfer.

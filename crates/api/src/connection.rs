@@ -29,7 +29,7 @@ use vatrena_network::ClientKey;
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
 use crate::{
-    ApiState,
+    ApiContext, ApiState,
     access::{AuthenticationError, Principal},
     buffers::{ConnectionBuffers, RequestBody},
     changes::{answer_node, find_readable_epoch},
@@ -45,7 +45,7 @@ use crate::{
 /// All connections without a valid credential share the link and the buffers as one further member.
 const UNAUTHENTICATED_MEMBER: u64 = u64::MAX;
 /// How long a connection may stay without a valid credential.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a revocation, how long the connection stays open for the answers that it is owed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The request bytes that a stream has not read. [`crate::retention`] charges their memory.
@@ -57,7 +57,7 @@ const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION / 4 * 5 * 256 * 
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
 const MAX_UNAUTHENTICATED_STREAMS: u32 = 8;
-const MAX_HEADER_BYTES: u32 = 4 << 10;
+pub(crate) const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
@@ -138,6 +138,25 @@ pub(crate) async fn serve_connection(
         .map_or(Ok(()), close_connection)
 }
 
+/// Charges the traffic of `stream` to the address that `source` identifies.
+pub(crate) fn pace_unauthenticated_stream(
+    context: &ApiContext,
+    stream: TcpStream,
+    source: u64,
+) -> Result<PacedStream> {
+    configure_socket(&stream)?;
+    let key = ClientKey {
+        member: UNAUTHENTICATED_MEMBER,
+        credential: source,
+    };
+    Ok(PacedStream::new(
+        stream,
+        &context.link_budget,
+        key,
+        ReadBacklog::default(),
+    )?)
+}
+
 /// Answers every call but a health check of a client without a valid credential with the reason, and never succeeds then.
 async fn authenticate_client(
     api: &Arc<ApiState>,
@@ -146,18 +165,7 @@ async fn authenticate_client(
 ) -> Result<(TlsStream<PacedStream>, Arc<Principal>)> {
     // GOAWAY lets a health checker finish its calls and reconnect before the connection is closed.
     let goaway_time = Instant::now() + HANDSHAKE_TIMEOUT / 2;
-    let stream = TcpStream::from_std(stream)?;
-    configure_socket(&stream)?;
-    let key = ClientKey {
-        member: UNAUTHENTICATED_MEMBER,
-        credential: source,
-    };
-    let stream = PacedStream::new(
-        stream,
-        &api.context.link_budget,
-        key,
-        ReadBacklog::default(),
-    )?;
+    let stream = pace_unauthenticated_stream(&api.context, TcpStream::from_std(stream)?, source)?;
     let stream = api.tls_acceptor.accept_stream(stream).await?;
     if api.context.config.anonymous_access {
         return Ok((stream, api.principals.create_anonymous()));

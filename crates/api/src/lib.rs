@@ -30,6 +30,7 @@ mod listener;
 mod log_stream;
 mod metrics;
 mod monitor;
+mod offer_listener;
 mod own_lane;
 mod paced_stream;
 mod quota;
@@ -77,6 +78,7 @@ pub use self::{
     listener::SocketBudget,
     metrics::{ApiMetrics, ApiReport, CredentialExpiry},
     monitor::compute_min_free_bytes,
+    offer_listener::OfferListener,
     own_lane::OwnLane,
     paced_stream::{PacedStream, ReadBacklog},
 };

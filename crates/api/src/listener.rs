@@ -3,7 +3,7 @@
 use std::{
     hash::{BuildHasher, RandomState},
     io,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -19,7 +19,7 @@ use tokio::{
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_network::bind_tcp_listener;
 
-use crate::{ApiState, connection::serve_connection, fair_pool::FairPool};
+use crate::{ApiContext, ApiState, connection::serve_connection, fair_pool::FairPool};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Connections that have not presented a valid credential. The address with the most loses one first.
@@ -91,13 +91,26 @@ pub(crate) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
         .collect()
 }
 
+/// Must be called within a runtime.
+pub(crate) fn bind_api_listener(context: &ApiContext) -> Result<TcpListener> {
+    let address = context.config.api_listen;
+    (bind_tcp_listener(address).and_then(TcpListener::from_std))
+        .with_context(|| format!("cannot listen on api_listen {address}"))
+}
+
+pub(crate) fn hash_source(hasher: &RandomState, address: SocketAddr) -> u64 {
+    match address.ip().to_canonical() {
+        IpAddr::V4(address) => hasher.hash_one(address),
+        // One host can have a whole /64.
+        IpAddr::V6(address) => hasher.hash_one(address.to_bits() >> 64),
+    }
+}
+
 pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Result<()> {
     let context = &api.context;
-    let address = context.config.api_listen;
     let listener = {
         let _guard = api.shards[0].enter();
-        (bind_tcp_listener(address).and_then(TcpListener::from_std))
-            .with_context(|| format!("cannot listen on api_listen {address}"))?
+        bind_api_listener(context)?
     };
     api.shards[0].spawn(api.buffer_budget.clone().enforce_limit());
     api.shards[0].spawn(accept_connections(api.clone(), listener));
@@ -144,11 +157,7 @@ async fn accept_connections(api: Arc<ApiState>, listener: TcpListener) {
                     continue;
                 }
             };
-        let source = match address.ip().to_canonical() {
-            IpAddr::V4(address) => hasher.hash_one(address),
-            // One host can have a whole /64.
-            IpAddr::V6(address) => hasher.hash_one(address.to_bits() >> 64),
-        };
+        let source = hash_source(&hasher, address);
         let lease = handshakes
             .acquire_lease([source; 3])
             .expect("without an idle timeout, any lease yields");

@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use vatrena_api::{ApiConfig, ApiContext, OwnLane, SocketBudget};
+use vatrena_api::{ApiConfig, ApiContext, OfferListener, OwnLane, SocketBudget};
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::{LinkBudget, UsageMeter};
 use vatrena_replica::Role;
 use vatrena_runtime::{Supervisor, watch::create_watch};
-use vatrena_storage::{BatchWriter, FinalizedLog, Recovered};
+use vatrena_storage::{BatchWriter, FinalizedLog, LogGap, Recovered};
 use vatrena_types::Signer;
 
 use crate::{
@@ -242,7 +242,7 @@ pub(crate) fn start_subsystems(
     let blocks = log.get_block_store().clone();
     let is_unmarked = mark_inactive_member(supervisor, identity, blocks, finalized_height.clone())?;
     let readiness_reader = Arc::new(ReadinessReader::new(identity, config, is_unmarked));
-    let api_context = ApiContext {
+    let api_context = Arc::new(ApiContext {
         enter_epoch: execution_context.enter_epoch.clone(),
         supervisor: supervisor.clone(),
         config: ApiConfig {
@@ -278,7 +278,10 @@ pub(crate) fn start_subsystems(
             let reader = readiness_reader.clone();
             move || reader.read_readiness()
         }),
-    };
+    });
+    let offer_listener = (identity.member.is_some() && log.get_gap() == LogGap::Undecided)
+        .then(|| OfferListener::start_thread(&api_context))
+        .transpose()?;
     let scan_directory = directory.clone();
     let handover = identity.awaits_handover.then(|| restart.clone());
     let start_execution = move || {
@@ -298,11 +301,8 @@ pub(crate) fn start_subsystems(
             status: scan_status,
             is_pass_requested: false.into(),
         })?;
-        vatrena_api::start_threads(
-            &Arc::new(api_context),
-            settlements.clone(),
-            hooks.api_filter,
-        )?;
+        drop(offer_listener);
+        vatrena_api::start_threads(&api_context, settlements.clone(), hooks.api_filter)?;
         Ok(settlements)
     };
     transfer::start_threads(

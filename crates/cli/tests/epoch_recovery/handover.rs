@@ -1,40 +1,66 @@
 //! A validator enters the next epoch whoever of its old peers is down, and whatever is staged in its directory.
 
 use vatrena_client::{proto::OfferChangeRequest, transport::Endpoint};
-use vatrena_node::config::read_genesis;
+use vatrena_node::{
+    config::{NodeDirectory, read_genesis},
+    setup::confirm_first_start,
+};
 use vatrena_types::encode;
 
 use super::harness::{PORTS_PER_NODE, reserve_ports};
 use super::*;
 
+/// Adds the member `name` in a change that also has `options`, and prepares its first start.
+fn add_member(cluster: &Cluster, name: &str, options: &str) {
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init =
+        format!("member init --dir {name} --name {name} --host 127.0.0.1 --base-port {port}");
+    cluster.run_command(&init).assert_exit(0);
+    fs::copy(
+        cluster.get_path("accounts.csv"),
+        cluster.get_path(name).join("accounts.csv"),
+    )
+    .unwrap();
+    apply_change(
+        cluster,
+        &format!("--add-member {name}/descriptor.toml {options}"),
+    );
+    let export = cluster.run_command(&format!("change export --output {name}.toml"));
+    let chain_id = export.stdout.split_whitespace().last().unwrap();
+    let join = format!("member join --dir {name} --genesis {name}.toml --chain-id {chain_id}");
+    cluster.run_command(&join).assert_exit(0);
+}
+
+/// Replaces member-1 with the member `added` in two changes, and then kills validator-0.
+fn leave_only_added_member_running(cluster: &mut Cluster) {
+    add_member(cluster, "added", "--suspend added");
+    cluster.start_node("added");
+    apply_change(cluster, "--resume added --remove member-1");
+    cluster.stop_node("validator-1", Signal::TERM);
+    cluster.run_command(PAY).assert_exit(0);
+    cluster.stop_node("validator-0", Signal::KILL);
+}
+
 #[test]
 fn validator_learns_an_admission_from_the_new_member() {
     let mut cluster = start_cluster(3);
     cluster.stop_node("validator-2", Signal::TERM);
-    let port = reserve_ports(PORTS_PER_NODE);
-    let init = format!("member init --dir added --name added --host 127.0.0.1 --base-port {port}");
-    cluster.run_command(&init).assert_exit(0);
-    fs::copy(
-        cluster.get_path("accounts.csv"),
-        cluster.get_path("added/accounts.csv"),
-    )
-    .unwrap();
-    apply_change(
-        &cluster,
-        "--add-member added/descriptor.toml --suspend added",
-    );
-    let export = cluster.run_command("change export --output current.toml");
-    let chain_id = export.stdout.split_whitespace().last().unwrap();
-    let join = format!("member join --dir added --genesis current.toml --chain-id {chain_id}");
-    cluster.run_command(&join).assert_exit(0);
-    cluster.start_node("added");
-    apply_change(&cluster, "--resume added --remove member-1");
-    cluster.stop_node("validator-1", Signal::TERM);
-    cluster.run_command(PAY).assert_exit(0);
-
-    cluster.stop_node("validator-0", Signal::KILL);
+    leave_only_added_member_running(&mut cluster);
     cluster.start_node("validator-2");
     wait_for_voter(&cluster, "validator-2", 2);
+    cluster.run_command(PAY).assert_exit(0);
+}
+
+#[test]
+fn validator_in_state_transfer_learns_an_admission_from_the_new_member() {
+    let mut cluster = start_cluster(3);
+    add_member(&cluster, "late", "--remove member-2");
+    // A suspended node writes this mark during its transfer. Without it, the node is a second fault.
+    confirm_first_start(&NodeDirectory(cluster.get_path("late"))).unwrap();
+    cluster.stop_node("validator-2", Signal::TERM);
+    leave_only_added_member_running(&mut cluster);
+    cluster.start_node("late");
+    wait_for_voter(&cluster, "late", 3);
     cluster.run_command(PAY).assert_exit(0);
 }
 

@@ -1,0 +1,117 @@
+//! Serves only `OfferChange` on `api_listen`, while a state transfer delays the start of the API.
+//!
+//! The transfer may need that call, since the node may know no validator that is up.
+
+use std::{
+    convert::Infallible,
+    hash::RandomState,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures_util::future::Either;
+use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::{sync::oneshot, time::sleep};
+use tonic::{Status, body::Body, codegen::Service};
+
+use crate::{
+    ApiContext,
+    connection::{HANDSHAKE_TIMEOUT, MAX_HEADER_BYTES, pace_unauthenticated_stream},
+    fair_pool::FairPool,
+    handover::{HandoverService, is_handover_call},
+    listener::{bind_api_listener, hash_source},
+    tls::TlsAcceptor,
+};
+
+/// A transfer that ends within this time never opens the port early.
+const START_DELAY: Duration = Duration::from_secs(3);
+/// These bound the descriptors, the memory and the CPU time that unauthenticated callers can take.
+const MAX_CONNECTION_COUNT: usize = 64;
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The port is closed when `drop` returns.
+pub struct OfferListener {
+    stop_sender: Option<oneshot::Sender<Infallible>>,
+    exit_receiver: mpsc::Receiver<Infallible>,
+}
+
+impl OfferListener {
+    pub fn start_thread(context: &Arc<ApiContext>) -> Result<Self> {
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let (exit_sender, exit_receiver) = mpsc::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let server = serve_offers(context.clone());
+        (context.supervisor).spawn_thread("api-offers", move |supervisor| {
+            let result = runtime.block_on(async {
+                tokio::select! {
+                    result = server => result,
+                    _ = stop_receiver => Ok(()),
+                    () = supervisor.wait_for_stop() => Ok(()),
+                }
+            });
+            drop((runtime, exit_sender));
+            result
+        })?;
+        Ok(Self {
+            stop_sender: Some(stop_sender),
+            exit_receiver,
+        })
+    }
+}
+
+impl Drop for OfferListener {
+    fn drop(&mut self) {
+        drop(self.stop_sender.take());
+        _ = self.exit_receiver.recv();
+    }
+}
+
+/// Returns only if it cannot start.
+async fn serve_offers(context: Arc<ApiContext>) -> Result<()> {
+    sleep(START_DELAY).await;
+    let listener = bind_api_listener(&context)?;
+    let tls_acceptor = Arc::new(TlsAcceptor::new(&context.transport_key, false)?);
+    let handover =
+        HandoverService::create_server(context.genesis.clone(), context.enter_epoch.clone());
+    let service = service_fn(move |request: Request<Incoming>| {
+        if is_handover_call(&request) {
+            return Either::Left(handover.clone().call(request));
+        }
+        let status = Status::unavailable("the node is transferring its state from its peers");
+        Either::Right(std::future::ready(Ok(status.into_http::<Body>())))
+    });
+    let capacity = MAX_CONNECTION_COUNT.min(context.config.socket_budget.handshake_count);
+    let (connections, hasher) = (FairPool::new(capacity, Duration::ZERO), RandomState::new());
+    loop {
+        sleep(ACCEPT_INTERVAL).await;
+        let Ok((stream, address)) = listener.accept().await else {
+            continue;
+        };
+        let source = hash_source(&hasher, address);
+        let lease = (connections.acquire_lease([source; 3]))
+            .expect("without an idle timeout, any lease yields");
+        let stream = pace_unauthenticated_stream(&context, stream, source);
+        let (tls_acceptor, service) = (tls_acceptor.clone(), service.clone());
+        let calls = async move {
+            let stream = tls_acceptor.accept_stream(stream?).await?;
+            http2::Builder::new(TokioExecutor::new())
+                .initial_connection_window_size(u32::from(u16::MAX))
+                .max_concurrent_streams(1)
+                .max_header_list_size(MAX_HEADER_BYTES)
+                .serve_connection(TokioIo::new(stream), service)
+                .await?;
+            anyhow::Ok(())
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = calls => {}
+                () = lease.wait_for_eviction() => {}
+                () = sleep(HANDSHAKE_TIMEOUT) => {}
+            }
+        });
+    }
+}
