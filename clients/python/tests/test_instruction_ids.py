@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -154,6 +155,23 @@ def test_a_uuid_of_32_digits_in_braces_is_not_paid_again_as_a_uetr(devnet: Path)
         assert send_payment(client, devnet, "alice", details).is_settled
         with pytest.raises(OutcomeUnknownError, match="under new ids"):
             send_payment(client, devnet, "alice", PaymentDetails(0, uetr))
+
+
+def test_a_version_of_a_withheld_row_is_not_rejected_for_the_uetr_that_its_reservation_names(
+    binary: str, devnet: Path
+) -> None:
+    pay_message(binary, devnet, "alice", "X-1")
+    uetr, template = uuid.uuid4(), (devnet / "message.xml").read_text()
+    for other_ids, amount, expected_exit_code in [(f"<UETR>{uetr}</UETR>", 50, 0), ("", 1, 3)]:
+        message = re.sub("<InstrId>.*</UETR>", f"<InstrId>{uetr}</InstrId>{other_ids}", template)
+        (devnet / "message.xml").write_text(message.replace('"EUR">1<', f'"EUR">{amount}<'))
+        result = subprocess.run([binary, "pay-file", "message.xml"], cwd=devnet, check=False)
+        assert result.returncode == expected_exit_code
+    with (
+        Client(devnet / "genesis.toml") as client,
+        pytest.raises(OutcomeUnknownError, match="under new ids"),
+    ):
+        send_payment(client, devnet, "alice", PaymentDetails(0, uetr))
 
 
 def test_a_deadline_outlasts_a_stall_before_the_submission(binary: str, tmp_path: Path) -> None:

@@ -60,6 +60,12 @@ impl Instruction<'_> {
             || self.matches_reservation(transaction)
     }
 
+    /// Returns whether `receipt`, which has one of the instruction's ids, has settled for another transfer.
+    pub fn is_other_settlement(&self, receipt: &SettlementReceipt) -> bool {
+        let outcome = receipt.proof.outcome;
+        outcome == Outcome::Settled && !self.may_be_version(&receipt.transaction, outcome)
+    }
+
     /// Iterates over the marker of each id, which an equal transfer reserves if another transfer has the id.
     pub fn iter_markers(&self) -> impl Iterator<Item = PaymentId> {
         (self.iter_ids()).map(|id| PaymentId::Reference(self.derive_marker(&id)))

@@ -33,6 +33,12 @@ pub fn list_common_spellings(uuid: Uetr) -> [PaymentId; 4] {
     texts.map(|text| PaymentId::Reference(text.parse().expect("a UUID is short ASCII")))
 }
 
+/// Returns the id for which a version was withheld, if `reservation` of `alias` or of its marker shows one. A
+/// payment that is sent reserves no alias but a UETR. If another transfer has that id, it decides nothing.
+pub fn parse_withholding_id(alias: &PaymentId, reservation: &Transaction) -> Option<PaymentId> {
+    parse_original_id(reservation).filter(|_| matches!(alias, PaymentId::Reference(_)))
+}
+
 /// The UETR and the reference of a payment, and its `InstrId`.
 pub struct OwnIds {
     ids: Vec<PaymentId>,
@@ -101,24 +107,32 @@ impl Session {
     ) -> Result<Option<SettlementReceipt>> {
         let own_ids = OwnIds::from_payment(payment, None);
         let forgets_ids = !self.genesis.parameters.id_retention_days.is_unlimited();
-        let is_other = |receipt: &SettlementReceipt| {
-            !own_ids.is_own_reservation(payment, &receipt.transaction)
-        };
+        let find_receipt =
+            async |id| anyhow::Ok(self.find_id_state(payment, id, key).await?.into_receipt());
         let find_version = async |alias: PaymentId| {
             let marker = PaymentId::Reference(payment.derive_marker(&alias));
-            match self.find_id_state(payment, alias, key).await? {
+            let version = match self.find_id_state(payment, alias.clone(), key).await? {
                 IdState::Used(receipt)
                     if payment.may_be_version(&receipt.transaction, receipt.proof.outcome) =>
                 {
-                    anyhow::Ok(Some(*receipt).filter(is_other))
+                    Some(*receipt)
                 }
                 // Only on a network that forgets ids can a marker outlast the other use of its id.
-                IdState::Unused if !forgets_ids => Ok(None),
-                _ => {
-                    let state = self.find_id_state(payment, marker, key).await?;
-                    Ok(state.into_receipt().filter(is_other))
+                IdState::Unused if !forgets_ids => None,
+                _ => find_receipt(marker).await?,
+            };
+            if let Some(SettlementReceipt { transaction, .. }) = &version
+                && own_ids.is_own_reservation(payment, transaction)
+            {
+                let Some(id) = parse_withholding_id(&alias, transaction) else {
+                    return Ok(None);
+                };
+                if !(find_receipt(id).await?).is_some_and(|used| payment.is_other_settlement(&used))
+                {
+                    return Ok(None);
                 }
             }
+            anyhow::Ok(version)
         };
         let versions = try_join_all(own_ids.list_aliases().into_iter().map(find_version)).await?;
         Ok(versions.into_iter().flatten().next())

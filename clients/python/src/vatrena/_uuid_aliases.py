@@ -9,8 +9,15 @@ import re
 import uuid
 from collections.abc import Callable
 
-from ._added_ids import IdState, derive_marker, is_own_reservation, list_ids, may_be_version
-from .receipt import SettlementReceipt
+from ._added_ids import (
+    IdState,
+    derive_marker,
+    is_own_reservation,
+    list_ids,
+    may_be_version,
+    parse_original_claim,
+)
+from .receipt import Outcome, SettlementReceipt
 from .transaction import Transaction
 
 _HYPHENATED = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
@@ -59,4 +66,14 @@ def find_alias_version(
             receipt = find_state(derive_marker(submitted, alias)).receipt
         if receipt and not is_own_reservation(submitted, receipt):
             return receipt
+        # Only a withheld version reserves a reference. The id that it names decides nothing if
+        # another transfer has it.
+        if receipt and isinstance(alias, str) and (claim := parse_original_claim(receipt)):
+            used = find_state(claim.id).receipt
+            if (
+                used
+                and used.proof.outcome is Outcome.SETTLED
+                and not may_be_version(submitted, used)
+            ):
+                return receipt
     return None

@@ -23,7 +23,7 @@ use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
 use crate::added_ids::parse_original_id;
 use crate::session::{Instruction, Resolution, Session};
-use crate::uuid_aliases::{OwnIds, parse_uuid};
+use crate::uuid_aliases::{OwnIds, parse_uuid, parse_withholding_id};
 
 /// Reserves the marker of `uetr` for the settled transfer that `used` is or names, before the reservation of
 /// `payment` hides `used` from lookups. Only a file of this version leaves [other markers](super::transfer_markers).
@@ -71,7 +71,7 @@ async fn find_other_version(
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
     let marker = PaymentId::Reference(instruction.derive_marker(&alias));
     let reservation = own_ids.find_spelling(&alias).zip(key);
-    for (id, is_marker) in [(alias, false), (marker, true)] {
+    for (id, is_marker) in [(alias.clone(), false), (marker, true)] {
         let mut used = None;
         // A reservation would hide a version whose use has lapsed.
         if reservation.is_none() || forgets_ids {
@@ -99,6 +99,14 @@ async fn find_other_version(
         }
         let Some(used) = used else { break };
         if own_ids.is_own_reservation(instruction, &used.receipt.transaction) && !used.is_lapsed {
+            if let Some(id) = parse_withholding_id(&alias, &used.receipt.transaction) {
+                let _permit = LOOKUP_PERMITS.acquire().await?;
+                if (find_use(session, &payment.details, id).await?).is_some_and(|other| {
+                    !other.is_lapsed && instruction.is_other_settlement(&other.receipt)
+                }) {
+                    return Ok(Some(used));
+                }
+            }
             break;
         }
         // All payers share a marker, so that of another may stand for a version that could not reserve it.

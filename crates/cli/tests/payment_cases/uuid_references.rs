@@ -184,3 +184,23 @@ fn a_shared_instruction_id_does_not_take_the_uetr_of_a_refused_row() {
     let statuses = network.read_report_fields("TxSts");
     assert_eq!(statuses, ["ACSC"], "the corrected transaction is not paid");
 }
+
+/// The reservation of the withheld row names the UETR, which belongs to another transfer.
+#[test]
+fn a_version_of_a_withheld_row_is_not_rejected_for_the_uetr_that_its_reservation_names() {
+    let mut network = Network::start();
+    let uetr = create_uetr(1);
+    let [as_instruction_id, as_uetr] =
+        ["InstrId", "UETR"].map(|name| format!("<{name}>{uetr}</{name}>"));
+    network.assert_message(
+        &[(&format!("{as_instruction_id}{as_uetr}"), 50)],
+        "",
+        &["ACSC"],
+    );
+    for ids in [as_instruction_id, as_uetr] {
+        network.assert_message(&[(&ids, 1)], "", &["PDNG"]);
+    }
+    let arguments = format!("pay --from acme --to emma --amount 1 --uetr {uetr}");
+    network.devnet.run_command(&arguments).assert_exit(4);
+    network.assert_credits(&[("emma", 50)]);
+}
