@@ -4,6 +4,7 @@ One entry per design decision: the problem, the options with their numbers, what
 the time of its decision; [docs/](../docs) describes it today.
 
 [The review of the documents](document-review.md), and those of the weakened tests of [consensus](weakened-consensus-tests.md) and [lanes](weakened-lanes-tests.md), have a verdict per item.
+So do the [defects that were only suspected](suspected-defects.md).
 Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and its cost. [Limits of the fault model](limits-of-the-fault-model.md) and
 [limits of access control](access-limits-review.md) argue what cannot be fixed. [Eleven reproductions](replaced-cases.md) needed a replacement.
 

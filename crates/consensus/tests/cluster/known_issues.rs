@@ -63,6 +63,19 @@ fn corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down
     assert_subsecond_finality(measure_first_commit_after_clock_correction(5));
 }
 
+/// E5: every validator runs start-up (C7) at a change, and waits `startup_timeout_ms` for an absent one.
+#[test]
+#[should_panic(expected = "finality took")]
+fn first_block_of_an_epoch_takes_under_a_second_while_one_validator_is_down() {
+    let [baseline_latency, latency] = [5, 4].map(|running_count| {
+        let mut cluster = Cluster::new(5);
+        cluster.start_validators(&cluster.list_validators()[..running_count]);
+        cluster.wait_for_new_block(milliseconds(10_000))
+    });
+    assert!(baseline_latency < MAX_FINALITY);
+    assert_subsecond_finality(latency);
+}
+
 #[track_caller]
 fn assert_leader_stays(cluster: &mut Cluster, view: u64) {
     cluster.run_for(milliseconds(3_000));

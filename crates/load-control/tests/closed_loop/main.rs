@@ -160,6 +160,27 @@ fn validators_that_censor_one_payment_in_twenty_are_left() {
     assert!(report.get_commit_p99_ms(FAULT_TIME_S + RECOVERY_TIME_S..FAULT_RUN_S) <= 300);
 }
 
+/// A known issue: such censors are not demoted, so their payments keep waiting for a hedge.
+#[test]
+#[should_panic(expected = "lanes are still in use")]
+fn validators_that_censor_one_payment_in_a_hundred_are_demoted() {
+    let scenario = create_scenario(16, vec![0.5; 20]);
+    let lane_count = run_fault(&scenario, Behavior::Censor(0.01)).count_used_lanes(19);
+    assert!(lane_count <= 9, "{lane_count} lanes are still in use");
+}
+
+/// A known issue: the hedges of some censored payments commit too late.
+#[test]
+#[should_panic(expected = "of the commits took over a second")]
+fn commits_take_under_a_second_while_f_validators_censor() {
+    let scenario = create_scenario(16, vec![0.5; 20]);
+    let fraction = run_fault(&scenario, Behavior::Censor(0.01)).get_fraction_over(1_000);
+    assert!(
+        fraction == 0.0,
+        "{fraction} of the commits took over a second"
+    );
+}
+
 #[test]
 fn healthy_network_refuses_nothing_and_keeps_its_clients_from_the_first_second() {
     let report = run_fault(&create_scenario(16, vec![0.9; 6]), Behavior::Honest);
