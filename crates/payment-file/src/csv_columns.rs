@@ -3,7 +3,16 @@
 use vatrena_types::CurrencyCode;
 
 use crate::amount::CURRENCY_SYMBOLS;
-use crate::csv_words::is_currency_code;
+use crate::csv_words::{is_currency_code, is_listed};
+
+/// Words of column names that state no unit, currency, date or period.
+const COLUMN_NAME_WORDS: &str = "unused unnamed reserved optional spare custom extra other column field \
+    payer payee debtor creditor beneficiary recipient customer employee first last name address street city \
+    state country postal postcode zip phone fax contact bank account iban swift routing sort code number id \
+    ref reference text message info status type category project tag";
+/// The normalized headings of optional columns whose values are usually integers.
+const INTEGER_HEADINGS: &str =
+    "id no nr # line row department costcenter employeeid invoice invoicenumber";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Column {
@@ -25,7 +34,7 @@ pub enum Column {
     /// Text for the payee's bank, under this attribute name.
     Attribute(&'static str),
     Ignored,
-    /// A column without a name, or with an unknown one, must be empty.
+    /// A column without a name, or with an unknown one, must be empty. Its heading [may be a note](may_be_note).
     Unknown,
 }
 
@@ -80,12 +89,55 @@ impl Column {
         (column, None)
     }
 
+    /// Returns whether a row is refused if its cell in this column is empty.
+    pub fn requires_value(self) -> bool {
+        matches!(
+            self,
+            Self::Payer | Self::Payee | Self::Amount | Self::Sequence | Self::PaymentId
+        )
+    }
+
     pub fn is_repeatable(self) -> bool {
         matches!(
             self,
             Self::Date | Self::Attribute(_) | Self::Ignored | Self::Unknown
         )
     }
+}
+
+/// Returns whether `heading`, above an empty column, is not known to be the mere name of that column.
+pub fn may_be_note(heading: &str) -> bool {
+    match Column::parse(heading, &[]) {
+        // `amount_usd` is an identifier, and `Amount in USD` may be a statement.
+        (Column::Amount, Some(_)) => heading.trim().contains(char::is_whitespace),
+        (Column::Unknown, _) => {
+            let heading = heading.trim().to_lowercase();
+            // `Address 2` and `Column12` end in an index.
+            let name = heading.trim_end_matches(|last: char| last.is_ascii_digit());
+            let max_index_digits = if name.contains(char::is_alphabetic) {
+                2
+            } else {
+                0
+            };
+            let mut words = name.split([' ', '_', '-', '.', ':']);
+            heading.len() - name.len() > max_index_digits
+                || words.any(|word| !word.is_empty() && !is_listed(COLUMN_NAME_WORDS, word))
+        }
+        _ => false,
+    }
+}
+
+/// Returns whether `heading` names a known optional column in which an integer is unusual.
+pub fn is_optional_text_heading(heading: &str) -> bool {
+    let (column, _) = Column::parse(heading, &[]);
+    matches!(
+        column,
+        Column::Remittance
+            | Column::PayerName
+            | Column::PayeeName
+            | Column::Attribute(_)
+            | Column::Ignored
+    ) && !is_listed(INTEGER_HEADINGS, &normalize_heading(heading))
 }
 
 /// Drops letter case, spaces and the punctuation between words.

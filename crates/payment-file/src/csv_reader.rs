@@ -12,7 +12,7 @@ use vatrena_types::{CurrencyCode, Digest, PaymentDetails, RoutingId};
 
 use crate::agents::Agents;
 use crate::amount::{Decimal, DecimalSeparator, split_currency};
-use crate::csv_columns::{Column, normalize_heading};
+use crate::csv_columns::{Column, is_optional_text_heading, may_be_note, normalize_heading};
 use crate::csv_ids::{check_id_notation, check_sequence_digits};
 use crate::csv_title::Title;
 use crate::dates::{check_is_due, is_date, normalize_date};
@@ -36,6 +36,8 @@ struct Layout<'a> {
     delimiter: u8,
     header: StringRecord,
     columns: Vec<Column>,
+    /// Whether an integer in the column before the amounts may be the first digits of an amount.
+    has_text_before_amount: bool,
     /// The currency in the heading of the amounts, and those in the title.
     currencies: Vec<CurrencyCode>,
     options: &'a ReadOptions,
@@ -44,7 +46,12 @@ struct Layout<'a> {
 /// Reads the rows of `text`, whose line ends are `\n`.
 pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
     let (mut layout, header_offset, body_offset) = find_header(text, options)?;
-    let title_digest = layout.read_title(&text[..header_offset])?;
+    let mut title = layout.read_title(&text[..header_offset])?;
+    // An unknown heading is a note only if its column is empty, so this error follows those of the rows.
+    let note_result =
+        layout.read_header_note(&mut title, text[..header_offset].lines().count() + 1);
+    layout.currencies.extend(&title.currencies);
+    let mut has_values = vec![false; layout.columns.len()];
     let body = &text[body_offset..];
     let mut reader = create_reader(body.as_bytes().take(0), layout.delimiter);
     let mut line_counter = LineCounter::new(text);
@@ -62,10 +69,13 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             "line {line} has more than {MAX_RECORD_BYTES} bytes, or a quote that is not closed"
         );
         if !result? {
+            let has_header_note = note_result?;
+            ignored_cells_sum = layout.add_ignored_notes(ignored_cells_sum, &has_values);
             return Ok(PaymentFile {
                 rows: list.rows,
                 messages: Vec::new(),
-                title_digest,
+                title_digest: title.compute_digest(),
+                has_header_note,
                 ignored_cells_digest: (ignored_cells_sum != 0)
                     .then(|| Digest::hash_value(IGNORED_CELLS_DOMAIN, &ignored_cells_sum)),
                 ignores_title: options.ignores_title,
@@ -75,6 +85,9 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
         end = reader.position().byte() as usize;
         if record.iter().all(|field| field.trim().is_empty()) {
             continue;
+        }
+        for (has_value, field) in has_values.iter_mut().zip(&record) {
+            *has_value |= !field.trim().is_empty();
         }
         let mut refusals = Refusals::default();
         let shape = layout.check_shape(&record, &body[start..end]);
@@ -92,6 +105,13 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             refusals: refusals.0,
         })?;
     }
+}
+
+fn create_title_error(line: usize, message: String) -> anyhow::Error {
+    anyhow!(
+        "line {line}: {message}; if the title has no bearing on the payments, \
+         pass --ignore-title, which also skips the checks of its currencies and dates"
+    )
 }
 
 fn create_reader<R: Read>(input: R, delimiter: u8) -> csv::Reader<R> {
@@ -154,7 +174,10 @@ impl<'a> Layout<'a> {
         if !required.iter().all(|column| columns.contains(column)) {
             return Ok(None);
         }
+        let has_text_before_amount = (header.iter().zip(&columns[1..]))
+            .any(|(heading, &next)| next == Column::Amount && is_optional_text_heading(heading));
         let layout = Self {
+            has_text_before_amount,
             delimiter,
             header,
             columns,
@@ -176,6 +199,22 @@ impl<'a> Layout<'a> {
                 digest[index]
             })))
         })
+    }
+
+    /// Adds to `sum`, as an ignored cell, each note that `--ignore-column` names.
+    fn add_ignored_notes(&self, sum: u128, has_values: &[bool]) -> u128 {
+        let notes = self
+            .header
+            .iter()
+            .zip(has_values)
+            .map(|(heading, has_value)| {
+                if !has_value && may_be_note(heading) {
+                    heading
+                } else {
+                    ""
+                }
+            });
+        self.add_ignored_cells(sum, &notes.collect())
     }
 
     fn has_reference_column(&self) -> bool {
@@ -217,9 +256,9 @@ impl<'a> Layout<'a> {
         Ok(())
     }
 
-    /// Applies the lines above the header, and returns their digest. Fails if one is a payment, as after
+    /// Reads the lines above the header. Fails if one is a payment, as after
     /// sorting the header with the rows.
-    fn read_title(&mut self, text: &str) -> Result<Option<Digest>> {
+    fn read_title(&self, text: &str) -> Result<Title> {
         let mut title = Title::default();
         for (line, line_text) in (1..).zip(text.lines()) {
             let record = parse_line(line_text, self.delimiter)?;
@@ -229,18 +268,43 @@ impl<'a> Layout<'a> {
             );
             title.add_words(line_text);
             if !self.options.ignores_title {
-                title
-                    .read_line(line_text, self.options)
-                    .map_err(|message| {
-                        anyhow!(
-                            "line {line}: {message}; if the title has no bearing on the payments, \
-                         pass --ignore-title, which also skips the checks of its currencies and dates"
-                        )
-                    })?;
+                (title.read_line(line, line_text, self.options))
+                    .map_err(|message| create_title_error(line, message))?;
             }
         }
-        self.currencies.extend(&title.currencies);
-        Ok(title.compute_digest())
+        (title.check_months(self.options.today))
+            .map_err(|(line, message)| create_title_error(line, message))?;
+        Ok(title)
+    }
+
+    /// Adds the unknown headings that may be notes to `title`, as its last line. Returns whether there are any.
+    fn read_header_note(&self, title: &mut Title, line: usize) -> Result<bool> {
+        let (mut notes, mut follows_date) = (Vec::new(), false);
+        let cells = self.iter_cells(&self.header);
+        for (column, heading, _) in cells.filter(|(_, heading, _)| !heading.is_empty()) {
+            if column == Column::Unknown && may_be_note(heading) {
+                notes.push(heading);
+                if follows_date {
+                    title.add_date_label();
+                }
+            }
+            follows_date = column == Column::Date;
+        }
+        let note = notes.join(";");
+        title.add_words(&note);
+        if !self.options.ignores_title {
+            let check_months = |title: &Title| title.check_months(self.options.today);
+            (title.read_line(line, &note, self.options))
+                .and_then(|()| check_months(title).map_err(|(_, message)| message))
+                .map_err(|message| {
+                    anyhow!(
+                        "line {line}: {} is above no value, so it is read as a title: {message}; if such a \
+                         heading has no bearing on the payments, name it with --ignore-column",
+                        quote_cell(&note)
+                    )
+                })?;
+        }
+        Ok(!notes.is_empty())
     }
 
     /// Returns whether `record` has two accounts and a number where a row has them. The number and one of
@@ -305,37 +369,34 @@ impl<'a> Layout<'a> {
         self.check_amount_is_whole(record, source)
     }
 
-    /// An unquoted `1,234.50` or `12,50` has the header's field count if the row omits its last field.
+    /// An unquoted `1,234.50` or `12,50` has the header's field count if the row omits an optional field.
     fn check_amount_is_whole(&self, record: &StringRecord, source: &str) -> Result<()> {
-        let is_last_required = matches!(
-            self.columns.last(),
-            Some(
-                Column::Payer
-                    | Column::Payee
-                    | Column::Amount
-                    | Column::Sequence
-                    | Column::PaymentId
-            )
-        );
-        let index = self
-            .columns
-            .iter()
-            .position(|&column| column == Column::Amount);
-        if self.delimiter == b','
-            && !is_last_required
-            && self.options.expected_total.is_none()
-            && let Some(index) = index
-            && record[index + 1].starts_with(|first: char| first.is_ascii_digit())
-            && let joined = [&record[index], &record[index + 1]].join(",")
-            && source.contains(&joined)
-            && let (number, _) = split_currency(joined.trim())
-            && is_plausible_amount(number, self.options.decimal_separator)
-        {
-            bail!(
-                "{} may be one amount without quotes; quote the amount, write it with decimals, \
-                 or pass --expected-total",
-                quote_cell(&joined)
-            );
+        let index = (self.columns.iter()).position(|&column| column == Column::Amount);
+        let is_checked = self.delimiter == b',' && self.options.expected_total.is_none();
+        let Some(index) = index.filter(|_| is_checked) else {
+            return Ok(());
+        };
+        let check_fields = |first: &str, second: &str, advice: &str| {
+            if first.ends_with(|last: char| last.is_ascii_digit())
+                && second.starts_with(|first: char| first.is_ascii_digit())
+                && let joined = [first, second].join(",")
+                && source.contains(&joined)
+                && let (number, _) = split_currency(joined.trim())
+                && is_plausible_amount(number, self.options.decimal_separator)
+            {
+                bail!(
+                    "{} may be one amount without quotes; {advice}, or pass --expected-total",
+                    quote_cell(&joined)
+                );
+            }
+            Ok(())
+        };
+        if !(self.columns[index + 1..].iter()).all(|column| column.requires_value()) {
+            let advice = "quote the amount, write it with decimals";
+            check_fields(&record[index], &record[index + 1], advice)?;
+        }
+        if self.has_text_before_amount {
+            check_fields(&record[index - 1], &record[index], "quote the amount")?;
         }
         Ok(())
     }

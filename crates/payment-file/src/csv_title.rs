@@ -1,4 +1,4 @@
-//! The free text above a CSV header, which may state a currency, a unit or a date.
+//! The free text above a CSV header or beside its headings, which may state a currency, a unit or a date.
 //!
 //! No list has every way to state a unit or a date. So each part of a title must be known to be harmless: a
 //! plain word, a name where only a name can stand, a currency, a date that is due, or a labeled number.
@@ -67,6 +67,12 @@ pub struct Title {
     pub currencies: Vec<CurrencyCode>,
     /// The words of all lines, without the delimiters and quotes that a spreadsheet adds.
     words: Vec<String>,
+    /// Each month without a year, with its line number. Whether it is a due date depends on all lines.
+    months: Vec<(usize, String)>,
+    /// Whether a line has a label such as `Payment date` without its value, which another line may have.
+    has_unbound_date_label: bool,
+    /// Whether a line has the current year without a month.
+    has_current_year: bool,
 }
 
 /// A line, as its runs of letters, its runs of digits and its symbols, each with its offset.
@@ -80,7 +86,21 @@ fn is_punctuation(character: char) -> bool {
 }
 
 fn is_separator_line(line: &str) -> bool {
-    line.trim_start_matches('"').starts_with("sep=")
+    (line.trim_start_matches('"').strip_prefix("sep="))
+        .is_some_and(|rest| rest.matches(char::is_alphanumeric).count() <= 1)
+}
+
+fn describe_unknown_word(word: &str) -> String {
+    format!(
+        "{} may state the unit or the date of the payments; they must be due, and in whole \
+         units of a currency that is named by its ISO 4217 code",
+        quote_cell(word)
+    )
+}
+
+/// Returns whether `word` is a month that is more than [`MAX_PAST_MONTHS`] before that of `today`.
+fn is_upcoming_month(word: &str, today: Date) -> bool {
+    parse_month(word).is_some_and(|month| (today.month() - month).rem_euclid(12) > MAX_PAST_MONTHS)
 }
 
 impl Title {
@@ -93,8 +113,14 @@ impl Title {
         }
     }
 
-    /// Applies the currencies of `line`. Fails unless all its other parts are harmless.
-    pub fn read_line(&mut self, line: &str, options: &ReadOptions) -> Result<(), String> {
+    /// Applies the currencies of `line`. Fails unless all its other parts are harmless. The caller must
+    /// call [`Self::check_months`] after the last line.
+    pub fn read_line(
+        &mut self,
+        line_number: usize,
+        line: &str,
+        options: &ReadOptions,
+    ) -> Result<(), String> {
         if is_separator_line(line) {
             return Ok(());
         }
@@ -109,6 +135,8 @@ impl Title {
             let word = tokens.get_text(index);
             index += if let Some((count, date)) = tokens.match_date(index) {
                 check_is_due("date", &date, options.today)?;
+                self.has_current_year |=
+                    count == 1 && parse_year(word) == Some(options.today.year());
                 count
             } else if let Some((count, code)) = tokens.match_currency(index) {
                 self.currencies.push(parse_currency(code)?);
@@ -118,16 +146,33 @@ impl Title {
             } else if (is_plain_word(word) || tokens.is_name(index))
                 && !tokens.may_be_future_month(index, options.today)
             {
+                if parse_month(word).is_some() {
+                    self.months.push((line_number, word.to_owned()));
+                }
+                self.has_unbound_date_label |= tokens.is_unbound_date_label(index);
                 1
             } else {
-                return Err(format!(
-                    "{} may state the unit or the date of the payments; they must be due, and in whole \
-                     units of a currency that is named by its ISO 4217 code",
-                    quote_cell(word)
-                ));
+                return Err(describe_unknown_word(word));
             };
         }
         Ok(())
+    }
+
+    /// Records a date label outside the lines, such as the heading before a note.
+    pub fn add_date_label(&mut self) {
+        self.has_unbound_date_label = true;
+    }
+
+    /// Fails with the line number of a month that another part of the title may make a date after `today`.
+    pub fn check_months(&self, today: Date) -> Result<(), (usize, String)> {
+        let may_be_future = |(_, word): &&(usize, String)| {
+            self.has_unbound_date_label && is_upcoming_month(word, today)
+                || self.has_current_year && parse_month(word) > Some(today.month())
+        };
+        match self.months.iter().find(may_be_future) {
+            Some((line_number, word)) => Err((*line_number, describe_unknown_word(word))),
+            None => Ok(()),
+        }
     }
 
     /// Returns `None` without a title.
@@ -315,10 +360,24 @@ impl<'a> Tokens<'a> {
 
     /// Returns whether the token at `index` is a month without a year that may be a due date after `today`.
     fn may_be_future_month(&self, index: usize, today: Date) -> bool {
-        parse_month(self.get_text(index))
-            .is_some_and(|month| (today.month() - month).rem_euclid(12) > MAX_PAST_MONTHS)
+        is_upcoming_month(self.get_text(index), today)
             && ((self.tokens.iter()).any(|(_, word)| has_word(DUE_WORDS, word))
                 || has_word("by", self.get_text(index.wrapping_sub(1))))
+    }
+
+    /// Returns whether the token at `index` may end the label of a due date, and no value follows it.
+    fn is_unbound_date_label(&self, index: usize) -> bool {
+        let (word, next) = (self.get_text(index), self.get_text(index + 1));
+        let has_value = || {
+            // `Value date` is one label, whose last word is checked.
+            has_word(DUE_WORDS, next)
+                && (self.get_span(index, 2)).is_some_and(|label| !label.contains(NAME_DELIMITERS))
+                || parse_month(next).is_some()
+                || self.match_date(index + 1).is_some()
+                || has_word("in en", word) && self.match_currency(index + 1).is_some()
+                || has_word("by", word)
+        };
+        (has_word(DUE_WORDS, word) || has_word("by", word)) && (next.is_empty() || !has_value())
     }
 
     /// Returns whether the token at `index` is one of a few capitalized words that name a document's owner.

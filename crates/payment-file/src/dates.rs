@@ -4,9 +4,16 @@ use jiff::civil::Date;
 
 use crate::problems::quote_cell;
 
+/// Readings that must be due, but that [`normalize_date`] omits: its result identifies paid rows.
+const YEAR_FIRST_FORMATS: [&str; 2] = ["%y.%m.%d", "%y-%b-%d"];
+
 /// Fails unless every reading of `text` is a date up to `today`. `03/04/2027` has two readings.
 pub fn check_is_due(name: &str, text: &str, today: Date) -> Result<(), String> {
-    let readings = parse_readings(text);
+    let mut readings = parse_readings(text);
+    if !readings.is_empty() {
+        let parse_date = |format| Date::strptime(format, strip_time(text)).ok();
+        readings.extend(YEAR_FIRST_FORMATS.into_iter().filter_map(parse_date));
+    }
     let text = quote_cell(text);
     match readings.iter().filter(|&&date| date > today).count() {
         _ if readings.is_empty() => Err(format!("{name} {text} is not a date such as 2027-03-31")),
@@ -31,14 +38,18 @@ pub fn normalize_date(text: &str) -> String {
     readings.join(crate::DATE_READING_SEPARATOR)
 }
 
-fn parse_readings(text: &str) -> Vec<Date> {
+fn strip_time(text: &str) -> &str {
     // A spreadsheet appends midnight to a date, and XML Schema allows a time zone.
     let text = (["T00:00:00", " 00:00:00", " 00:00", " 0:00", "Z"].iter())
         .fold(text, |text, suffix| text.trim_end_matches(suffix));
-    let text = match text.split_at_checked(10) {
+    match text.split_at_checked(10) {
         Some((date, offset)) if offset.starts_with(['+', '-']) && offset.len() == 6 => date,
         _ => text,
-    };
+    }
+}
+
+fn parse_readings(text: &str) -> Vec<Date> {
+    let text = strip_time(text);
     let part_lengths: Vec<_> = text.splitn(4, ['-', '.', '/']).map(str::len).collect();
     let formats: &[&str] = match part_lengths[..] {
         [8] => &["%Y%m%d"],

@@ -70,8 +70,10 @@ pub struct PaymentFile {
     pub rows: Vec<Row>,
     /// The pacs.008 messages, whose transactions are the rows in order. Empty for a CSV file.
     pub messages: Vec<Message>,
-    /// The digest of the text above a CSV header, which tells the files of two periods apart.
+    /// The digest of the text above a CSV header and of a note in it, which tells the files of two periods apart.
     pub title_digest: Option<Digest>,
+    /// Whether the title includes a note in the header row, which no version before 0.5.0 recorded.
+    pub has_header_note: bool,
     /// The digest of the cells of the ignored CSV columns, in any order. `None` if they are all empty.
     pub ignored_cells_digest: Option<Digest>,
     /// Whether the title is ignored, so that an earlier run of the file may have recorded none.
@@ -90,6 +92,7 @@ impl PaymentFile {
                 rows,
                 messages,
                 title_digest: None,
+                has_header_note: false,
                 ignored_cells_digest: None,
                 ignores_title: false,
                 has_reference_column: false,

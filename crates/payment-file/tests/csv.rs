@@ -431,3 +431,114 @@ fn a_second_amount_column_refuses_the_file_only_with_a_value() {
         assert!(describe_row("2")[0].contains("is unknown"), "{heading}");
     }
 }
+
+#[test]
+fn a_note_in_the_header_row_is_checked_as_a_title() {
+    for (headings, expected) in [
+        ("All amounts in cents", "\"cents\" may state the unit"),
+        ("Kopecks", "\"Kopecks\" may state the unit"),
+        ("Currency: USD", "in both USD and EUR"),
+        ("Currency,USD", "in both USD and EUR"),
+        ("Amount in USD", "in both USD and EUR"),
+        ("Execution date 2027-04-01", "after today"),
+        ("Execution date,2027-04-01", "after today"),
+        ("Payment date,,April,Payroll", "or the date"),
+        ("Payroll December,2027", "after today"),
+        ("Payroll April", "2 a b 100"),
+        (
+            "Address 2,IBAN,Column1,Unnamed: 7,project_code",
+            "2 a b 100",
+        ),
+        ("amount_usd", "2 a b 100"),
+    ] {
+        let empty_cells = ",".repeat(headings.split(',').count());
+        let rows = describe_rows(&format!("from,to,amount,{headings}\na,b,€1{empty_cells}"));
+        assert!(rows[0].contains(expected), "{headings}: {rows:?}");
+    }
+}
+
+#[test]
+fn a_note_in_the_header_row_is_part_of_a_digest() {
+    let compute_digests = |heading: &str, is_ignored: bool| {
+        let options = ReadOptions {
+            ignored_columns: Vec::from_iter(is_ignored.then(|| heading.to_owned())),
+            ..ReadOptions::default()
+        };
+        let text = format!("from,to,amount,{heading}\na,b,1,");
+        let file = PaymentFile::parse(text.into(), &options).unwrap();
+        (file.title_digest, file.ignored_cells_digest)
+    };
+    for is_ignored in [false, true] {
+        assert_ne!(
+            compute_digests("Payroll November", is_ignored),
+            compute_digests("Payroll December", is_ignored)
+        );
+        // Earlier versions recorded no digest for these files either.
+        for heading in ["", "comment", "Address", "amount_usd"] {
+            assert_eq!(compute_digests(heading, is_ignored), (None, None));
+        }
+    }
+}
+
+#[test]
+fn an_omitted_field_does_not_hide_an_unquoted_amount() {
+    for (header, row, is_refused) in [
+        ("from,to,amount,memo,txid", "a,b,1,234.50,INV-1", true),
+        ("amount,memo,from,to", "12,50,a,b", true),
+        ("amount,txid,memo,from,to", "1,234,INV-1,a,b", true),
+        ("from,to,memo,amount", "a,b,1,234.50", true),
+        ("from,to,comment,amount", "a,b,$1,234.50", true),
+        ("from,to,memo,amount", "a,b,1,\"234.50\"", false),
+        ("from,to,memo,amount", "a,b,Invoice 1,234.50", false),
+        ("from,to,ccy,amount", "a,b,EUR,50", false),
+        ("from,to,memo,amount", "a,b,,50", false),
+        ("from,to,invoice,amount", "a,b,17,234.50", false),
+        ("no,amount,from,to", "1,234.50,a,b", false),
+        ("from,to,amount,sequence", "a,b,12,50", false),
+    ] {
+        let rows = describe_rows(&format!("{header}\n{row}"));
+        let expected = if is_refused { "one amount" } else { "2 a b" };
+        assert!(rows[0].contains(expected), "{header} {row}: {rows:?}");
+    }
+}
+
+#[test]
+fn a_two_digit_year_may_come_first_under_every_separator() {
+    for date in ["27.04.15", "27/04/15", "27-Apr-15"] {
+        for text in [
+            format!("from,to,amount,date\na,b,1.00,{date}"),
+            format!("Value date {date}\nfrom,to,amount\na,b,1"),
+        ] {
+            let rows = describe_rows(&text);
+            assert!(rows[0].contains("is ambiguous"), "{text}: {rows:?}");
+        }
+    }
+    // The attribute is a part of the identity of rows that earlier versions have paid.
+    for date in ["04.03.27", "04-Mar-27"] {
+        let text = format!("from,to,amount,date\na,b,1.00,{date}");
+        let row = parse_rows(&text).unwrap().remove(0);
+        assert_eq!(row.refusals, []);
+        let details = row.transfer.unwrap().details.unwrap();
+        assert_eq!(details.attributes[0].1, "2027-03-04");
+    }
+}
+
+#[test]
+fn a_future_month_is_a_period_only_if_no_title_line_can_make_it_a_date() {
+    for (title, is_refused) in [
+        ("Payment date\nApril", true),
+        ("April\nPayment date", true),
+        ("April", false),
+        ("Payment date,Batch\nApril,Payroll", true),
+        ("Payment date,Created on 2027-03-01\nApril,Payroll", true),
+        ("Payments by\nApril payroll", true),
+        ("Payroll 2027\nDue in December", true),
+        ("Payroll April\nCreated on 2027-03-01", false),
+        ("Payroll April\nAmounts in EUR\nPrepared by Bob", false),
+        ("Payment date\nFebruary", false),
+    ] {
+        let rows = describe_rows(&format!("{title}\nfrom,to,amount\na,b,1"));
+        let expected = if is_refused { "or the date" } else { "a b 100" };
+        assert!(rows[0].contains(expected), "{title}: {rows:?}");
+    }
+}

@@ -443,3 +443,27 @@ proptest! {
         let _ = parse_file(bytes);
     }
 }
+
+#[test]
+fn an_envelope_field_refuses_the_file_in_every_header() {
+    for (field, expected) in [
+        ("<TstCode>T</TstCode>", "test file"),
+        ("<BizSvc>Test</BizSvc>", "test message"),
+        ("<Service>swift.finplus!pf</Service>", "pilot"),
+        ("<CpyDplct>COPY</CpyDplct>", "copy for information"),
+        ("<NumRFRBlk>1</NumRFRBlk>", "announces returns"),
+        ("<NumCTBlk>2</NumCTBlk>", "NumCTBlk is 2"),
+    ] {
+        for header in [
+            format!("<Header>{field}</Header>"),
+            format!("<Header><Network>{field}</Network></Header>"),
+            format!("<Header><Service>{field}</Service></Header>"),
+            format!("<AppHdr>{field}</AppHdr>"),
+        ] {
+            let text = format!("<File>{header}{}</File>", get_document());
+            let result = PaymentFile::parse(text.into(), &ReadOptions::default());
+            let error = format!("{:#}", result.err().expect(&header));
+            assert!(error.contains(expected), "{header}: {error}");
+        }
+    }
+}

@@ -47,6 +47,8 @@ pub struct Reservation<'a> {
     subject: String,
     /// The subject of a run that recorded no title, if this run ignores its title.
     untitled_subject: Option<String>,
+    /// Whether `subject` covers a note in the header row.
+    has_header_note: bool,
     /// Whether no row can have an outcome before the reservation.
     precedes_payments: bool,
 }
@@ -163,6 +165,7 @@ impl<'a> Scheme<'a> {
                     batch_id,
                     subject: format!("{rows}{title}"),
                     untitled_subject: file.ignores_title.then_some(rows),
+                    has_header_note: file.has_header_note,
                     precedes_payments: true,
                 });
             }
@@ -189,6 +192,7 @@ impl<'a> Scheme<'a> {
             batch_id: batch_id?,
             subject: format!("rows with their own {column_name}"),
             untitled_subject: None,
+            has_header_note: false,
             precedes_payments: false,
         })
     }
@@ -362,10 +366,16 @@ impl Reservation<'_> {
         {
             return Ok(());
         }
+        let advice = match self.has_header_note {
+            true => {
+                "\nif a version before 0.5.0 sent this file, rerun it without the note in its header row"
+            }
+            false => "",
+        };
         bail!(
             "batch id {:?} was already used for a file with other rows or another title, at {}; nothing was sent\n\
              rerun that file to finish it and to see its outcomes, or see `vatrena statement`; \
-             a new batch id is only for payments that were not in it",
+             a new batch id is only for payments that were not in it{advice}",
             self.batch_id,
             format_timestamp(receipt.proof.header.timestamp_ms),
         )

@@ -14,6 +14,7 @@ mod reports;
 mod resending;
 mod reservations;
 mod retention;
+mod source_digests;
 mod swapped_ids;
 mod titles;
 mod upgrade;

@@ -117,3 +117,27 @@ fn a_file_that_version_0_4_0_paid_with_an_ignored_title_is_settled_in_a_rerun() 
         "the exit code of the rerun with its title"
     );
 }
+
+#[test]
+fn a_note_in_the_header_row_tells_the_files_of_two_months_apart() {
+    let mut network = Network::start();
+    for (month, exit_code) in [("November", 0), ("November", 0), ("December", 3)] {
+        let text = format!("payment_id,payer,payee,amount,Payroll {month}\n1,acme,emma,1,");
+        network.pay_text(&text, "").assert_exit(exit_code);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
+
+/// Earlier versions recorded no note, as this one does for a file without one.
+#[test]
+fn a_batch_whose_header_note_was_not_recorded_names_the_rerun_that_settles_it() {
+    let mut network = Network::start();
+    let pay_batch = |note: &str| {
+        let text = format!("payer,payee,amount,{note}\nacme,emma,1,");
+        network.pay_text(&text, "--batch-id payroll")
+    };
+    pay_batch("").assert_exit(0);
+    (pay_batch("Payroll November").assert_exit(1)).assert_contains("without the note");
+    pay_batch("").assert_exit(0);
+    network.assert_credits(&[("emma", 1)]);
+}

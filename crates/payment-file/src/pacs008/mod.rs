@@ -118,23 +118,12 @@ impl FileReader<'_> {
                     self.messages
                         .push(message.map_err(|error| anyhow!("{error:#}"))?);
                 }
-                "AppHdr" => self.check_application_header(&element)?,
-                "TstCode" => ensure!(
-                    self.xml.skip_element()? == "P",
-                    "TstCode is not P, so this is a test file, which must move no money"
-                ),
-                "NumCTBlk" => {
-                    let count: u32 =
-                        (self.xml.skip_element()?.parse()).context("NumCTBlk is not a count")?;
-                    *self.stated_message_count.get_or_insert(0) += count as usize;
+                name if matches!(name, "AppHdr" | "TstCode")
+                    || is_bulk_count(name)
+                    || TRANSPORT_HEADERS.contains(&name) =>
+                {
+                    self.check_transport_header(name, name)?;
                 }
-                name if name.starts_with("Num") && name.ends_with("Blk") => ensure!(
-                    self.xml.skip_element()?.parse() == Ok(0),
-                    "{} announces returns, recalls or other bulks that are not credit transfers; \
-                     only pacs.008 is supported, and nothing was sent",
-                    quote_cell(name)
-                ),
-                name if TRANSPORT_HEADERS.contains(&name) => self.check_transport_header(name)?,
                 _ => self.read_wrapper(&element)?,
             }
         }
@@ -165,49 +154,70 @@ impl FileReader<'_> {
         Err(ForeignElement(format!("{}{inner_path}", element.name)).into())
     }
 
-    /// Refuses a copy that was sent for information, and a test message.
-    fn check_application_header(&mut self, header: &Element) -> Result<()> {
-        for leaf in self.xml.read_leaves(header)?.0 {
-            match (leaf.path.as_str(), leaf.text.as_str()) {
-                ("CpyDplct", code @ ("COPY" | "CODU")) => {
-                    bail!("AppHdr/CpyDplct is {code}: a copy for information must move no money")
-                }
-                ("BizSvc", "TEST") => {
-                    bail!("AppHdr/BizSvc is TEST: a test message must move no money")
-                }
-                _ => {}
+    /// Applies the element `name` of an envelope, whichever header contains it. Refuses a test, a copy that
+    /// was sent for information, and a bulk of other messages.
+    fn apply_envelope_field(&mut self, name: &str, text: &str) -> Result<()> {
+        match name {
+            "TstCode" => ensure!(
+                text == "P",
+                "TstCode is not P, so this is a test file, which must move no money"
+            ),
+            "BizSvc" => ensure!(
+                !text.eq_ignore_ascii_case("TEST"),
+                "BizSvc is TEST: a test message must move no money"
+            ),
+            // Swift's pilot services end in `!p`, `!pc` or `!pf`, and its test bed's in `!x`.
+            "Service" => ensure!(
+                !text.contains('!'),
+                "Service is {}: a message of a pilot or test service must move no money",
+                quote_cell(text)
+            ),
+            "CpyDplct" => ensure!(
+                matches!(text, "" | "DUPL"),
+                "CpyDplct is {}, not DUPL: a copy for information must move no money",
+                quote_cell(text)
+            ),
+            "AppHdr" => xml::check_is_blank(text)?,
+            "NumCTBlk" => {
+                let count: u32 = text.parse().context("NumCTBlk is not a count")?;
+                *self.stated_message_count.get_or_insert(0) += count as usize;
             }
+            _ if is_bulk_count(name) => ensure!(
+                text.parse() == Ok(0),
+                "{} announces returns, recalls or other bulks that are not credit transfers; \
+                 only pacs.008 is supported, and nothing was sent",
+                quote_cell(name)
+            ),
+            _ => {}
         }
         Ok(())
     }
 
-    /// Skips a header, unless it marks a test or a message is hidden in it.
-    fn check_transport_header(&mut self, name: &str) -> Result<()> {
+    /// Reads the open element `name`, which is the header `header_name` or is inside it, and applies its
+    /// fields at every depth. Fails if a message is hidden in it.
+    fn check_transport_header(&mut self, header_name: &str, name: &str) -> Result<()> {
         let mut text = String::new();
         while let Some(element) = self.xml.read_content(&mut text)? {
             match element.name.as_str() {
-                "AppHdr" => self.check_application_header(&element)?,
-                // Swift's pilot services end in `!p`, `!pc` or `!pf`, and its test bed's in `!x`.
-                "Service" => {
-                    let service = self.xml.skip_element()?;
-                    ensure!(
-                        !service.contains('!'),
-                        "Service is {}: a message of a pilot or test service must move no money",
-                        quote_cell(&service)
-                    );
-                }
+                // The header of another message, to which this one refers.
+                "Rltd" if name == "AppHdr" => drop(self.xml.read_leaves(&element)?),
                 "TransmissionReport"
                 | "DeliveryNotification"
                 | "DeliveryReport"
                 | "HistoryReport"
                 | "MessageStatus" => bail!(
-                    "{name} has a {}: the copy of a message in a report must move no money",
+                    "{header_name} has a {}: the copy of a message in a report must move no money",
                     element.name
                 ),
-                "GrpHdr" | "Assgnmt" => bail!("there is a message inside {name}"),
-                _ => self.check_transport_header(name)?,
+                "GrpHdr" | "Assgnmt" => bail!("there is a message inside {header_name}"),
+                child_name => self.check_transport_header(header_name, child_name)?,
             }
         }
-        Ok(())
+        self.apply_envelope_field(name, text.trim())
     }
+}
+
+/// Returns whether `name` is one of STEP2's counts of bulks, such as `NumCTBlk`.
+fn is_bulk_count(name: &str) -> bool {
+    name.starts_with("Num") && name.ends_with("Blk")
 }

@@ -71,15 +71,6 @@ impl<'a> XmlReader<'a> {
         Ok(child)
     }
 
-    /// Reads the open element to its end, and returns its own text.
-    pub fn skip_element(&mut self) -> Result<String> {
-        let mut text = String::new();
-        while self.read_content(&mut text)?.is_some() {
-            self.skip_element()?;
-        }
-        Ok(text.trim().to_owned())
-    }
-
     /// Reads the open element `root` to its end.
     pub fn read_leaves(&mut self, root: &Element) -> Result<Leaves> {
         let (mut leaves, mut size_bytes) = (Vec::new(), 0);
@@ -210,7 +201,7 @@ fn append_text(text: &mut String, content: &str) -> Result<()> {
     Ok(())
 }
 
-fn check_is_blank(text: &str) -> Result<()> {
+pub fn check_is_blank(text: &str) -> Result<()> {
     let text = text.trim();
     ensure!(text.is_empty(), UnexpectedText(quote_cell(text)));
     Ok(())
