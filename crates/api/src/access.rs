@@ -22,8 +22,8 @@ use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{read_checksummed, write_checksummed};
 use vatrena_types::{
-    AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role, Transaction,
-    ValidatorIndex,
+    AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role,
+    SettlementReceipt, Transaction, ValidatorIndex,
 };
 
 use crate::{
@@ -172,15 +172,23 @@ impl Principal {
 
     /// Whether the principal may see `first`, which consumed a claim of `submitted`. An id belongs
     /// to a member, so `first` may have another payer.
+    ///
+    /// The payee's member also holds a settled `submitted`, so its signature authorizes no use of the
+    /// id outside the range of its business date.
     pub fn can_learn_conflict(
         &self,
         ledger: &Ledger,
         submitted: &Transaction,
-        first: &Transaction,
+        first: &SettlementReceipt,
     ) -> bool {
-        let payer = &first.get_body().payer;
+        let payer = &first.transaction.get_body().payer;
+        // A sequence is consumed for every date.
+        let business_date =
+            (submitted.get_business_date()).filter(|_| !submitted.get_id_digests().is_empty());
+        let is_own_conflict = *payer == submitted.get_body().payer
+            && (ledger.get_id_retention()).is_conflict_final(first, business_date);
         self.can_learn_outcome(ledger, submitted)
-            && (*payer == submitted.get_body().payer || self.can_read_own(ledger, payer))
+            && (is_own_conflict || self.can_read_own(ledger, payer))
     }
 
     /// Returns a refusal if the credential or its member has exhausted a quota.

@@ -232,7 +232,7 @@ fn find_visible_settlement(
                 || (principal.has_scope(Scope::Submit)
                     && request.transaction_id == transaction.get_id().0[..])
                 || (submitted.as_ref()).is_some_and(|submitted| {
-                    principal.can_learn_conflict(ledger, submitted, transaction)
+                    principal.can_learn_conflict(ledger, submitted, receipt)
                 })
         })
     };

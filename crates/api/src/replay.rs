@@ -128,6 +128,7 @@ fn prove_commit(api: &ApiState, receipt: &SettlementReceipt) -> Result<Event, St
 }
 
 /// Returns the settlement of `first`, which consumed a claim of `submitted`, if the principal may see it.
+/// Otherwise returns `date_out_of_range` if `first` has reused an id after the range of that business date.
 fn disclose_first_settlement(
     api: &ApiState,
     principal: &Principal,
@@ -141,10 +142,16 @@ fn disclose_first_settlement(
             ..settlement
         }));
     }
-    let is_visible = api
-        .settlements
-        .read_ledger(|ledger| principal.can_learn_conflict(ledger, submitted, &first.transaction));
-    is_visible.then_some(Event::Settlement(settlement))
+    api.settlements.read_ledger(|ledger| {
+        if principal.can_learn_conflict(ledger, submitted, first) {
+            return Some(Event::Settlement(settlement));
+        }
+        // `id_used` would be a rejection, although `submitted` may have settled before its id lapsed.
+        let is_reused =
+            !(ledger.get_id_retention()).is_conflict_final(first, submitted.get_business_date());
+        (is_reused && principal.can_learn_outcome(ledger, submitted))
+            .then_some(Event::NonFinalOutcome(Outcome::DateOutOfRange as u32))
+    })
 }
 
 /// Answers a stored transaction that consumed nothing, with the receipt of the one that consumed its

@@ -2,11 +2,14 @@
 
 mod harness;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use harness::cluster::Cluster;
-use vatrena_client::get_revocation_delay;
+use harness::{Devnet, clock::DAY_S, cluster::Cluster};
+use vatrena_client::{
+    ClientGroup, ClientOptions, Credential, ReadError, SubmitError, get_revocation_delay,
+};
 use vatrena_node::config::read_genesis;
+use vatrena_types::{Claim, PaymentId, ValidatorIndex};
 
 #[test]
 fn a_submitter_learns_only_that_another_payer_has_used_its_reference() {
@@ -104,4 +107,51 @@ fn a_new_administrative_key_is_reported_once_no_node_accepts_the_old_credentials
         .assert_exit(1)
         .assert_contains("access denied");
     cluster.run_command("balance alice").assert_exit(0);
+}
+
+#[test]
+fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
+    // After `advance_days`, the nodes have the clock of this process.
+    let mut devnet = Devnet::start_with_offset(3, 1, -5 * DAY_S);
+    devnet.require_credentials();
+    (devnet.run_command("credential issue payee --member member-1 --scope submit,read-own"))
+        .assert_exit(0);
+    let send_payment = |devnet: &Devnet, payee: &str| {
+        let options = format!("--reference RENT --business-date {}", devnet.get_today());
+        let payment = format!("pay --from alice --to {payee} --amount 1 {options}");
+        devnet.run_command(&payment).assert_exit(0);
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let create_client = |devnet: &Devnet| {
+        let genesis = read_genesis(&devnet.get_directory().join("genesis.toml")).unwrap();
+        let credential = Credential::parse_pem(&devnet.read_file("payee.pem")).unwrap();
+        (ClientGroup::new(&genesis).with_credential(credential)).create_client(ClientOptions {
+            max_answer_age: Some(Duration::from_secs(6 * DAY_S.unsigned_abs())),
+            ..ClientOptions::default()
+        })
+    };
+    let claim = Claim::Payment {
+        member: ValidatorIndex(0),
+        id: PaymentId::Reference("RENT".parse().unwrap()),
+    };
+    send_payment(&devnet, "bob");
+    let credit = runtime.block_on(create_client(&devnet).get_settlement_by_claim(claim.clone()));
+    let credit = credit.unwrap().unwrap().receipt.transaction;
+    devnet.advance_days(5);
+    send_payment(&devnet, "member-2.EUR");
+
+    let client = create_client(&devnet);
+    let lookup = runtime.block_on(client.get_settlement_as_payer(claim, None, &credit));
+    assert!(
+        lookup.as_ref().is_err_and(ReadError::is_access_denied),
+        "expected a denial, got {lookup:?}"
+    );
+    // A submission gets no receipt either, and the settled credit is not rejected as `id_used`.
+    let mut submission = client.submit(credit);
+    let result = runtime.block_on(submission.wait_for_settlement());
+    assert!(
+        matches!(result, Err(SubmitError::AccessDenied(_))),
+        "{result:?}"
+    );
 }

@@ -189,7 +189,8 @@ impl Client {
     }
 
     /// Like [`Self::get_dated_settlement`], with `transaction`, which has `claim`, as proof of the payer's key.
-    /// A credential with only the scope `submit` is then denied only if another payer has used `claim`.
+    /// A credential with only the scope `submit` is then denied only if another payer has used `claim`, or
+    /// `transaction` has a business date for which that use is no conflict.
     pub async fn get_settlement_as_payer(
         &self,
         claim: Claim,
