@@ -283,3 +283,37 @@ fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
         ["93.00", "92.00"]
     );
 }
+
+#[test]
+fn batch_id_of_a_settlement_account_is_readable_after_a_suspension() {
+    let mut devnet = Devnet::start(4);
+    devnet.require_credentials();
+    run_checked(&devnet, "account open dora --member member-3");
+    run_checked(&devnet, "issue dora --amount 100");
+    run_checked(
+        &devnet,
+        "credential issue own --scope submit,read-own --member member-3",
+    );
+    let pay_rows = |config: &str, rows: &str, options: &str| {
+        devnet.write_file("rows.csv", rows);
+        run_uninformed(
+            &devnet,
+            config,
+            &format!("pay-file rows.csv --batch-id {options}"),
+        )
+    };
+    let growing_rows = "payer,payee,amount,payment_id\ndora,alice,1,A\n";
+    let fixed_rows = "payer,payee,amount\ndora,alice,10\n";
+    pay_rows("credential = 'own.pem'", growing_rows, "growing").assert_exit(0);
+    pay_rows("credential = 'own.pem'", fixed_rows, "fixed").assert_exit(0);
+    apply_change(devnet.get_directory(), "--suspend member-3", 3);
+
+    let config = issue_credential(&devnet, "other", "submit,read-own");
+    for options in ["growing", "growing --dry-run"] {
+        pay_rows(&config, &format!("{growing_rows}dora,alice,2,B\n"), options).assert_exit(0);
+    }
+    pay_rows(&config, fixed_rows, "fixed").assert_exit(0);
+    (pay_rows(&config, &fixed_rows.replace("10", "11"), "fixed").assert_exit(1))
+        .assert_contains("already used for a file with other rows");
+    assert_eq!(devnet.read_balance("dora"), "87.00");
+}

@@ -41,7 +41,8 @@ impl Session {
     }
 
     /// Returns the use of `claim` for `business_date`, or its newest use without one. At the member of
-    /// unreadable payers, the lookup is denied if none of them has made that use.
+    /// unreadable payers, the lookup is denied unless one of them, or a settlement account whose key is
+    /// here, has made that use.
     pub async fn look_up_claim(
         &self,
         claim: Claim,
@@ -49,7 +50,7 @@ impl Session {
     ) -> Result<Option<Settled>, ReadError> {
         let (client, mut denial) = (self.get_reader(), None);
         if let Claim::Payment { member, id } = &claim {
-            for (payer, key) in self.unreadable_payers.list_payers(*member) {
+            for (payer, key) in self.iter_lookup_signers(*member) {
                 let proof = self.sign_id_proof(payer, *member, id.clone(), &key);
                 let proof = proof.map_err(|error| ReadError {
                     timeout: self.get_timeout(),
@@ -68,17 +69,36 @@ impl Session {
         }
     }
 
+    /// Iterates over the unreadable payers of `member` and, if there is one, over its settlement accounts,
+    /// which reserved batch ids while it was active. The keys of those are loaded lazily. One that is missing
+    /// or unreadable leaves the lookup denied.
+    fn iter_lookup_signers(
+        &self,
+        member: ValidatorIndex,
+    ) -> impl Iterator<Item = (AccountId, SigningKey)> + Send {
+        let payers = self.unreadable_payers.list_payers(member);
+        let mut names = Vec::new();
+        if !payers.is_empty() {
+            names.extend(self.iter_settlement_accounts(member));
+        }
+        payers.into_iter().chain(names.into_iter().flat_map(|name| {
+            let keys = self.keys.load_candidate_keys(name).unwrap_or_default();
+            keys.into_iter().map(move |key| (name, key))
+        }))
+    }
+
+    fn iter_settlement_accounts(&self, member: ValidatorIndex) -> impl Iterator<Item = AccountId> {
+        let owner = self.genesis.validators[member].name;
+        (self.genesis.currencies.iter())
+            .filter_map(move |currency| self.genesis.find_settlement_account(owner, currency.code))
+    }
+
     /// Iterates over the members whose ids are readable, each with a settlement account whose key is here.
     pub fn iter_settlement_signers(&self) -> impl Iterator<Item = (ValidatorIndex, AccountId)> {
         let members = ValidatorIndex::iter_below(self.genesis.validators.len());
         let has_key = self.keys.create_key_filter();
         (members.filter(|&member| self.covers_member(member))).filter_map(move |member| {
-            let (owner, currencies) = (
-                self.genesis.validators[member].name,
-                &self.genesis.currencies,
-            );
-            let mut names = (currencies.iter())
-                .filter_map(|currency| self.genesis.find_settlement_account(owner, currency.code));
+            let mut names = self.iter_settlement_accounts(member);
             Some((member, names.find(|&name| has_key(name))?))
         })
     }
