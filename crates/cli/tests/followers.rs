@@ -294,3 +294,38 @@ fn validator_traffic_does_not_grow_with_200_followers() {
     cluster.assert_serves_payments(&followers[FOLLOWER_COUNT - 1]);
     assert!(sent_bytes[2] <= sent_bytes[1] * 11 / 10, "{sent_bytes:?}");
 }
+
+#[test]
+fn uetr_lookup_returns_a_receipt_while_one_of_two_followers_is_down() {
+    let mut cluster = Cluster::create_stopped(3);
+    let base_port = reserve_ports(2 * PORTS_PER_NODE);
+    let mut config = "credential = 'reader.pem'\n".to_owned();
+    for (name, port) in [
+        ("running", base_port),
+        ("stopped", base_port + PORTS_PER_NODE),
+    ] {
+        add_follower(&cluster, name, port, &["validator-0", "validator-1"]);
+        let (key, address) = (cluster.read_key(name), cluster.read_config(name).api_listen);
+        config += &format!("[[followers]]\nkey = '{key}'\napi_address = '{address}'\n");
+    }
+    std::fs::write(cluster.get_path("reader.toml"), config).unwrap();
+    cluster.start_validators();
+    cluster.start_node("running");
+    cluster.assert_serves_payments("running");
+    (cluster.run_command("credential issue reader --scope read-own")).assert_exit(0);
+    // A debit and a credit of the credential's member.
+    for (index, payer, payee) in [(1, "alice", "bob"), (2, "bob", "alice")] {
+        let uetr = format!("--uetr 00000000-0000-4000-8000-00000000000{index}");
+        (cluster.run_command(&format!(
+            "pay --from {payer} --to {payee} --amount 1 {uetr}"
+        )))
+        .assert_exit(0);
+        // The high-water mark makes the follower wait for the payment's block.
+        let [source, target] =
+            ["client", "reader"].map(|name| cluster.get_path(format!("{name}.toml.state")));
+        std::fs::copy(source, target).unwrap();
+        (cluster.run_command(&format!("lookup {uetr} --config reader.toml")))
+            .assert_exit(0)
+            .assert_contains(&format!("{payer} pays 1.00"));
+    }
+}

@@ -1,13 +1,15 @@
 //! `vatrena lookup`: the outcome of a payment, by its UETR, its reference or its sequence.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use serde_json::json;
+use tokio::sync::SetOnce;
 use vatrena_client::{ClientGroup, ReadError};
 use vatrena_types::{
-    AccountId, Claim, PaymentId, Reference, Role, SettlementReceipt, Uetr, ValidatorIndex,
+    AccountId, Claim, Outcome, PaymentId, Reference, Role, SettlementReceipt, Uetr, ValidatorIndex,
 };
 
 use crate::added_ids::describe_unresolved_id;
@@ -15,9 +17,12 @@ use crate::commands::pay::ReferenceArgument;
 use crate::describe::{
     classify_outcome, convert_settlement_to_json, describe_details, describe_settlement,
 };
-use crate::output::{Exit, print_line, warn_on_error};
+use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::write_receipt;
+
+/// How long the lookups outside the credential's scope continue once another has returned a receipt.
+const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("identity").required(true))]
@@ -190,9 +195,38 @@ async fn find_receipt(
     is_partial: &mut bool,
 ) -> Result<Option<SettlementReceipt>> {
     let client = session.get_reader();
-    let mut results =
-        join_all((claims.iter().cloned()).map(|claim| client.get_settlement_by_claim(claim))).await;
-    *is_partial |= remove_expected_denials(client.get_group(), claims, &mut results);
+    let receipt_found = SetOnce::new();
+    // A denial needs a quorum of nodes, but a receipt only one. So a lookup for which a denial is expected
+    // returns `None` if it stays undecided beside the receipt of a settled payment.
+    let look_up_claim = async |claim: &Claim| {
+        let expects_denial = is_outside_scope(client.get_group(), claim);
+        let denial_timeout = async {
+            receipt_found.wait().await;
+            tokio::time::sleep(DENIAL_TIMEOUT).await;
+        };
+        let result = tokio::select! {
+            result = client.get_settlement_by_claim(claim.clone()) => result,
+            () = denial_timeout, if expects_denial => return None,
+        };
+        // A rejection does not suffice: it would report that no money moved, although a credit may have settled.
+        if matches!(&result, Ok(Some(settled)) if settled.receipt.proof.outcome == Outcome::Settled)
+        {
+            _ = receipt_found.set(());
+        }
+        let is_undecided = (result.as_ref()).is_err_and(|error| !error.is_access_denied());
+        (!(is_undecided && expects_denial && receipt_found.initialized())).then_some(result)
+    };
+    let results = join_all(claims.iter().map(look_up_claim)).await;
+    if results.iter().any(Option::is_none) {
+        print_diagnostic(format_args!(
+            "note: too few nodes answer to exclude a credit from another member with {}",
+            claims[0]
+        ));
+    }
+    let (claims, mut results): (Vec<_>, Vec<_>) = (claims.iter().zip(results))
+        .filter_map(|(claim, result)| Some((claim.clone(), result?)))
+        .unzip();
+    *is_partial |= remove_expected_denials(client.get_group(), &claims, &mut results);
     let mut receipts = Vec::new();
     for result in results {
         if let Some(settled) = result? {
@@ -212,6 +246,11 @@ async fn find_receipt(
     Ok(receipts.pop())
 }
 
+/// Returns whether `claim` is an id of a member of which the credential can read only credits.
+fn is_outside_scope(group: &ClientGroup, claim: &Claim) -> bool {
+    matches!(*claim, Claim::Payment { member, .. } if !group.can_read_member(member))
+}
+
 /// Removes the denials of the claims that are outside the credential's scope, unless all are denied, and
 /// returns whether there was one. Any other denial is an error, and none is an absence.
 fn remove_expected_denials<T>(
@@ -225,9 +264,9 @@ fn remove_expected_denials<T>(
         return false;
     }
     let mut remaining_claims = claims.iter();
-    results.retain(|result| match remaining_claims.next() {
-        Some(&Claim::Payment { member, .. }) => group.can_read_member(member) || !is_denied(result),
-        _ => true,
+    results.retain(|result| {
+        !(remaining_claims.next())
+            .is_some_and(|claim| is_outside_scope(group, claim) && is_denied(result))
     });
     results.len() < claims.len()
 }
