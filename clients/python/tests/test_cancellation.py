@@ -171,3 +171,22 @@ def test_submit_scope_resolves_an_added_id(binary: str, tmp_path: Path) -> None:
                 result = pay(details=details[index])
                 assert result.is_settled
                 assert result.receipt.transaction.id == first.receipt.transaction.id
+
+
+def test_settled_sequence_with_other_details_is_unknown(devnet: Path) -> None:
+    key, details = (
+        SecretKey.load_file(devnet / "keys/alice.key"),
+        PaymentDetails(0, debtor_name="A"),
+    )
+    with Client(devnet / "genesis.toml") as client:
+        send_attempt = functools.partial(send_payment, client, key, sequence=901, remittance="May")
+        assert send_attempt() is Outcome.SETTLED
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            send_attempt(details=details)
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            send_attempt(remittance="", deadline=_PAST_DEADLINE)
+        attempt = client.sign_operation(key, "alice", 901, Pay("bob", "EUR", 100), details=details)
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            client.cancel_transaction(key, attempt)
+        assert send_attempt(remittance="June") is Outcome.SEQUENCE_USED
+        assert send_attempt(amount="2") is Outcome.SEQUENCE_USED

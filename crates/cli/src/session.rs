@@ -95,6 +95,18 @@ impl Instruction<'_> {
         }
     }
 
+    /// Returns whether `receipt`, which has the instruction's sequence, may be that of this payment with other
+    /// details. Two different, non-empty remittances identify two payments.
+    pub fn may_repeat_sequence(&self, receipt: &SettlementReceipt) -> bool {
+        let remittance = receipt.transaction.get_remittance();
+        matches!(self.operation, Operation::Pay { .. })
+            && receipt.proof.outcome == Outcome::Settled
+            && self.has_same_transfer(&receipt.transaction)
+            && (self.remittance.is_empty()
+                || remittance.is_empty()
+                || self.remittance == remittance)
+    }
+
     /// Returns whether `transaction`, which has one of the instruction's claims, is its payer's cancellation.
     pub fn is_cancelled_by(&self, transaction: &Transaction) -> bool {
         transaction.is_cancellation() && transaction.get_body().payer == self.payer

@@ -89,6 +89,30 @@ impl Deadline {
     }
 }
 
+/// Returns whether `error` is that of a read whose retry can succeed.
+pub fn is_transient_error(error: &anyhow::Error) -> bool {
+    (error.downcast_ref::<ReadError>()).is_some_and(|error| !error.is_access_denied())
+}
+
+/// Calls `read`, and repeats it after each transient error that precedes `deadline`.
+pub async fn retry_read<T>(
+    deadline: Option<Deadline>,
+    mut read: impl AsyncFnMut() -> Result<T>,
+) -> Result<T> {
+    loop {
+        let retry_at = Instant::now() + MIN_READ_INTERVAL;
+        match read().await {
+            Err(error)
+                if deadline.is_some_and(|deadline| Timestamp::now() < deadline.time)
+                    && is_transient_error(&error) =>
+            {
+                sleep_until(retry_at).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 /// What makes a repetition of the command harmless.
 struct IdempotencyKey {
     /// `None` if the instruction has a payment id.
@@ -201,6 +225,14 @@ pub async fn send_and_report(
             Ok(cause) => withholding_cause = cause,
             Err(error) => resolution = Resolution::Unknown(format!("{error:#}")),
         }
+    } else if let Resolution::SequenceUsed(receipt) = &resolution
+        && instruction.may_repeat_sequence(receipt)
+    {
+        withholding_cause = Some(format!(
+            "sequence {sequence} is that of a payment which may be this one: {}; \
+             if it is another payment, send this one under a new sequence",
+            describe_settlement(&session.genesis, receipt)
+        ));
     }
     session.save_high_water_mark();
     if let Some(path) = &arguments.receipt
@@ -241,19 +273,10 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
-    let precheck = loop {
-        let retry_at = Instant::now() + MIN_READ_INTERVAL;
-        match session.precheck_payment(instruction, key).await {
-            Ok(precheck) => break precheck,
-            Err(error)
-                if deadline.is_some_and(|deadline| Timestamp::now() < deadline.time)
-                    && (error.downcast_ref::<ReadError>())
-                        .is_some_and(|error| !error.is_access_denied()) =>
-            {
-                sleep_until(retry_at).await;
-            }
-            Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
-        }
+    let precheck_payment = async || session.precheck_payment(instruction, key).await;
+    let precheck = match retry_read(deadline, precheck_payment).await {
+        Ok(precheck) => precheck,
+        Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
     };
     // The reference precedes the UETR, as in a file, or each of two versions could obtain one reservation.
     let reserve_ids = async {

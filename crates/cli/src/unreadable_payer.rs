@@ -81,6 +81,8 @@ impl Session {
 
     /// Corrects the member and the `key` of `payer` if they are only assumed, and the nodes deny them.
     /// Payment details name the member, which may be another than that of the credential.
+    ///
+    /// Fails with a [`ReadError`] if the nodes neither confirm nor deny them within the timeout.
     pub async fn correct_member(&self, payer: &mut Account, key: &mut SigningKey) -> Result<()> {
         let grant = self.get_reader().get_group().get_grant();
         let is_assumed = grant.is_some_and(|grant| !grant.has_scope(Scope::ReadOwn));
@@ -89,18 +91,17 @@ impl Session {
         };
         let proof = self.sign_id_proof(payer.id, *member, generate_unused_id(), key)?;
         let lookup = (self.get_reader()).get_settlement_as_payer(proof.get_claim(), None, &proof);
-        let timeout = MAX_EPOCH_WAIT.min(self.get_timeout() / 4);
-        if let Ok(Err(error)) = tokio::time::timeout(timeout, lookup).await
-            && error.is_access_denied()
-        {
-            let keys = self.keys.load_candidate_keys(payer.id)?;
-            let members = ValidatorIndex::iter_below(self.genesis.validators.len());
-            let candidates = Vec::from_iter(
-                members.flat_map(|member| keys.iter().map(move |key| (member, key))),
-            );
-            if let Some(confirmed) = self.find_confirmed_signer(payer.id, &candidates).await? {
-                (*member, *key) = (confirmed.0, confirmed.1.clone());
-            }
+        match lookup.await {
+            Ok(_) => return Ok(()),
+            Err(error) if error.is_access_denied() => {}
+            Err(error) => return Err(error.into()),
+        }
+        let keys = self.keys.load_candidate_keys(payer.id)?;
+        let members = ValidatorIndex::iter_below(self.genesis.validators.len());
+        let candidates =
+            Vec::from_iter(members.flat_map(|member| keys.iter().map(move |key| (member, key))));
+        if let Some(confirmed) = self.find_confirmed_signer(payer.id, &candidates).await? {
+            (*member, *key) = (confirmed.0, confirmed.1.clone());
         }
         Ok(())
     }

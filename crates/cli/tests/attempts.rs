@@ -382,3 +382,56 @@ fn row_with_one_cancelled_id_of_two_is_withheld() {
     send_payment(&devnet, &format!("--uetr {UETR}")).assert_exit(0);
     assert_eq!(devnet.read_balance("bob"), "1000100.00");
 }
+
+#[test]
+fn settled_sequence_with_other_details_is_unknown() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    send_payment(&devnet, "--sequence 1 --remittance May").assert_exit(0);
+    for options in ["--remittance May --debtor-name Alice", "", PAST_DEADLINE] {
+        (send_payment(&devnet, &format!("--sequence 1 {options}")).assert_exit(4))
+            .assert_contains("which may be this one");
+    }
+    (send_payment(&devnet, "--sequence 1 --remittance June").assert_exit(3))
+        .assert_contains("sequence_used");
+    // An equal transfer that the ledger has rejected moved no money.
+    let overdraft = "pay --from alice --to bob --amount 99999999 --sequence 2";
+    devnet.run_command(overdraft).assert_exit(3);
+    (devnet.run_command(&format!("{overdraft} --debtor-name Alice")))
+        .assert_exit(3)
+        .assert_contains("sequence_used");
+    assert_eq!(devnet.read_balance("bob"), "1000100.00");
+}
+
+#[test]
+fn timeout_does_not_confirm_the_payers_member() {
+    const TIMEOUT_S: u64 = 8;
+    let devnet = start_with_gateway(2, "--scope submit --member member-1");
+    let signal_validators =
+        |signal| (0..2).for_each(|index| devnet.signal_validator(index, signal));
+    signal_validators(Signal::STOP);
+    let deadline = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(70);
+    let options = format!("--debtor-name Alice --timeout {TIMEOUT_S} --deadline {deadline}");
+    let mut processes = [
+        format!("{PAYMENT} --reference A --deadline {deadline}"),
+        format!("{PAYMENT} --sequence 1 {options}"),
+        // This credential reads the payer's account instead.
+        format!("pay --from alice --to bob --amount 100 --sequence 2 {options}"),
+    ]
+    .map(|arguments| Process::spawn_command(devnet.get_directory(), &arguments));
+    // This command has no deadline, and outlasts the first reads of the others.
+    let options = format!(
+        "--sequence 3 --debtor-name Alice --timeout {}",
+        TIMEOUT_S + 4
+    );
+    let output = send_payment(&devnet, &options);
+    signal_validators(Signal::CONT);
+    for process in &mut processes {
+        assert!(
+            process.wait_for_exit().success(),
+            "{}",
+            process.read_output()
+        );
+    }
+    assert_eq!(output.assert_exit(1).parse_json()["status"], "not_sent");
+    assert_eq!(devnet.read_balance("bob"), "1000300.00");
+}

@@ -229,6 +229,21 @@ def _is_version(submitted: Transaction, use: _ClaimUse) -> bool:
     return isinstance(use, Settlement) and may_be_version(submitted, use.receipt)
 
 
+def _check_sequence_conflict(submitted: Transaction, receipt: SettlementReceipt) -> None:
+    """Raise `OutcomeUnknownError` if `receipt` may be that of `submitted` with other details.
+
+    Two different, non-empty remittances identify two payments.
+    """
+    own, other = submitted.remittance, receipt.transaction.remittance
+    is_payment = isinstance(submitted.body.operation, Pay)
+    if is_payment and may_be_version(submitted, receipt) and (not own or not other or own == other):
+        raise OutcomeUnknownError(
+            f"an equal transfer with sequence {submitted.body.sequence} has settled at height "
+            f"{receipt.proof.header.height}, and may be this one; "
+            "if it is another payment, send this one under a new sequence"
+        )
+
+
 def _is_undecided_id(submitted: Transaction, use: _ClaimUse) -> bool:
     return isinstance(use, Settlement) and is_cancellation_of(
         use.receipt.transaction, submitted, UNDECIDED_ID_KIND
@@ -464,6 +479,8 @@ class Client:
         if isinstance(use, IdUsedError) or _is_cancellation(submitted, use):
             self._check_no_version_settled(key, submitted, None)
             return use
+        if use.outcome is Outcome.SEQUENCE_USED:
+            _check_sequence_conflict(submitted, use.receipt)
         if use.outcome is Outcome.ID_USED:
             use = self._settle_added_ids(key, submitted, use.receipt)
         is_earlier_outcome = use.is_repeated or use.outcome is Outcome.ID_USED

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use vatrena_client::ReadError;
 use vatrena_types::{
     Account, AccountId, Claim, CurrencyCode, NameError, Operation, PaymentDetails, PaymentId,
     Reference, Role, RoutingId, Uetr, ValidatorIndex,
@@ -13,7 +12,7 @@ use crate::session::{
     BusinessDateArguments, Instruction, Session, check_amount_syntax, check_settlement_account,
     parse_amount_argument,
 };
-use crate::transact::{TransactionArguments, send_instruction};
+use crate::transact::{TransactionArguments, is_transient_error, retry_read, send_instruction};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -161,28 +160,30 @@ impl DetailArguments {
     }
 }
 
+/// Prints `status` and `cause` for a command that ends before it signs the payment.
+fn print_unsent_status(arguments: &TransactionArguments, status: &str, cause: &str) {
+    let sequence = arguments.sequence;
+    warn_on_error(if arguments.json {
+        print_line(
+            json!({ "status": status, "error": cause, "height": null, "sequence": sequence }),
+        )
+    } else {
+        print_line(format_args!("{status}: {cause}\nthis command sent nothing"))
+    });
+}
+
 pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
     let has_ids = arguments.details.reference.is_some() || arguments.details.uetr.is_some();
     arguments.transaction.check_deadline(has_ids)?;
     let mut session = Session::open_config(&arguments.transaction.connection)?;
     session.business_date = arguments.date.business_date;
-    let (mut account, mut key) = match session.load_payer(arguments.from, arguments.currency).await
-    {
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(|error: &ReadError| !error.is_access_denied()) =>
-        {
+    let deadline = arguments.transaction.deadline;
+    let load_payer = async || session.load_payer(arguments.from, arguments.currency).await;
+    let (mut account, mut key) = match retry_read(deadline, load_payer).await {
+        Err(error) if is_transient_error(&error) => {
             // Nothing was sent now, but an earlier attempt with this sequence or id may have been.
             let cause = format!("cannot read account {}: {error}", arguments.from);
-            let sequence = arguments.transaction.sequence;
-            warn_on_error(if arguments.transaction.json {
-                print_line(
-                    json!({ "status": "unknown", "error": cause, "height": null, "sequence": sequence }),
-                )
-            } else {
-                print_line(format_args!("unknown: {cause}\nthis command sent nothing"))
-            });
+            print_unsent_status(&arguments.transaction, "unknown", &cause);
             return Ok(Exit::Unknown);
         }
         result => result?,
@@ -196,16 +197,22 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
         );
     }
     if arguments.details.creditor_agent.is_none() {
-        arguments.details.creditor_agent = session.find_settling_agent(arguments.to).await?;
+        let find_agent = async || session.find_settling_agent(arguments.to).await;
+        arguments.details.creditor_agent = retry_read(deadline, find_agent).await?;
     }
-    check_payee(
-        &session,
-        arguments.to,
-        arguments.details.creditor_agent.is_some(),
-    )
-    .await?;
+    let has_agent = arguments.details.creditor_agent.is_some();
+    let check_holder = async || check_payee(&session, arguments.to, has_agent).await;
+    retry_read(deadline, check_holder).await?;
     if arguments.details != DetailArguments::default() {
-        session.correct_member(&mut account, &mut key).await?;
+        let correct_member = async || session.correct_member(&mut account, &mut key).await;
+        match retry_read(deadline, correct_member).await {
+            Err(error) if is_transient_error(&error) => {
+                let cause = format!("cannot confirm the member of {}: {error}", arguments.from);
+                print_unsent_status(&arguments.transaction, "not_sent", &cause);
+                return Ok(Exit::Error);
+            }
+            result => result?,
+        }
     }
     let details = arguments.details.create_details(&session, &account).await?;
     let instruction = Instruction {
