@@ -179,3 +179,17 @@ def test_scopes_and_revocation(network: Path, run_command: Callable[[str], None]
         deadline_s = time.monotonic() + _REVOCATION_TIMEOUT_S
         with pytest.raises(AccessDeniedError, match="has revoked"):
             list(itertools.takewhile(lambda _: time.monotonic() < deadline_s, stream))
+
+
+def test_cancellation_of_a_settled_revocation_waits_for_the_delay(
+    network: Path, run_command: Callable[[str], None]
+) -> None:
+    run_command("credential issue canceller --member member-2 --scope submit")
+    key = SecretKey.load_file(network / "keys/member-2.key")
+    with Client(network / "genesis.toml", credential=network / "canceller.pem") as client:
+        revocation = client.sign_operation(key, "member-2", 2, RevokeCredential(2))
+        assert client.submit_transactions([revocation])[0].is_settled
+        started_at_s = time.monotonic()
+        assert client.cancel_transaction(key, revocation).is_settled
+        elapsed_ms = (time.monotonic() - started_at_s) * 1000
+        assert elapsed_ms >= client.genesis.parameters.compute_revocation_delay_ms()

@@ -963,7 +963,9 @@ class Client:
             use = _create_settlement(transaction, self._submit_cancellation(key, transaction))
         except IdUsedError as error:
             use = error
-        return self._decide_ids(key, transaction, use)
+        settlement = self._decide_ids(key, transaction, use)
+        self._wait_for_revocations([settlement])
+        return settlement
 
     def _submit_cancellation(
         self, key: SigningKey, transaction: Transaction, remittance: bytes = CANCELLATION_REMITTANCE
