@@ -4,12 +4,12 @@ mod harness;
 
 use std::time::{Duration, Instant};
 
-use harness::{Devnet, clock::DAY_S, cluster::Cluster};
-use vatrena_client::{
-    ClientGroup, ClientOptions, Credential, ReadError, SubmitError, get_revocation_delay,
-};
+use harness::{Devnet, clock::DAY_S, cluster::Cluster, wait_until};
+use vatrena_client::proto::{SubmitRequest, submit_response::Event};
+use vatrena_client::transport::Endpoint;
+use vatrena_client::{ClientGroup, ClientOptions, Credential, ReadError, get_revocation_delay};
 use vatrena_node::config::read_genesis;
-use vatrena_types::{Claim, PaymentId, ValidatorIndex};
+use vatrena_types::{Claim, Outcome, PaymentId, ValidatorIndex};
 
 #[test]
 fn a_submitter_learns_only_that_another_payer_has_used_its_reference() {
@@ -148,10 +148,30 @@ fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
         "expected a denial, got {lookup:?}"
     );
     // A submission gets no receipt either, and the settled credit is not rejected as `id_used`.
-    let mut submission = client.submit(credit);
-    let result = runtime.block_on(submission.wait_for_settlement());
-    assert!(
-        matches!(result, Err(SubmitError::AccessDenied(_))),
-        "{result:?}"
+    let node = &client.get_group().get_genesis().validators[0];
+    let mut endpoint = Endpoint::new(node.get_transport_key(), &node.api_address);
+    endpoint.set_credential(Credential::parse_pem(&devnet.read_file("payee.pem")).unwrap());
+    let request = SubmitRequest {
+        tag: 1,
+        transaction: credit.get_bytes().clone(),
+    };
+    let mut event = None;
+    wait_until("the validator accepts the submission", || {
+        event = runtime.block_on(async {
+            let requests = futures_util::stream::iter([request.clone()]);
+            let mut rpc_client = endpoint.connect().await.ok()?;
+            let mut responses = rpc_client.submit(requests).await.ok()?.into_inner();
+            loop {
+                let response = responses.message().await.ok()??;
+                if response.tag == request.tag {
+                    return response.event;
+                }
+            }
+        });
+        !matches!(event, None | Some(Event::Refusal(_)))
+    });
+    assert_eq!(
+        event,
+        Some(Event::NonFinalOutcome(Outcome::DateOutOfRange as u32))
     );
 }
