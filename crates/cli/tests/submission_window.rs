@@ -61,5 +61,6 @@ fn reservations_in_flight_at_most_double_with_each_block() {
             .count();
         transaction_counts.insert(block["height"].as_u64().unwrap(), count);
     }
-    assert_window_growth(&transaction_counts, 2 * ROW_COUNT);
+    // The file also reserves its salt.
+    assert_window_growth(&transaction_counts, 2 * ROW_COUNT + 1);
 }

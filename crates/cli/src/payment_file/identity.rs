@@ -30,6 +30,8 @@ use crate::session::{Instruction, Resolution, Session};
 const DIGEST_DIGITS: usize = 32;
 /// The prefix of the reference that is derived for a row without ids.
 const ROW_KIND: &str = "row";
+/// The prefix of the reference that is derived from a batch id.
+pub const BATCH_KIND: &str = "batch";
 
 pub enum Scheme<'a> {
     /// pacs.008: the `UETR` and the `TxId`.
@@ -198,7 +200,7 @@ impl<'a> Scheme<'a> {
     }
 }
 
-fn iter_payments(entries: &mut [Entry]) -> impl Iterator<Item = &mut Payment> {
+pub fn iter_payments(entries: &mut [Entry]) -> impl Iterator<Item = &mut Payment> {
     entries.iter_mut().flat_map(|entry| &mut entry.payment)
 }
 
@@ -253,7 +255,7 @@ pub fn is_row_reference(reference: &Reference) -> bool {
 }
 
 fn derive_batch_reference(batch_id: &str) -> Reference {
-    derive_reference("batch", batch_id.as_bytes())
+    derive_reference(BATCH_KIND, batch_id.as_bytes())
 }
 
 pub fn derive_reference(kind: &str, content: &[u8]) -> Reference {

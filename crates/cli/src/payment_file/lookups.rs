@@ -439,6 +439,7 @@ fn classify_transfer(
         has_derived_payer: false,
         has_derived_payee: false,
         accepts_any_title: false,
+        unsalted_source: None,
         original_id: None,
         is_deferred: false,
     };

@@ -18,6 +18,7 @@ mod rejections;
 mod report;
 mod scopes;
 mod send;
+mod source_salts;
 mod transfer_markers;
 mod upgrade;
 mod uuid_references;
@@ -68,6 +69,7 @@ pub async fn pay_rows(
     let problems = plan.check_all_rows_valid().err().filter(|_| is_csv);
     let is_identifiable = (plan.entries.iter())
         .all(|entry| entry.payment.is_some() && !matches!(entry.status, Status::Duplicate(..)));
+    let mut salts = None;
     let mut identify_rows = async || {
         let scheme = Scheme::select(&plan.entries, file, batch_id)?;
         if let Scheme::Batch(batch_id) = scheme {
@@ -75,6 +77,9 @@ pub async fn pay_rows(
         }
         let reservation = scheme.assign_identities(&mut plan.entries, batch_id, file);
         check_business_dates(session, &mut plan.entries, is_csv)?;
+        if is_csv {
+            salts = source_salts::SourceSalts::load_salts(session, &mut plan.entries).await?;
+        }
         first_outcomes::find_by_sequence(session, &mut plan).await?;
         anyhow::Ok((scheme, reservation))
     };
@@ -126,6 +131,9 @@ pub async fn pay_rows(
     if let Some(reservation) = reservation {
         let sends_nothing = is_dry_run || !plan.entries.iter().any(Entry::is_unsent);
         may_have_outcomes = (reservation.reserve_batch_id(session, &plan, sends_nothing)).await?;
+    }
+    if let Some(mut salts) = salts.filter(|_| !is_dry_run) {
+        salts.reserve_salts(session, &mut plan).await?;
     }
     if may_have_outcomes {
         first_outcomes::find_in_log(session, &mut plan.entries).await?;

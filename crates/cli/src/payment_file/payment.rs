@@ -160,6 +160,8 @@ pub struct Payment {
     pub has_derived_payee: bool,
     /// Whether a payment with this one's source, but with another title or none, is from the same file.
     pub accepts_any_title: bool,
+    /// The source that a version before 0.5.0 signed, if the one in `details` is salted.
+    pub unsalted_source: Option<std::sync::Arc<str>>,
     /// The id of another row of the file, for which this withheld row reserves its `InstrId`.
     pub original_id: Option<Box<PaymentId>>,
     /// Whether it reserves its UETRs, and is sent, after the rows that are not deferred.
@@ -269,7 +271,7 @@ impl Payment {
         });
         // Whether `other` has the source of this payment, except that it lacks the part with `prefix`.
         let extends_source = |prefix, strip_part: fn(&str) -> &str| {
-            get_attribute(&self.details, SOURCE_ATTRIBUTE).is_some_and(|own| {
+            self.iter_sources().any(|own| {
                 let other = other.and_then(|other| get_attribute(other, SOURCE_ATTRIBUTE));
                 own.contains::<&str>(prefix) && Some(strip_part(own)) == other
             })
@@ -327,6 +329,12 @@ impl Payment {
         )
     }
 
+    /// Iterates over the sources with which a run of this payment's file may have signed it.
+    fn iter_sources(&self) -> impl Iterator<Item = &str> {
+        (get_attribute(&self.details, SOURCE_ATTRIBUTE).into_iter())
+            .chain(self.unsalted_source.as_deref())
+    }
+
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
     /// this very payment. A UETR is unique by itself. Any other id may be a counter that starts again in
     /// each file, so it needs the same source, or an `EndToEndId` and the same settlement date.
@@ -335,8 +343,12 @@ impl Payment {
         let [own_source, other_source] =
             [own, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
         let has_same_source = own_source == other_source
-            || self.accepts_any_title
-                && own_source.map(strip_title) == other_source.map(strip_title);
+            || self
+                .iter_sources()
+                .any(|source| match self.accepts_any_title {
+                    true => other_source.map(strip_title) == Some(strip_title(source)),
+                    false => other_source == Some(source),
+                });
         let [own_date, other_date] =
             [own, other].map(|details| get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE));
         let is_identified = match (own.uetr.zip(other.uetr), own_date.zip(other_date)) {

@@ -38,7 +38,6 @@ fn compute_unsalted_parts() -> [String; 3] {
 }
 
 #[test]
-#[should_panic(expected = "the credit has the unsalted digest")]
 fn the_source_of_a_credit_confirms_no_guess_of_its_file() {
     for options in ["", "--batch-id payroll"] {
         let mut network = Network::start();
