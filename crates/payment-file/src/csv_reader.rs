@@ -17,10 +17,7 @@ use crate::csv_ids::{check_id_notation, check_sequence_digits};
 use crate::csv_title::Title;
 use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
-use crate::row::{
-    Row, RowList, Transfer, normalize_text, parse_account, parse_currency, parse_reference,
-    parse_uetr,
-};
+use crate::row::{Row, RowList, Transfer, normalize_text, parse_account, parse_currency};
 use crate::{PaymentFile, ReadOptions};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -459,16 +456,13 @@ impl<'a> Layout<'a> {
                 }
                 Column::PaymentId => {
                     // A refused id is kept, for the lookup of an earlier outcome.
-                    let result = parse_reference("payment id", text);
-                    details.reference = refusals.check_result(InvalidFormat, result);
+                    details.reference = refusals.check_reference("payment id", text);
                     if let Some(id) = &details.reference {
                         refusals.check_result(InvalidFormat, check_id_notation(id.as_str()));
                     }
                 }
                 Column::Uetr if text.is_empty() && self.columns.contains(&Column::PaymentId) => {}
-                Column::Uetr => {
-                    details.uetr = refusals.check_result(InvalidFormat, parse_uetr(text))
-                }
+                Column::Uetr => details.uetr = refusals.check_uetr(text),
                 _ if text.is_empty() => {}
                 Column::Currency => {
                     currencies

@@ -6,7 +6,7 @@ use vatrena_types::{AccountId, CurrencyCode, NameError, PaymentDetails, Referenc
 
 use crate::agents::Agents;
 use crate::amount::Decimal;
-use crate::problems::{Refusal, quote_cell};
+use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 /// Bounds what short markup can expand to. See [`Row::estimate_memory_bytes`].
@@ -131,18 +131,32 @@ pub(crate) fn parse_currency(text: &str) -> Result<CurrencyCode, String> {
         .map_err(|_| format!("currency {} is not an ISO 4217 code", quote_cell(text)))
 }
 
-pub(crate) fn parse_uetr(text: &str) -> Result<Uetr, String> {
+fn parse_uetr(text: &str) -> Result<Uetr, String> {
     Uetr::parse_input(text)
         .map_err(|_| format!("UETR {} is not a UUID of version 4", quote_cell(text)))
 }
 
-pub(crate) fn parse_reference(name: &str, text: &str) -> Result<Reference, String> {
+fn parse_reference(name: &str, text: &str) -> Result<Reference, String> {
     Reference::parse_input(text).map_err(|_| {
         let (text, max_bytes) = (quote_cell(text), Reference::MAX_BYTES);
         format!(
             "{name} {text} is not 1 to {max_bytes} bytes without control or invisible characters"
         )
     })
+}
+
+impl Refusals {
+    /// Records the error of an invalid UETR. Returns it if version 0.2.0 accepted it, for the lookup of an outcome.
+    pub fn check_uetr(&mut self, text: &str) -> Option<Uetr> {
+        (self.check_result(ReasonCode::InvalidFormat, parse_uetr(text)))
+            .or_else(|| text.parse().ok())
+    }
+
+    /// Like [`Self::check_uetr`], for the reference in the field `name`.
+    pub fn check_reference(&mut self, name: &str, text: &str) -> Option<Reference> {
+        (self.check_result(ReasonCode::InvalidFormat, parse_reference(name, text)))
+            .or_else(|| normalize_text(text).parse().ok())
+    }
 }
 
 /// Applies NFC, so that a file re-saved on another platform describes the same payments.

@@ -7,14 +7,14 @@ use vatrena_client::ReadError;
 use vatrena_payment_file::{Message, Transfer, TransferIds};
 use vatrena_types::{
     Claim, Day, Genesis, Operation, Outcome, PaymentDetails, PaymentId, RoutingId,
-    SettlementReceipt,
+    SettlementReceipt, Transaction,
 };
 
 use super::payment::{
     Duplication, Entry, FirstOutcome, Payment, Status, UnresolvedTransfer, is_undated_message,
 };
 use super::plan::MAX_READS_IN_FLIGHT;
-use crate::added_ids::AddedIds;
+use crate::added_ids::{AddedIds, parse_original_id};
 use crate::output::print_diagnostic;
 use crate::session::{Instruction, Session};
 use crate::uuid_aliases::OwnIds;
@@ -178,7 +178,7 @@ pub async fn look_up_payment(
                     && (instruction.describe_partial_cancellation(&used.receipt.transaction))
                         .is_some() =>
             {
-                partial_cancellation = Some((status, used.receipt.proof.header.height));
+                partial_cancellation = Some((status, used.receipt));
             }
             // It names another id of the row, whose use may be the row's own outcome.
             status
@@ -200,13 +200,14 @@ pub async fn look_up_payment(
     if let Some(status) = version.or(reservation) {
         return Ok(Some(status));
     }
-    if let Some((status, height)) = partial_cancellation {
+    if let Some((status, receipt)) = partial_cancellation {
         if used_id_count < instruction.iter_ids().count() {
             return Ok(Some(status));
         }
         rejection = rejection.or(Some(Status::Final {
             outcome: Outcome::Expired,
-            height,
+            height: receipt.proof.header.height,
+            transaction_id: receipt.transaction.get_id(),
             is_repeated: true,
             added_ids: None,
         }));
@@ -371,7 +372,7 @@ pub async fn find_at_other_members(
     let genesis = &session.genesis;
     let members = Vec::from_iter(session.iter_settlement_signers().map(|(member, _)| member));
     let look_up_entry = async |entry: &mut Entry| {
-        let (Some(payment), Status::NotSent | Status::Refused(_)) = (&entry.payment, &entry.status)
+        let Some(payment) = (entry.payment.as_ref()).filter(|_| entry.is_unsent_or_refused())
         else {
             return Ok(());
         };
@@ -484,31 +485,108 @@ fn classify_transfer(
     Some((status, payment))
 }
 
-/// Finds the transactions that version 0.2.0 paid under a reference that this version does not give them.
+/// Returns the payment that version 0.2.0 settled under one of `ids` other than the reference of `details`,
+/// with the name of that id.
+async fn find_substitute_use(
+    session: &Session,
+    details: &PaymentDetails,
+    ids: &TransferIds,
+) -> Result<Option<(&'static str, SettlementReceipt)>, ReadError> {
+    for (id_name, reference) in ids.iter_legacy_references() {
+        if details.reference.as_ref() != Some(&reference)
+            && let Some(used) = find_use(session, details, PaymentId::Reference(reference)).await?
+            && let Some(other) = used.receipt.transaction.get_details()
+            && used.receipt.proof.outcome == Outcome::Settled
+            && is_undated_message(other)
+            && (id_name == "TxId"
+                || other.uetr.is_none() && other.end_to_end_id == ids.get_legacy_end_to_end_id())
+        {
+            return Ok(Some((id_name, used.receipt)));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the status of `payment` if it has settled under one of its own ids, or if an earlier run has withheld
+/// it for `substitute`, which may then be the payment of another row.
+async fn find_recorded_status(
+    session: &Session,
+    payment: &Payment,
+    substitute: &Transaction,
+) -> Result<Option<Status>, ReadError> {
+    let member = payment.details.member;
+    for id in payment.details.iter_ids() {
+        if let Some(used) = find_use(session, &payment.details, id).await?
+            && let status = classify_use(&session.genesis, payment, &used)
+            && status.may_be_paid()
+            && (status.is_final()
+                || parse_original_id(&used.receipt.transaction)
+                    .is_some_and(|id| substitute.has_claim(&Claim::Payment { member, id })))
+        {
+            return Ok(Some(status));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns why a row without valid accounts or amount may be a payment of version 0.2.0.
+async fn find_substitute_cause(
+    session: &Session,
+    unresolved: &UnresolvedTransfer,
+    ids: &TransferIds,
+) -> Result<Option<String>, ReadError> {
+    let mut details = unresolved.transfer.details.clone().unwrap_or_default();
+    let mut denial_cause = None;
+    for &member in &unresolved.members {
+        details.member = member;
+        match find_substitute_use(session, &details, ids).await {
+            Ok(None) => {}
+            Ok(Some((id_name, receipt))) => {
+                return Ok(Some(format!(
+                    "a payment of version 0.2.0 has its {id_name}, and may be this one: {}",
+                    FirstOutcome::from_receipt(&receipt).describe_outcome(&session.genesis)
+                )));
+            }
+            Err(error) if error.is_access_denied() => {
+                denial_cause = Some(format!(
+                    "the credential cannot read whether {} has paid it; ask the debtor's bank",
+                    session.genesis.validators[member].name
+                ));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(denial_cause)
+}
+
+/// Finds the transactions that version 0.2.0 paid under a reference that this version does not give them. That
+/// version also paid rows that are invalid today, or that repeat an `InstrId`.
 pub async fn find_by_substitute_id(
     session: &Session,
     entries: &mut [Entry],
     messages: &[Message],
 ) -> Result<(), ReadError> {
     let look_up_entry = async |(entry, ids): (&mut Entry, &TransferIds)| {
-        let (Some(payment), Status::NotSent | Status::Refused(_)) = (&entry.payment, &entry.status)
-        else {
-            return Ok(());
-        };
-        let own = &payment.details;
-        for (id_name, reference) in ids.iter_legacy_references() {
-            if own.reference.as_ref() != Some(&reference)
-                && let Some(used) = find_use(session, own, PaymentId::Reference(reference)).await?
-                && let first = FirstOutcome::from_receipt(&used.receipt)
-                && let Some(other) = first.transaction.get_details()
-                && first.outcome == Outcome::Settled
-                && is_undated_message(other)
-                && (id_name == "TxId"
-                    || other.uetr.is_none()
-                        && other.end_to_end_id == ids.get_legacy_end_to_end_id())
-            {
-                entry.status = payment.classify_substitute(&session.genesis, &first, id_name);
-                break;
+        if let Some(payment) = &entry.payment {
+            let Some((id_name, receipt)) =
+                find_substitute_use(session, &payment.details, ids).await?
+            else {
+                return Ok(());
+            };
+            let first = FirstOutcome::from_receipt(&receipt);
+            let status = (find_recorded_status(session, payment, first.transaction).await?)
+                .unwrap_or_else(|| payment.classify_substitute(&session.genesis, &first, id_name));
+            if entry.is_unsent_or_refused() || status.is_final() {
+                entry.status = status;
+            }
+        } else if let Some(unresolved) = &entry.unresolved_transfer
+            && entry.is_unsent_or_refused()
+            && let Some(cause) = find_substitute_cause(session, unresolved, ids).await?
+        {
+            // The row may have an outcome under its own ids.
+            find_by_id(session, std::iter::once(&mut *entry)).await?;
+            if !entry.status.may_be_paid() {
+                entry.withhold_row(cause);
             }
         }
         Ok(())

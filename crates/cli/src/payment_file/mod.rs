@@ -18,6 +18,7 @@ mod rejections;
 mod report;
 mod scopes;
 mod send;
+mod shared_receipts;
 mod source_salts;
 mod transfer_markers;
 mod upgrade;
@@ -118,9 +119,10 @@ pub async fn pay_rows(
     if !session.genesis.has_only_checked_ids() && !is_unpaid_before_upgrade {
         lookups::find_by_substitute_id(session, &mut plan.entries, &file.messages).await?;
     }
-    let was_duplicate = Vec::from_iter(
-        (plan.entries.iter()).map(|entry| matches!(entry.status, Status::Duplicate(..))),
-    );
+    let was_duplicate =
+        Vec::from_iter((plan.entries.iter()).map(|entry| {
+            matches!(entry.status, Status::Duplicate(..)) && entry.status.may_be_paid()
+        }));
     // Version 0.2.0 paid a file with the column `reference` under its sequences, if it had any.
     let may_lack_sequences = file.has_reference_column && !session.genesis.has_only_checked_ids();
     if session.may_have_legacy_payments() || may_lack_sequences {
@@ -216,6 +218,7 @@ async fn confirm_statuses(
 ) {
     lookups::withhold_rejections(session, &mut plan.entries).await;
     rejections::withhold_unproven_rejections(session, &mut plan.entries, messages).await;
+    shared_receipts::withhold_shared_receipts(&mut plan.entries);
     if !is_dry_run {
         if !session.genesis.parameters.id_retention_days.is_unlimited() {
             transfer_markers::mark_paid_rows(session, plan, messages).await;

@@ -7,11 +7,12 @@ use vatrena_payment_file::{
     Transfer,
 };
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Genesis, Height, Operation, Outcome, PaymentDetails, PaymentId,
-    SettlementReceipt, Transaction, ValidatorIndex, encode,
+    AccountId, Claim, CurrencyCode, Digest, Genesis, Height, Operation, Outcome, PaymentDetails,
+    PaymentId, SettlementReceipt, Transaction, ValidatorIndex, encode,
 };
 
 use super::identity::derive_reference;
+use super::instruction_ids::is_refused;
 use crate::added_ids::{AddedIds, parse_original_id};
 use crate::describe::{describe_claims, describe_outcome, describe_transaction};
 use crate::output::format_timestamp;
@@ -50,6 +51,12 @@ impl Entry {
         self.status == Status::NotSent
     }
 
+    /// Returns whether the row would be sent or rejected without a receipt of its own. An earlier run may have
+    /// paid it in either case, since the checks of a row and of its ids depend on the version and on the date.
+    pub fn is_unsent_or_refused(&self) -> bool {
+        self.is_unsent() || is_refused(self)
+    }
+
     /// Keeps the row from being sent, and from being reported as rejected, since it may have been paid.
     pub fn withhold_row(&mut self, mut description: String) {
         if let Some(reason) = self.status.get_reason() {
@@ -83,6 +90,8 @@ pub enum Status {
     Final {
         outcome: Outcome,
         height: Height,
+        /// The transaction of the receipt.
+        transaction_id: Digest,
         /// Whether another run obtained the outcome.
         is_repeated: bool,
         /// The ids that it lacked when it settled, if there are any.
@@ -245,6 +254,7 @@ impl Payment {
             return Status::Final {
                 outcome: Outcome::Expired,
                 height: first.height,
+                transaction_id: first.transaction.get_id(),
                 is_repeated: true,
                 added_ids: None,
             };
@@ -259,6 +269,7 @@ impl Payment {
             return Status::Final {
                 outcome: first.outcome,
                 height: first.height,
+                transaction_id: first.transaction.get_id(),
                 is_repeated: true,
                 added_ids: added_ids.filter(is_reserving).map(Box::new),
             };

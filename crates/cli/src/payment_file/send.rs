@@ -260,6 +260,7 @@ async fn send_payment(
         Resolution::Executed(receipt) => Ok(Status::Final {
             outcome: receipt.proof.outcome,
             height: receipt.proof.header.height,
+            transaction_id: receipt.transaction.get_id(),
             is_repeated: false,
             added_ids: None,
         }),

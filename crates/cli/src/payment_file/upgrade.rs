@@ -14,8 +14,8 @@ use vatrena_types::{AccountId, Digest, Operation, Transaction, encode};
 
 use super::RunOptions;
 use super::identity::submit_reservation;
-use super::payment::{Entry, Status};
-use super::plan::{MAX_READS_IN_FLIGHT, Plan};
+use super::payment::Entry;
+use super::plan::{MAX_READS_IN_FLIGHT, Payer, Plan};
 use crate::client_state::derive_first_sequence;
 use crate::session::{Instruction, Session};
 
@@ -56,7 +56,18 @@ fn get_unresolved_payer(entry: &Entry) -> Option<AccountId> {
         (_, Some(unresolved)) => unresolved.transfer.payer,
         _ => None,
     };
-    payer.filter(|_| matches!(entry.status, Status::NotSent | Status::Refused(_)))
+    payer.filter(|_| entry.is_unsent_or_refused())
+}
+
+/// Returns whether a refused row states a payer that is invalid today or unreadable, and so has unknown sequences.
+fn has_unchecked_payer(entry: &Entry, payers: &HashMap<AccountId, Payer>) -> bool {
+    let unresolved = (entry.unresolved_transfer.as_ref()).filter(|_| entry.is_unsent_or_refused());
+    unresolved.is_some_and(|unresolved| {
+        let [lacks_payer, _] = unresolved.lacks_accounts;
+        !lacks_payer
+            && !unresolved.members.is_empty()
+            && (unresolved.transfer.payer).is_none_or(|payer| !payers.contains_key(&payer))
+    })
 }
 
 /// Returns whether `payer` has used a sequence under `name`, or any without one, other than by a reservation.
@@ -118,6 +129,13 @@ pub async fn withhold_rows(
         .iter_mut()
         .zip(iter_names(messages, options.batch_id))
     {
+        if !options.is_unpaid_before_upgrade && has_unchecked_payer(entry, &plan.payers) {
+            entry.withhold_row(
+                "its payer cannot be read, and version 0.1.0 may have paid this row without recording its \
+                 ids; if that account's statement shows that it did not, pass --unpaid-before-upgrade"
+                    .to_owned(),
+            );
+        }
         let Some(payer) = get_unresolved_payer(entry) else {
             continue;
         };

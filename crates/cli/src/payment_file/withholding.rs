@@ -19,7 +19,7 @@ use vatrena_types::{
 use super::RunOptions;
 use super::identity::{convert_reservation, derive_reference, is_row_reference};
 use super::instruction_holders::has_sole_id;
-use super::payment::{Entry, Status};
+use super::payment::Entry;
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use crate::output::create_progress_bar;
 use crate::session::{Instruction, Resolution, Session, Validity};
@@ -339,7 +339,7 @@ pub fn withhold_forgettable_rows(session: &Session, entries: &mut [Entry], messa
         )
     });
     for (entry, creation_day) in entries.iter_mut().zip(creation_days) {
-        let is_unresolved = matches!(entry.status, Status::NotSent | Status::Refused(_));
+        let is_unresolved = entry.is_unsent_or_refused();
         let Some(details) = entry.get_details_mut().filter(|_| is_unresolved) else {
             continue;
         };

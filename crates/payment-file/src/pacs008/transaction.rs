@@ -15,7 +15,6 @@ use crate::problems::ReasonCode::{
 use crate::problems::{ReasonCode, Refusals, quote_cell};
 use crate::row::{
     Row, Transfer, describe_invalid_iban, normalize_text, parse_account, parse_currency,
-    parse_reference, parse_uetr,
 };
 
 /// What senders put in a mandatory identifier that they do not have.
@@ -256,15 +255,9 @@ fn parse_ids(ids: &TransferIds, refusals: &mut Refusals) -> PaymentDetails {
             "nothing identifies the payment: PmtId has no UETR, no TxId and no InstrId",
         );
     }
-    // A refused id is kept as it is, for the lookup of an earlier outcome.
     PaymentDetails {
-        uetr: uetr.and_then(|text| {
-            (refusals.check_result(InvalidFormat, parse_uetr(text))).or_else(|| text.parse().ok())
-        }),
-        reference: reference.and_then(|text| {
-            (refusals.check_result(InvalidFormat, parse_reference("TxId", text)))
-                .or_else(|| text.parse().ok())
-        }),
+        uetr: uetr.and_then(|text| refusals.check_uetr(text)),
+        reference: reference.and_then(|text| refusals.check_reference("TxId", text)),
         end_to_end_id: normalize_text(get_provided(&ids.end_to_end_id).unwrap_or_default()),
         attributes: Vec::from_iter(
             instruction_id.map(|id| (INSTRUCTION_ID_ATTRIBUTE.to_owned(), id.to_owned())),
