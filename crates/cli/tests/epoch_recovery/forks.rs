@@ -87,25 +87,33 @@ fn confirm_log(cluster: &Cluster, name: &str, hash: &str) -> Output {
     ))
 }
 
+fn parse_height(output: &Output) -> u64 {
+    let mut words = output.stdout.split([' ', ',']);
+    words.find_map(|word| word.parse().ok()).unwrap()
+}
+
+#[track_caller]
+fn wait_for_whole_log(cluster: &Cluster, name: &str, height: u64) {
+    cluster.wait_for_report(name, "the whole log", |report| {
+        report.assembled.height >= height
+            && report.missing_heights.is_none()
+            && report.transfer.is_none()
+    });
+}
+
 /// Continues the survivor's chain, which is in `epoch`.
 fn recover_network(cluster: &mut Cluster, epoch: u64, expected_balance: &str) {
     let hash = read_last_hash(cluster, SURVIVOR);
     (confirm_log(cluster, RESTORED[0], &hash).assert_exit(1))
         .assert_contains("nothing was changed");
-    let output = confirm_log(cluster, SURVIVOR, &hash).assert_exit(0);
-    let mut words = output.stdout.split([' ', ',']);
-    let height: u64 = words.find_map(|word| word.parse().ok()).unwrap();
+    let height = parse_height(&confirm_log(cluster, SURVIVOR, &hash).assert_exit(0));
     for name in RESTORED {
         fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
         _ = fs::remove_file(cluster.get_path(name).join("known-changes"));
     }
     cluster.start_validators();
     for name in RESTORED {
-        cluster.wait_for_report(name, "the whole log", |report| {
-            report.assembled.height >= height
-                && report.missing_heights.is_none()
-                && report.transfer.is_none()
-        });
+        wait_for_whole_log(cluster, name, height);
         cluster.stop_node(name, Signal::TERM);
         confirm_log(cluster, name, &hash).assert_exit(0);
     }
@@ -260,6 +268,34 @@ fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() 
     wait_for_voter(&cluster, RESTORED[0], 1);
     assert_eq!(read_balance(&cluster), balance);
     cluster.run_command(PAY).assert_exit(0);
+}
+
+#[test]
+fn half_of_an_even_committee_continues_from_the_agreed_block() {
+    let mut cluster = start_cluster(4);
+    let balance = read_balance(&cluster);
+    let reports = (cluster.list_validators().into_iter())
+        .map(|name| cluster.wait_for_report(&name, "its height", |_| true));
+    let paid_height = reports.map(|report| report.finalized.height).max().unwrap();
+    wait_for_whole_log(&cluster, SURVIVOR, paid_height.0);
+    stop_nodes(&mut cluster);
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    let height = parse_height(&confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0));
+    let wiped = ["validator-0", "validator-1", "validator-3"];
+    for name in wiped {
+        fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
+    }
+    cluster.start_validators();
+    wait_for_whole_log(&cluster, wiped[0], height);
+    cluster.stop_node(wiped[0], Signal::TERM);
+    confirm_log(&cluster, wiped[0], &hash).assert_exit(0);
+    cluster.start_node(wiped[0]);
+    for name in wiped {
+        wait_for_whole_log(&cluster, name, height + 1);
+    }
+    assert_eq!(read_balance(&cluster), balance);
+    cluster.run_command(PAY).assert_exit(0);
+    cluster.assert_passes_audit(SURVIVOR);
 }
 
 #[test]
