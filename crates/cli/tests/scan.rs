@@ -150,6 +150,35 @@ fn missing_archived_segment_is_repaired_in_a_running_node() {
 }
 
 #[test]
+fn loss_of_the_newest_archived_segment_is_reported_only_until_its_repair() {
+    let mut cluster = start_cluster(3, 400);
+    cluster.archive_segments(NODE, "archive");
+    let peers = ["validator-1", "validator-2"];
+    for name in peers {
+        cluster.stop_node(name, Signal::TERM);
+    }
+    fs::remove_file(cluster.list_files("archive").last().unwrap()).unwrap();
+    let is_reported = |report: &StatusReport| !report.unavailable_archives.is_empty();
+    let start = cluster.wait_for_report(NODE, "the loss is reported", is_reported);
+    cluster.wait_for_report(NODE, "three passes have ended", |report| {
+        assert!(is_reported(report), "the report ended before the repair");
+        report.scan.pass_count >= start.scan.pass_count + 3
+    });
+
+    for name in peers {
+        cluster.start_node(name);
+    }
+    wait_for_repair(&cluster, DataKind::Batch, 0);
+    cluster.wait_for_report(NODE, "the archive is available", |report| {
+        !is_reported(report)
+    });
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    cluster.wait_for_report(NODE, "the unmounted archive is reported", is_reported);
+    fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
+    cluster.assert_passes_audit(NODE);
+}
+
+#[test]
 fn damage_in_a_stopped_node_is_reported_until_a_peer_repairs_it() {
     let mut cluster = start_cluster(3, 400);
     for name in cluster.list_validators() {

@@ -12,6 +12,7 @@ use std::time::SystemTime;
 
 use crc_fast::{CrcAlgorithm, Digest};
 
+use crate::archive_loss::is_archived_segment_lost;
 use crate::bad_sector::check_file_readable;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{
@@ -101,7 +102,11 @@ pub fn list_sealed_segments(directory: &Path, keep_count: usize) -> Result<Vec<S
     let mut segments = Vec::new();
     for number in numbers {
         let path = files.get_path(number);
-        let metadata = path.symlink_metadata().with_path("inspect", &path)?;
+        let metadata = match path.symlink_metadata() {
+            // The running node has removed the link to a lost file.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result.with_path("inspect", &path)?,
+        };
         if metadata.is_file() {
             segments.push(SealedSegment {
                 number,
@@ -162,8 +167,8 @@ fn find_archive_error((archive, target): (PathBuf, PathBuf)) -> Option<(PathBuf,
     Some((archive, result.err()?))
 }
 
-/// Probes only the newest segment of each archive of a store. It lists the segments once, so later
-/// calls take no time in proportion to the log.
+/// Probes only the newest segment of each archive of a store. It lists the segments only at first and
+/// after a deletion, so other calls take no time in proportion to the log.
 pub struct ArchiveMonitor {
     directory: PathBuf,
     newest_numbers: BTreeSet<u32>,
@@ -182,25 +187,48 @@ impl ArchiveMonitor {
 
     /// Returns and blocks like [`list_unavailable_archives`].
     pub fn list_failures(&mut self) -> Result<Vec<(PathBuf, io::Error)>> {
+        let targets = self.update_newest_targets()?.into_iter();
+        Ok(targets.filter_map(find_archive_error).collect())
+    }
+
+    /// Returns the numbers of the newest segments of each mounted archive, down to the first that it has not
+    /// lost. Each access to an archive has the timeout of [`crate::set_archive_timeout`].
+    pub fn list_lost_segments(&mut self) -> Result<BTreeSet<u32>> {
+        self.update_newest_targets()?;
+        let reader = RecordReader::new(&self.directory);
+        let is_lost = |number: &u32| is_archived_segment_lost(&reader, *number);
+        let mut lost_numbers = BTreeSet::new();
+        for newest_number in self.newest_numbers.iter().copied().filter(is_lost) {
+            let mut numbers = reader.files.list_numbers()?;
+            numbers.retain(|&number| number <= newest_number);
+            lost_numbers.extend(numbers.into_iter().rev().take_while(is_lost));
+        }
+        Ok(lost_numbers)
+    }
+
+    /// Returns each archive directory with the target of its newest link.
+    fn update_newest_targets(&mut self) -> Result<Vec<(PathBuf, PathBuf)>> {
         let files = RecordReader::new(&self.directory).files;
-        if self.next_number.is_none() {
-            self.newest_numbers.extend(files.list_numbers()?);
-            self.next_number = self.newest_numbers.first().copied();
-        }
         let read_target = |number| read_archive_link(&files.get_path(number), number);
-        let known_links = self.newest_numbers.iter().copied().filter_map(read_target);
-        let mut links = Vec::from_iter(known_links);
-        let get_end = |links: &[(u32, _, _)]| links.last().map(|(number, ..)| number + 1);
-        if let Some(first_number) = get_end(&links).max(self.next_number) {
-            links.extend((first_number..).map_while(read_target));
+        let has_entry = |number: &u32| files.get_path(*number).symlink_metadata().is_ok();
+        let mut numbers = Vec::from_iter(self.newest_numbers.iter().copied());
+        let mut next_number = self.next_number;
+        while let Some((number, ..)) = next_number.and_then(read_target) {
+            numbers.push(number);
+            next_number = Some(number + 1);
         }
-        self.next_number = get_end(&links).max(self.next_number);
-        let newest_links = BTreeMap::from_iter(
-            (links.into_iter()).map(|(number, archive, target)| (archive, (number, target))),
-        );
+        if !(next_number.as_ref().is_some_and(has_entry) && numbers.iter().all(has_entry)) {
+            numbers = files.list_numbers()?;
+            let is_local = |number: &u32| read_target(*number).is_none();
+            next_number = numbers.iter().copied().rev().take_while(is_local).last();
+        }
+        let links = numbers.into_iter().filter_map(read_target);
+        let newest_links =
+            BTreeMap::from_iter(links.map(|(number, archive, target)| (archive, (number, target))));
+        self.next_number = next_number;
         self.newest_numbers = newest_links.values().map(|(number, _)| *number).collect();
         Ok((newest_links.into_iter())
-            .filter_map(|(archive, (_, target))| find_archive_error((archive, target)))
+            .map(|(archive, (_, target))| (archive, target))
             .collect())
     }
 }

@@ -552,6 +552,15 @@ impl BatchReader {
             && records.is_entry_lost(index.get_entry(lane.into(), lane_height))
     }
 
+    /// Returns the segment that the index names for an assembled batch, or `None` in the [`LogGap`].
+    pub fn find_segment(&self, lane: ValidatorIndex, lane_height: u64) -> Result<Option<u32>> {
+        if self.is_in_gap(lane, lane_height) {
+            return Ok(None);
+        }
+        let location = self.shared.index.get_entry(lane.into(), lane_height)?;
+        Ok(Some(location.position.segment))
+    }
+
     /// Returns whether the batch is in the [`LogGap`], so that its absence is no damage.
     pub fn is_in_gap(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
         (self.shared.gap.lock()).contains_batch(lane.into(), lane_height)

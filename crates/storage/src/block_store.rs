@@ -133,6 +133,11 @@ impl BlockStore {
         self.0.store.is_lost(height)
     }
 
+    /// See [`HeightStore::find_segment`].
+    pub fn find_segment(&self, height: Height) -> Result<Option<u32>> {
+        self.0.store.find_segment(height)
+    }
+
     /// See [`HeightStore::is_archive_unavailable`].
     pub fn is_archive_unavailable(&self, height: Height) -> bool {
         self.0.store.is_archive_unavailable(height)

@@ -6,6 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use vatrena_types::{Digest, Height};
 
+use crate::archive_loss::is_target_lost;
+
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -89,7 +91,7 @@ impl StorageError {
         let is_missing = cause.kind() == ErrorKind::NotFound;
         let (path, cause) = (path.to_owned(), Arc::new(cause));
         match std::fs::read_link(&path) {
-            Ok(target) if !(is_missing && has_sibling_segment(&target)) => {
+            Ok(target) if !(is_missing && is_target_lost(&path, &target)) => {
                 Self::ArchiveUnavailable {
                     path,
                     target,
@@ -118,14 +120,6 @@ impl StorageError {
 /// of descriptors, say nothing about the file.
 pub(crate) fn is_bad_sector(cause: &io::Error) -> bool {
     cause.raw_os_error() == Some(libc::EIO)
-}
-
-/// Distinguishes a file that a mounted archive has lost from an archive that is not mounted.
-fn has_sibling_segment(target: &Path) -> bool {
-    let entries = target.parent().and_then(|parent| parent.read_dir().ok());
-    entries.into_iter().flatten().flatten().any(|entry| {
-        entry.path().extension() == Some(crate::record_log::SEGMENT_EXTENSION.as_ref())
-    })
 }
 
 /// Adds the operation and the path to an [`io::Error`].

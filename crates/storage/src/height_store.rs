@@ -201,6 +201,14 @@ impl HeightStore {
         self.contains_height(height) && self.reader.is_entry_lost(self.index.get_entry(0, height.0))
     }
 
+    /// Returns the segment that the index names for `height`, or `None` if no value is stored.
+    pub fn find_segment(&self, height: Height) -> Result<Option<u32>> {
+        if !self.contains_height(height) {
+            return Ok(None);
+        }
+        Ok(Some(self.index.get_entry(0, height.0)?.position.segment))
+    }
+
     /// Returns whether the value at `height` is stored in an archive that cannot be read.
     pub fn is_archive_unavailable(&self, height: Height) -> bool {
         self.contains_height(height) && matches!(self.get_record(height), Ok(None))

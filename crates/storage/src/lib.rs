@@ -24,6 +24,7 @@
 //! `docs/storage.md` describes the files and their recovery.
 
 mod archive;
+mod archive_loss;
 mod archive_timeout;
 mod bad_sector;
 mod batch_store;
@@ -55,6 +56,7 @@ pub use archive::{
     archive_segment, check_archive_mounted, is_archive_read_at_restart, list_sealed_segments,
     list_unavailable_archives, plan_archive, remove_abandoned_copies,
 };
+pub use archive_loss::remove_lost_link;
 pub use archive_timeout::set_archive_timeout;
 pub use batch_store::{BatchReader, BatchSearch, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;

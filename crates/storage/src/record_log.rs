@@ -367,7 +367,7 @@ impl RecordReader {
         }
     }
 
-    fn is_archived(&self, number: u32) -> bool {
+    pub(crate) fn is_archived(&self, number: u32) -> bool {
         self.files.get_path(number).is_symlink()
     }
 

@@ -6,6 +6,7 @@
 mod archive_window;
 mod index_repair;
 mod log;
+mod lost_links;
 mod lost_segments;
 mod state;
 
@@ -163,6 +164,10 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
     })?;
     spawn_thread("scan-segments", |context, _| {
         lost_segments::run_checks(context);
+        Ok(())
+    })?;
+    spawn_thread("scan-links", |context, _| {
+        lost_links::run_checks(context);
         Ok(())
     })?;
     spawn_thread("scan-log", log::run_scan)?;

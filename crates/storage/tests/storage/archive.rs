@@ -311,3 +311,78 @@ fn every_directory_that_the_next_mount_would_hide_is_refused() {
     fs::create_dir_all(get_path("mount/node/new")).unwrap();
     assert_eq!(names.map(is_refused), [true, true, false, false, false]);
 }
+
+/// Creates a store with one record per segment, and returns its sealed segments.
+fn create_sealed_segments(directory: &std::path::Path) -> Vec<SealedSegment> {
+    let store = HeightStore::open_with_segment_bytes(directory, 1).unwrap();
+    let value = directory.as_os_str().as_encoded_bytes();
+    (1..=5).for_each(|height| store.put_record(Height(height), value).unwrap());
+    list_sealed_segments(directory, 0).unwrap()
+}
+
+#[test]
+fn only_a_file_of_the_same_node_shows_that_an_archive_is_mounted() {
+    let root = tempfile::tempdir().unwrap();
+    let [node, other_node] = ["0", "1"].map(|name| NodeDirectory(root.path().join(name)));
+    let [archive, unmounted] = ["archive", "unmounted"].map(|name| root.path().join(name));
+    let archive_one_segment = |directory| {
+        let segment = create_sealed_segments(directory).remove(1);
+        archive_segment(&segment, &archive).unwrap();
+        segment.path
+    };
+    let [_, blocks, results] = node.list_log_directories();
+    let other_blocks = other_node.get_blocks_directory();
+    let link_path = archive_one_segment(&blocks);
+    archive_one_segment(&results);
+    fs::rename(&archive, &unmounted).unwrap();
+    archive_one_segment(&other_blocks);
+    let error = vatrena_storage::check_archive_mounted(&blocks, &archive).unwrap_err();
+    assert!(error.is_archive_unavailable(), "{error}");
+
+    fs::remove_dir_all(&archive).unwrap();
+    fs::rename(&unmounted, &archive).unwrap();
+    fs::remove_file(link_path.read_link().unwrap()).unwrap();
+    vatrena_storage::check_archive_mounted(&blocks, &archive).unwrap();
+}
+
+#[test]
+fn the_monitor_probes_every_archive_after_the_deletion_of_a_link() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, old_archive, new_archive] =
+        ["blocks", "old", "new"].map(|name| root.path().join(name));
+    let segments = create_sealed_segments(&directory);
+    for segment in &segments[..2] {
+        archive_segment(segment, &old_archive).unwrap();
+    }
+    let mut monitor = vatrena_storage::ArchiveMonitor::new(&directory);
+    let mut count_failures = || monitor.list_failures().unwrap().len();
+    assert_eq!(count_failures(), 0);
+    fs::remove_file(&segments[1].path).unwrap();
+    fs::remove_dir_all(&old_archive).unwrap();
+    assert_eq!(count_failures(), 1);
+
+    fs::remove_file(&segments[2].path).unwrap();
+    archive_segment(&segments[3], &new_archive).unwrap();
+    fs::remove_dir_all(&new_archive).unwrap();
+    assert_eq!(count_failures(), 2);
+}
+
+/// An open bug: see `journal/bug-first-archive-defeats-mount-check.md`.
+#[test]
+#[should_panic(expected = "the unmounted archive is accepted")]
+fn the_files_of_a_copied_node_do_not_show_that_an_archive_is_mounted() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive, unmounted] =
+        ["blocks", "archive", "unmounted"].map(|name| root.path().join(name));
+    let segment = create_sealed_segments(&directory).remove(0);
+    let copied_segment = SealedSegment {
+        path: root.path().join("copy.segment"),
+        ..segment
+    };
+    fs::copy(&segment.path, &copied_segment.path).unwrap();
+    archive_segment(&segment, &archive).unwrap();
+    fs::rename(&archive, unmounted).unwrap();
+    archive_segment(&copied_segment, &archive).unwrap();
+    let result = vatrena_storage::check_archive_mounted(&directory, &archive);
+    assert!(result.is_err(), "the unmounted archive is accepted");
+}

@@ -278,7 +278,7 @@ impl Diagnosis<'_> {
         let finding = Finding::new_degraded(
             Code::ArchiveUnavailable,
             "Archived segments cannot be read, so this node cannot serve the old part of the log.",
-            "Mount the archive at this path, and give its files to the node's user. The node needs no restart.",
+            "Mount the archive at this path, and give its files to the node's user. The node needs no restart. If it is mounted and lacks this node's files, see \"Archiving\" in docs/storage.md.",
         );
         self.add_about(self.report.unavailable_archives.clone(), finding);
     }

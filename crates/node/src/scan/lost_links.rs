@@ -1,0 +1,94 @@
+//! The thread that removes the links to the newest files of a mounted archive, once they are lost and repaired.
+//!
+//! The archive check probes the newest link, so it reports `archive_unavailable` until that removal.
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use vatrena_runtime::STOP_CHECK_INTERVAL;
+use vatrena_storage::{ArchiveMonitor, Result, remove_lost_link};
+use vatrena_types::{Height, ValidatorIndex};
+
+use super::ScanContext;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) fn run_checks(context: &ScanContext) {
+    let directories = context.directory.list_log_directories();
+    let mut monitors = directories.each_ref().map(|path| ArchiveMonitor::new(path));
+    let wait_functions = [
+        SegmentRepair::wait_for_batches,
+        SegmentRepair::wait_for_headers,
+        SegmentRepair::wait_for_results,
+    ];
+    while !context.supervisor.is_stopping() {
+        for (index, wait_for_records) in wait_functions.iter().enumerate() {
+            let mut repair = SegmentRepair {
+                context,
+                // The archive check reports a listing that fails.
+                lost_numbers: monitors[index].list_lost_segments().unwrap_or_default(),
+                has_requested_pass: false,
+            };
+            if !repair.lost_numbers.is_empty()
+                && wait_for_records(&mut repair).is_some()
+                && let Err(error) = (repair.lost_numbers.iter())
+                    .try_for_each(|&number| remove_lost_link(&directories[index], number))
+            {
+                tracing::warn!(%error, "cannot remove the link to a lost file");
+            }
+        }
+        let due_at = Instant::now() + CHECK_INTERVAL;
+        while Instant::now() < due_at && !context.supervisor.is_stopping() {
+            std::thread::sleep(STOP_CHECK_INTERVAL);
+        }
+    }
+}
+
+/// Each method waits until no index entry names one of `lost_numbers`, and returns `None` if the node stops first.
+struct SegmentRepair<'a> {
+    context: &'a ScanContext,
+    lost_numbers: BTreeSet<u32>,
+    has_requested_pass: bool,
+}
+
+impl SegmentRepair<'_> {
+    fn wait_for_batches(&mut self) -> Option<()> {
+        let batches = self.context.log.get_batch_reader();
+        for (lane, last_height) in ValidatorIndex::enumerate(batches.get_assembled_lane_heights()) {
+            for height in 1..=last_height {
+                self.wait_for_record(|| batches.find_segment(lane, height))?;
+            }
+        }
+        Some(())
+    }
+
+    fn wait_for_headers(&mut self) -> Option<()> {
+        let blocks = self.context.log.get_block_store();
+        Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height())
+            .try_for_each(|height| self.wait_for_record(|| blocks.find_segment(height)))
+    }
+
+    fn wait_for_results(&mut self) -> Option<()> {
+        let (results, _) = self.context.settlements.get_stores();
+        let results = results.get_height_store();
+        Height::iter_range(Height(1)..=results.get_heights().get_highest_height())
+            .try_for_each(|height| self.wait_for_record(|| results.find_segment(height)))
+    }
+
+    fn wait_for_record(&mut self, find_segment: impl Fn() -> Result<Option<u32>>) -> Option<()> {
+        while !self.context.supervisor.is_stopping() {
+            let is_intact = |number| !self.lost_numbers.contains(&number);
+            if find_segment().is_ok_and(|number| number.is_none_or(is_intact)) {
+                return Some(());
+            }
+            if !std::mem::replace(&mut self.has_requested_pass, true) {
+                self.context.is_pass_requested.store(true, Relaxed);
+            }
+            std::thread::sleep(STOP_CHECK_INTERVAL);
+        }
+        None
+    }
+}
