@@ -3,7 +3,9 @@
 use vatrena_types::BlockHeader;
 
 use super::{Consensus, View};
-use crate::{Action, Event, SyncToken, VoteCertificate, WalRecord};
+use crate::{
+    Action, Event, SyncToken, VoteCertificate, WalRecord, ledger_clock::ORDINARY_OUTAGE_MS,
+};
 
 impl Consensus {
     pub(super) fn append_record(&mut self, record: WalRecord) -> SyncToken {
@@ -52,6 +54,11 @@ impl Consensus {
         }];
         let epoch = self.committee.get_epoch();
         records.extend((epoch > 0).then_some(WalRecord::Epoch(epoch)));
+        // A confirmed time far ahead of the wall clock was wrong, and would disable C7's check until then.
+        let time_ms = self.confirmed_time_ms;
+        if (1..=self.clock.wall_ms + ORDINARY_OUTAGE_MS).contains(&time_ms) {
+            records.push(WalRecord::ClockConfirmed { time_ms });
+        }
         records.extend(
             self.view
                 .entry_certificate

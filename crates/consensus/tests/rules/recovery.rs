@@ -228,6 +228,35 @@ fn a_clock_far_past_the_last_block_prolongs_start_up_unless_it_is_confirmed() {
     assert_eq!(measure_startup_s(&mut upgraded), Some(0));
 }
 
+/// Returns the duration of a second start-up, after the first has rewritten the log without a new block.
+/// The confirmed time is `confirmation_offset_ms` after the wall time of both.
+fn measure_startup_after_checkpoint_s(confirmation_offset_ms: u64) -> Option<u64> {
+    let mut subject = restart_ahead(|subject| {
+        let time_ms = subject.get_time().wall_ms + confirmation_offset_ms;
+        subject.records.push(WalRecord::ClockConfirmed { time_ms });
+        // A checkpoint omits this record.
+        subject.records.push(WalRecord::Epoch(0));
+        subject.config.checkpoint_record_count = 1;
+    });
+    assert!(!subject.records.contains(&WalRecord::Epoch(0)));
+    subject.restart_machine();
+    subject.actions.clear();
+    subject.connect_peers();
+    receive_answers(&mut subject, 6, StateSource::Stored);
+    measure_startup_s(&mut subject)
+}
+
+#[test]
+fn checkpoint_keeps_a_clock_confirmation() {
+    assert_eq!(measure_startup_after_checkpoint_s(0), Some(0));
+    assert_eq!(measure_startup_after_checkpoint_s(5_000), Some(0));
+}
+
+#[test]
+fn checkpoint_drops_the_confirmation_of_a_clock_that_was_far_ahead() {
+    assert_eq!(measure_startup_after_checkpoint_s(86_400_000), Some(30));
+}
+
 #[test]
 fn correcting_a_clock_that_was_ahead_ends_start_up_and_leaves_no_trust_in_the_future() {
     let mut subject = restart_ahead(|_| {});

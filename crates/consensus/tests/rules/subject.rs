@@ -23,11 +23,11 @@ pub struct Subject {
     pub machine: Consensus,
     pub index: ValidatorIndex,
     pub records: Vec<WalRecord>,
-    /// Everything but barriers, syncs and appends.
+    /// Everything but barriers, syncs and writes of the log.
     pub actions: Vec<Action>,
     pub completes_syncs: bool,
     pub passes_barriers: bool,
-    config: Config,
+    pub config: Config,
     elapsed_ms: u64,
     pub pending_sync: Option<SyncToken>,
     pub wall_step_ms: u64,
@@ -194,6 +194,7 @@ impl Subject {
                 }
                 Action::SyncWal(token) => self.pending_sync = Some(token),
                 Action::AppendWal(record) => self.records.push(record),
+                Action::RewriteWal(records) => self.records = records,
                 other => self.actions.push(other),
             }
         }
