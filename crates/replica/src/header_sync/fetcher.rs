@@ -102,6 +102,11 @@ impl Fetcher {
         range.or_else(|| source.tail.take_if(is_answered))
     }
 
+    /// Makes the next back-off of `peer` the shortest of `BACKOFFS`.
+    pub fn reset_backoff(&mut self, peer: PeerIndex) {
+        self.sources[peer].backoff = Duration::ZERO;
+    }
+
     /// Ranks `peer` by how it answered a request from [`Self::take_request`]. An answer is complete if
     /// it proves every block of a range, or at least one block of the tail.
     pub fn record_outcome(

@@ -30,7 +30,7 @@ use self::{
     conflict::{create_evidence, find_conflict, find_finalized_hash},
     fetcher::Fetcher,
     message::{Message, Query, Request, get_chunk_length},
-    verify::{ResponseError, verify_response},
+    verify::{MAX_UNCERTIFIED_RUN, ResponseError, verify_response},
 };
 pub use self::{
     conflict::{find_change_conflict, find_state_conflict},
@@ -390,6 +390,13 @@ impl HeaderSync {
         let outcome = if is_complete {
             Outcome::Answered
         } else {
+            // In a long uncertified run, an honest peer can contribute no more than this. The shortest
+            // back-off remains, so that other peers get the next request if this one strips certificates.
+            let new_blocks =
+                (blocks.iter()).filter(|block| get_stored(block.header.height).is_none());
+            if new_blocks.count() >= MAX_UNCERTIFIED_RUN {
+                self.fetcher.reset_backoff(peer);
+            }
             Outcome::Incomplete
         };
         self.fetcher.record_outcome(now, peer, answered, outcome);

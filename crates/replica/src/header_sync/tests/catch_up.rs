@@ -14,7 +14,8 @@ use crate::{
     header_sync::{
         Action, HeaderStore, HeaderSync, Server,
         fetcher::Fetcher,
-        message::{Message, Query},
+        message::{Message, Query, get_chunk_length},
+        verify::MAX_UNCERTIFIED_RUN,
     },
     routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
 };
@@ -81,17 +82,27 @@ impl<'a> Simulation<'a> {
         behaviors: &[Behavior],
         is_follower: bool,
     ) -> Self {
+        Self::with_chunk_length(store, chain, behaviors, is_follower, CHUNK_LENGTH)
+    }
+
+    fn with_chunk_length(
+        store: MemoryStore,
+        chain: &'a [FinalizedBlock],
+        behaviors: &[Behavior],
+        is_follower: bool,
+        chunk_length: u64,
+    ) -> Self {
         let now = Duration::ZERO;
         let fetcher = Fetcher::new(
             now,
             &vec![true; behaviors.len()],
-            CHUNK_LENGTH,
+            chunk_length,
             is_follower,
             1,
         );
         let peers = behaviors
             .iter()
-            .map(|behavior| (*behavior, Server::new(CHUNK_LENGTH)))
+            .map(|behavior| (*behavior, Server::new(chunk_length)))
             .collect();
         let mut simulation = Self {
             chain,
@@ -257,6 +268,44 @@ fn uncertified_run_longer_than_the_window_is_fetched_from_its_top() {
     );
     simulation.store.put_block(&chain[299]).unwrap();
     simulation.run_until_height(Height(300));
+}
+
+/// Returns a follower that has fetched `chain` with the chunk length of a real node, and the time taken.
+fn fetch_with_full_chunks<'a>(
+    chain: &'a [FinalizedBlock],
+    behaviors: &[Behavior],
+) -> (Simulation<'a>, Duration) {
+    let chunk_length = get_chunk_length(&NETWORK.committee);
+    let store = MemoryStore::new(&chain[chain.len() - 1..]);
+    let mut simulation = Simulation::with_chunk_length(store, chain, behaviors, true, chunk_length);
+    let duration = simulation.run_until_height(Height(chain.len() as u64));
+    (simulation, duration)
+}
+
+#[test]
+fn long_uncertified_run_does_not_increase_the_backoff_of_honest_peers() {
+    const RUN_LENGTH: usize = 1_600;
+    let chain = create_chain(&NETWORK, RUN_LENGTH, |height| height == RUN_LENGTH as u64);
+    let response_count = (RUN_LENGTH / MAX_UNCERTIFIED_RUN) as u32;
+    let max_duration = response_count * (ROUND_TRIP + Duration::from_millis(50) + TICK);
+    for peer_count in [1, 2, 3, 7] {
+        let (_, duration) = fetch_with_full_chunks(&chain, &vec![Behavior::Honest; peer_count]);
+        println!("{peer_count} peers: {duration:?}");
+        assert!(duration <= max_duration, "{peer_count} peers: {duration:?}");
+    }
+}
+
+#[test]
+fn faster_peer_that_strips_certificates_supplies_no_long_run() {
+    let behaviors = [Behavior::Stripping, Behavior::Honest, Behavior::Honest];
+    let (simulation, _) = fetch_with_full_chunks(&CHAIN, &behaviors);
+    let blocks = Vec::from_iter(simulation.store.blocks.values());
+    let runs = blocks.split(|block| block.certificate.is_some());
+    let max_run_length = runs.map(<[_]>::len).max().unwrap();
+    assert!(
+        max_run_length <= 2 * MAX_UNCERTIFIED_RUN,
+        "{max_run_length} consecutive blocks have no certificate"
+    );
 }
 
 #[test]
