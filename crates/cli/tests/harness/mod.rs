@@ -24,6 +24,13 @@ pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
 }
 
+/// Adds the signal in `status` to the test's captured output, since an assertion on the exit code shows only `None`.
+fn print_fatal_signal(command_line: &str, status: ExitStatus) {
+    if status.code().is_none() {
+        eprintln!("terminated by {status}: {command_line}");
+    }
+}
+
 /// Prepares `vatrena` with the whitespace-separated `arguments`, to run in `directory`.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_vatrena"));
@@ -51,6 +58,7 @@ pub struct Output {
 impl Output {
     pub fn capture_command(command: &mut Command) -> Self {
         let output = command.output().unwrap();
+        print_fatal_signal(&format!("{command:?}"), output.status);
         Self {
             exit_code: output.status.code(),
             stdout: String::from_utf8(output.stdout).unwrap(),
@@ -81,6 +89,7 @@ impl Output {
 /// A background command, whose output goes to a file. Dropping it kills it.
 pub struct Process {
     child: Child,
+    command_line: String,
     output_path: PathBuf,
 }
 
@@ -97,7 +106,11 @@ impl Process {
             .stderr(output)
             .spawn()
             .unwrap();
-        Self { child, output_path }
+        Self {
+            child,
+            command_line: format!("{command:?}"),
+            output_path,
+        }
     }
 
     pub fn read_output(&self) -> String {
@@ -126,7 +139,9 @@ impl Process {
 
     pub fn wait_for_exit(&mut self) -> ExitStatus {
         wait_until("the process exits", || !self.is_running());
-        self.child.wait().unwrap()
+        let status = self.child.wait().unwrap();
+        print_fatal_signal(&self.command_line, status);
+        status
     }
 }
 
