@@ -29,6 +29,7 @@ from vatrena import (
 )
 from vatrena._connection import Connection
 from vatrena._input import normalize_account
+from vatrena.transaction import ReserveId
 from vatrena.v1 import ledger_pb2
 
 
@@ -203,9 +204,21 @@ def test_expiry_is_final_while_one_of_five_validators_is_paused(
             os.kill(pid, signal.SIGCONT)
 
 
+@pytest.mark.parametrize(
+    "details", [PaymentDetails(0, reference="A"), PaymentDetails(0, uetr=uuid.uuid4())]
+)
 def test_unproven_answers_end_the_call_after_two_of_three_validators(
-    devnet: Path, monkeypatch: pytest.MonkeyPatch
+    devnet: Path, monkeypatch: pytest.MonkeyPatch, details: PaymentDetails
 ) -> None:
+    class MockedClient(Client):
+        """Submits reservations to the network, and payments to `open_stream`."""
+
+        def _settle_group(self, transactions: Any) -> Any:
+            with monkeypatch.context() as patch:
+                if transactions[0].body.operation != ReserveId():
+                    patch.setattr(Connection, "open_stream", open_stream)
+                return super()._settle_group(transactions)
+
     refusal = ledger_pb2.Refusal(cause=ledger_pb2.REFUSAL_CAUSE_EXPECTED_REJECTION, message="quota")
     for response, error_type in [
         (ledger_pb2.SubmitResponse(refusal=refusal), QuotaExceededError),
@@ -213,8 +226,6 @@ def test_unproven_answers_end_the_call_after_two_of_three_validators(
     ]:
         batch = ledger_pb2.SubmitBatchesResponse(responses=[response])
         open_stream = Mock(side_effect=lambda *_, answer=batch: nullcontext(iter([answer])))
-        monkeypatch.setattr(Connection, "open_stream", open_stream)
-        with Client(devnet / "genesis.toml") as client, pytest.raises(error_type):
-            # A reference would be reserved first, and the mock answers every submission alike.
-            send_payment(client, devnet, details=PaymentDetails(0, uetr=uuid.uuid4()))
+        with MockedClient(devnet / "genesis.toml") as client, pytest.raises(error_type):
+            send_payment(client, devnet, details=details)
         assert open_stream.call_count == 2

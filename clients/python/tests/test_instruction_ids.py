@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 import uuid
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -14,6 +15,7 @@ from typing import Any
 
 import pytest
 from conftest import run_devnet
+from test_proofs import pay_bob, shift_child_clocks
 
 from vatrena import Client, OutcomeUnknownError, PaymentDetails, SecretKey, Settlement
 from vatrena._added_ids import HOLDER_KIND, _derive_transfer_reference
@@ -22,15 +24,22 @@ from vatrena.transaction import Pay, ReserveId
 SECOND_PAYER = "member-0.EUR"
 
 
-def pay_message(binary: str, directory: Path, payer: str, instruction_id: str) -> None:
-    now = datetime.now(UTC)
+def pay_message(
+    binary: str,
+    directory: Path,
+    payer: str,
+    instruction_id: str,
+    amount: str = "1",
+    age_days: int = 1,
+) -> None:
+    now = datetime.fromtimestamp(time.time(), UTC)
     (directory / "message.xml").write_text(
         '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>'
         f"<GrpHdr><MsgId>M</MsgId><CreDtTm>{now:%Y-%m-%dT%H:%M:%SZ}</CreDtTm><NbOfTxs>1</NbOfTxs>"
         "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><CdtTrfTxInf>"
         f"<PmtId><InstrId>{instruction_id}</InstrId><UETR>{uuid.uuid4()}</UETR></PmtId>"
-        '<IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>'
-        f"<IntrBkSttlmDt>{now.date() - timedelta(days=1)}</IntrBkSttlmDt>"
+        f'<IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt>'
+        f"<IntrBkSttlmDt>{now.date() - timedelta(days=age_days)}</IntrBkSttlmDt>"
         f"<DbtrAcct><Id><Othr><Id>{payer}</Id></Othr></Id></DbtrAcct>"
         "<CdtrAcct><Id><Othr><Id>bob</Id></Othr></Id></CdtrAcct>"
         "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>"
@@ -256,3 +265,48 @@ def test_another_transfer_under_an_alias_is_paid(devnet: Path) -> None:
         assert send_payment(client, devnet, "alice", details).is_settled
         with pytest.raises(OutcomeUnknownError, match="under new ids"):
             send_payment(client, devnet, "alice", PaymentDetails(0, reference=str(uetr)))
+
+
+@pytest.mark.parametrize("template", ["{{{0.hex}}}", "{{{0}}}", "{0.urn}"])
+def test_the_reservation_of_its_uetr_does_not_hide_a_settled_reference(
+    binary: str, devnet: Path, template: str
+) -> None:
+    uetr = uuid.uuid4()
+    reference = template.format(uetr)
+    with Client(devnet / "genesis.toml") as client:
+        first = send_payment(client, devnet, "alice", PaymentDetails(0, reference=reference))
+        receipt = client.find_payment("member-0", reference)
+        assert receipt is not None
+        assert receipt.transaction == first.receipt.transaction
+        repetition = send_payment(client, devnet, "alice", PaymentDetails(0, uetr, reference))
+        assert (repetition.is_settled, repetition.is_repeated) == (True, True)
+    arguments = f"pay --from alice --to bob --amount 1 --reference {reference} --uetr {uetr}"
+    assert b"first attempt" in subprocess.check_output([binary, *arguments.split()], cwd=devnet)
+
+
+def test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    amount, get_time = "50000000", time.time
+
+    def shift_clocks(day_count: int) -> None:
+        offset_s = int(timedelta(days=day_count).total_seconds())
+        shift_child_clocks(monkeypatch, offset_s)
+        monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
+        for index in range(2):
+            arguments = [binary, "member", "confirm-clock", f"--dir=validator-{index}"]
+            subprocess.run(arguments, cwd=tmp_path, check=True)
+
+    with run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)):
+        with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
+            pay_message(binary, tmp_path, "alice", "X-1", amount, age_days=0)
+        subprocess.run([binary, "issue", "alice", "--amount=100000000"], cwd=tmp_path, check=True)
+    shift_clocks(3)
+    with run_devnet(binary, tmp_path, 2):
+        pay_message(binary, tmp_path, "alice", "X-1", amount, age_days=0)
+    shift_clocks(4)
+    with run_devnet(binary, tmp_path, 2), Client(tmp_path / "genesis.toml") as client:
+        details = PaymentDetails(0, reference="X-1")
+        today = datetime.fromtimestamp(time.time(), UTC).date()
+        with pytest.raises(OutcomeUnknownError, match="its reference is the InstrId"):
+            pay_bob(client, tmp_path, amount=amount, details=details, business_date=today)

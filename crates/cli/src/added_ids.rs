@@ -16,6 +16,7 @@ use vatrena_types::{
 use crate::describe::describe_claims;
 use crate::payment_file::{MAX_READS_IN_FLIGHT, derive_reference};
 use crate::session::{Instruction, Resolution, Session};
+use crate::uuid_aliases::is_spelling_reservation;
 
 /// The remittance of the reservation, and the attributes that name the original. They are stored on the ledger.
 const ADDED_ID_KIND: &[u8] = b"an id that was added to a settled payment";
@@ -162,7 +163,8 @@ impl Session {
     }
 
     /// Returns the receipt of the original payment, if `receipt` is that of an id which the payer of
-    /// `repetition` has added to it. That payer's `key` authorizes the lookup for the scope `submit`.
+    /// `repetition` has added to it, or of the UETR that its reference spells. That payer's `key`
+    /// authorizes the lookup for the scope `submit`.
     pub async fn find_original_as_payer(
         &self,
         repetition: Instruction<'_>,
@@ -170,13 +172,15 @@ impl Session {
         key: &SigningKey,
     ) -> Result<Option<SettlementReceipt>> {
         let reservation = &receipt.transaction;
-        let is_own_added_id = reservation.get_remittance() == ADDED_ID_KIND
+        // This kind of reservation precedes its payment.
+        let is_spelling = is_spelling_reservation(repetition, reservation);
+        let is_own_added_id = (reservation.get_remittance() == ADDED_ID_KIND || is_spelling)
             && reservation.get_body().payer == repetition.payer;
         let Some(id) = parse_original_id(reservation).filter(|_| is_own_added_id) else {
             return Ok(None);
         };
         let original = (self.find_id_state(repetition, id, key).await?).into_receipt();
-        Ok(original.filter(|original| is_original_receipt(original, receipt)))
+        Ok(original.filter(|original| is_spelling || is_original_receipt(original, receipt)))
     }
 
     /// Reserves `added_ids` of `repetition`. With `is_confirmed`, it is known to be the original payment, so

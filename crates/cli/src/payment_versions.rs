@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    AccountId, Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt, Transaction,
+    AccountId, Day, Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt, Transaction,
     TransactionBody, ValidatorIndex,
 };
 
@@ -145,8 +145,22 @@ impl Session {
         id: PaymentId,
         key: &SigningKey,
     ) -> Result<IdState> {
-        let details = instruction.details.context("the payment has no ids")?;
-        let (member, date) = (details.member, self.get_business_date(details));
+        let date = (instruction.details).and_then(|details| self.get_business_date(details));
+        self.find_dated_id_state(instruction, id, date, key).await
+    }
+
+    /// Like [`Self::find_id_state`], for `date`. Without one, it returns the newest use, even if that has lapsed.
+    pub async fn find_dated_id_state(
+        &self,
+        instruction: Instruction<'_>,
+        id: PaymentId,
+        date: Option<Day>,
+        key: &SigningKey,
+    ) -> Result<IdState> {
+        let member = instruction
+            .details
+            .context("the payment has no ids")?
+            .member;
         let look_up_as_payer = async |id: PaymentId| {
             let proof = self.sign_id_proof(instruction.payer, member, id, key)?;
             let lookup =

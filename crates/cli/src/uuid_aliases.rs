@@ -39,6 +39,18 @@ pub fn parse_withholding_id(alias: &PaymentId, reservation: &Transaction) -> Opt
     parse_original_id(reservation).filter(|_| matches!(alias, PaymentId::Reference(_)))
 }
 
+/// Returns whether `reservation` claims a UETR for the reference of `payment`, which spells it.
+pub fn is_spelling_reservation(payment: Instruction, reservation: &Transaction) -> bool {
+    let uetr = reservation.get_details().and_then(|details| details.uetr);
+    parse_original_id(reservation)
+        .zip(uetr)
+        .is_some_and(|(id, uetr)| {
+            matches!(id, PaymentId::Reference(_))
+                && parse_uuid(&id) == Some(uetr)
+                && payment.iter_ids().any(|own| own == id)
+        })
+}
+
 /// The UETR and the reference of a payment, and its `InstrId`.
 pub struct OwnIds {
     ids: Vec<PaymentId>,

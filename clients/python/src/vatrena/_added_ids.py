@@ -89,8 +89,7 @@ def parse_original_claim(receipt: SettlementReceipt) -> PaymentClaim | None:
 def is_original_receipt(original: SettlementReceipt, reservation: SettlementReceipt) -> bool:
     """Only the payer can add an id, and a later use of a forgotten id is not the original."""
     return (
-        reservation.transaction.remittance == ADDED_ID_KIND
-        and original.transaction.body.payer == reservation.transaction.body.payer
+        original.transaction.body.payer == reservation.transaction.body.payer
         and original.proof.header.height < reservation.proof.header.height
     )
 
@@ -193,6 +192,42 @@ def find_successor_holder(
         elif is_readable:
             return None
     raise OutcomeUnknownError(f"{_MAX_HOLDER_COUNT} other payers hold reservations of its InstrId")
+
+
+def follow_lapsed_reservations(
+    submitted: Transaction,
+    find_state: Callable[[uuid.UUID | str], IdState],
+    find_newest_state: Callable[[str], IdState],
+) -> list[uuid.UUID | str] | None:
+    """Like `find_instruction_holder`, through reservations that have lapsed.
+
+    A row cannot renew a reservation that is in force, so its payment or its successor reservation
+    may outlast those that lead to it. `find_newest_state` also returns a lapsed use.
+    """
+    if (first := _derive_transfer_reference(submitted)) is None:
+        return None
+    reference = _derive_payer_successor(submitted, first)
+    # No row is sent after more than `_MAX_HOLDER_COUNT` other holders.
+    for _ in range(_MAX_HOLDER_COUNT + 1):
+        receipt, is_readable = find_newest_state(reference)
+        if receipt is None and is_readable:
+            break
+        if not (
+            receipt
+            and receipt.transaction.body.payer == submitted.body.payer
+            and (holder_ids := _list_named_ids(receipt.transaction))
+        ):
+            reference = _derive_payer_successor(submitted, reference)
+            continue
+        # The payment reads the markers of its own ids.
+        if holder_ids[0] in list_ids(submitted):
+            break
+        if find_state(reference).receipt or (
+            (used := find_state(holder_ids[0]).receipt) and may_be_version(submitted, used)
+        ):
+            return holder_ids
+        reference = derive_marker(submitted, holder_ids[0])
+    return None
 
 
 def create_id_details(member: int, payment_id: uuid.UUID | str) -> PaymentDetails:

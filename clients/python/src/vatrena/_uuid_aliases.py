@@ -51,6 +51,17 @@ def find_uncommon_uuid(submitted: Transaction) -> tuple[uuid.UUID, uuid.UUID | s
     return None
 
 
+def is_spelling_reservation(receipt: SettlementReceipt, ids: list[uuid.UUID | str]) -> bool:
+    """Return whether `receipt` reserves a UETR for a reference among `ids` that spells it."""
+    claim = parse_original_claim(receipt)
+    return (
+        claim is not None
+        and isinstance(claim.id, str)
+        and claim.id in ids
+        and _parse_uuid(claim.id) in list_ids(receipt.transaction)
+    )
+
+
 def find_alias_version(
     submitted: Transaction, find_state: Callable[[uuid.UUID | str], IdState], forgets_ids: bool
 ) -> SettlementReceipt | None:

@@ -33,6 +33,7 @@ from ._added_ids import (
     describe_version,
     find_instruction_holder,
     find_successor_holder,
+    follow_lapsed_reservations,
     has_conflicting_ids,
     is_original_receipt,
     list_ids,
@@ -64,7 +65,7 @@ from ._retention import (
     is_future_date,
     is_receipt_final,
 )
-from ._uuid_aliases import find_alias_version, find_uncommon_uuid
+from ._uuid_aliases import find_alias_version, find_uncommon_uuid, is_spelling_reservation
 from .account import Account, AccountProof, Customer, Member
 from .assertion import (
     AccountAbsent,
@@ -718,7 +719,11 @@ class Client:
         self, key: SigningKey, submitted: Transaction
     ) -> list[uuid.UUID | str] | None:
         find_state = functools.partial(self._find_id_state, key, submitted)
-        return find_instruction_holder(submitted, find_state)
+        holder_ids = find_instruction_holder(submitted, find_state)
+        if holder_ids or self.genesis.id_retention_days is None:
+            return holder_ids
+        find_newest_state = functools.partial(find_state, is_dated=False)
+        return follow_lapsed_reservations(submitted, find_state, find_newest_state)
 
     def _find_alias_version(
         self, key: SigningKey, submitted: Transaction
@@ -758,12 +763,16 @@ class Client:
         return self._find_id_state(key, submitted, payment_id).receipt
 
     def _find_id_state(
-        self, key: SigningKey, submitted: Transaction, payment_id: uuid.UUID | str
+        self,
+        key: SigningKey,
+        submitted: Transaction,
+        payment_id: uuid.UUID | str,
+        is_dated: bool = True,
     ) -> IdState:
         def find_receipt(payment_id: uuid.UUID | str) -> SettlementReceipt | None:
             # It proves the payer's key, and has expired, so it cannot take effect.
             proof = self._sign_reservation(key, submitted, payment_id, deadline=_PAST_DEADLINE)
-            receipt = self._find_claim(proof.list_claims()[0], None, proof)
+            receipt = self._find_claim(proof.list_claims()[0], None, proof, is_dated=is_dated)
             return receipt and self._find_original(receipt)
 
         try:
@@ -783,7 +792,8 @@ class Client:
 
     def _find_original(self, receipt: SettlementReceipt) -> SettlementReceipt:
         """Return the original payment's receipt if `receipt` is that of a confirmed added id."""
-        if (claim := parse_original_claim(receipt)) is None:
+        claim = parse_original_claim(receipt)
+        if claim is None or receipt.transaction.remittance != ADDED_ID_KIND:
             return receipt
         with contextlib.suppress(AccessDeniedError, FormatError):
             original = self._find_id(claim.member, claim.id)
@@ -797,10 +807,12 @@ class Client:
         """Like `_find_original`. The payer's `key` authorizes the lookup for the scope `submit`."""
         reservation, claim = receipt.transaction, parse_original_claim(receipt)
         is_own = reservation.body.payer == submitted.body.payer
-        if claim and is_own and reservation.remittance == ADDED_ID_KIND:
+        is_spelling = is_spelling_reservation(receipt, list_ids(submitted))
+        if claim and is_own and (reservation.remittance == ADDED_ID_KIND or is_spelling):
             with contextlib.suppress(FormatError):
                 original = self._find_payer_receipt(key, submitted, claim.id)
-                if original and is_original_receipt(original, receipt):
+                # The reservation of a spelled UETR precedes its payment.
+                if original and (is_spelling or is_original_receipt(original, receipt)):
                     own, other = submitted.details, original.transaction.details
                     if own and other and not has_conflicting_ids(own, other):
                         return original
@@ -1024,8 +1036,11 @@ class Client:
     def find_payment(self, member: str, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
         """Return the receipt for a UETR or a reference of the payer's `member`, or `None`."""
         member_index = self._find_member_index(member)
-        receipts = (self._find_id(member_index, id_) for id_ in list_payment_ids(payment_id))
-        receipt = next(filter(None, receipts), None)
+        ids = list_payment_ids(payment_id)
+        receipts = filter(None, (self._find_id(member_index, id_) for id_ in ids))
+        receipt = next(receipts, None)
+        if receipt and is_spelling_reservation(receipt, ids):
+            receipt = next(receipts, None)
         return receipt and self._resolve_added_id(receipt)
 
     def _find_id(self, member: int, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
@@ -1070,12 +1085,13 @@ class Client:
         minimum_timestamp_ms: int | None = None,
         submitted: Transaction | None = None,
         business_date: date | None = None,
+        is_dated: bool = True,
     ) -> SettlementReceipt | None:
         request = _create_lookup_request(claim)
         if submitted is not None:
             request.transaction_id = submitted.id
             request.transaction = submitted.encode_bytes()
-            business_date = submitted.business_date
+            business_date = submitted.business_date if is_dated else None
         request.business_date = ((business_date or EPOCH) - EPOCH).days
         request.minimum_height = self.high_water_mark
         request.nonce = secrets.token_bytes(_NONCE_BYTES)

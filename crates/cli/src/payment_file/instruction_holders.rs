@@ -169,16 +169,17 @@ impl Session {
             return Ok(None);
         };
         let reference = derive_transfer_reference(payment, instruction_id);
-        let (first, added_ids) = tokio::try_join!(
+        let (first, added_ids, lapsed_added_ids) = tokio::try_join!(
             find_state(reference.clone()),
-            self.follow_reservations(payment, &find_state)
+            self.follow_reservations(payment, &find_state),
+            self.follow_lapsed_reservations(payment, instruction_id, key)
         )?;
         let holder =
             (first.into_receipt()).map(|first| Holder::from_reservation(&first.transaction));
         let Some(holder) = holder.filter(|holder| {
             holder.binds_payer(payment.payer) && !holder.shares_claim(payment, instruction_id)
         }) else {
-            return Ok(added_ids);
+            return Ok(added_ids.or(lapsed_added_ids));
         };
         // An unpaid holder is withheld for `payment` if that has the payer's successor.
         if let Some(id) = holder
@@ -195,6 +196,55 @@ impl Session {
             return Ok(None);
         }
         Ok(Some(holder.list_added_ids(payment, instruction_id)))
+    }
+
+    /// Like [`Self::find_instruction_holder`], through reservations that have lapsed. A row cannot renew one that
+    /// is in force, so its payment or its successor reservation may outlast those that lead to it.
+    async fn follow_lapsed_reservations(
+        &self,
+        payment: Instruction<'_>,
+        instruction_id: &Reference,
+        key: &SigningKey,
+    ) -> Result<Option<AddedIds>> {
+        if self.genesis.parameters.id_retention_days.is_unlimited() {
+            return Ok(None);
+        }
+        let find_current_use =
+            async |id| anyhow::Ok(self.find_id_state(payment, id, key).await?.into_receipt());
+        let first = derive_transfer_reference(payment, instruction_id);
+        let mut reference = derive_payer_successor(&first, payment.payer);
+        for _ in 0..=MAX_HOLDER_COUNT {
+            let id = PaymentId::Reference(reference.clone());
+            let state = self
+                .find_dated_id_state(payment, id.clone(), None, key)
+                .await?;
+            if matches!(state, IdState::Unused) {
+                break;
+            }
+            let holder = (state.into_receipt())
+                .map(|receipt| Holder::from_reservation(&receipt.transaction))
+                .filter(|holder| holder.payer == payment.payer);
+            let required_id =
+                (holder.as_ref()).and_then(|holder| holder.get_required_id(instruction_id));
+            let Some((holder, required_id)) = holder.zip(required_id) else {
+                reference = derive_payer_successor(&reference, payment.payer);
+                continue;
+            };
+            // The payment reads the markers of its own ids.
+            if holder.shares_claim(payment, instruction_id) {
+                break;
+            }
+            reference = payment.derive_marker(&required_id);
+            if find_current_use(id).await?.is_some()
+                || (find_current_use(required_id).await?).is_some_and(|receipt| {
+                    payment.may_be_version(&receipt.transaction, receipt.proof.outcome)
+                })
+            {
+                return Ok(Some(holder.list_added_ids(payment, instruction_id)));
+            }
+        }
+        // No row is sent after more than `MAX_HOLDER_COUNT` other holders.
+        Ok(None)
     }
 
     /// Reserves the reference of `payment`, which is from no file, like an `InstrId`. Returns whether an equal

@@ -74,6 +74,9 @@ pub async fn reserve_instruction_ids(
     }
     withhold_ids_moved_within_file(session, &mut plan.entries, messages).await?;
     assign_original_ids(&mut plan.entries, messages);
+    let count_refused_rows =
+        |plan: &Plan| plan.entries.iter().filter(|row| is_refused(row)).count();
+    let refused_row_count = count_refused_rows(plan);
     // One after the other, so that two concurrent runs do not each obtain one reservation. A row
     // that the second scope withholds must hold the first.
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
@@ -84,7 +87,11 @@ pub async fn reserve_instruction_ids(
     let phase = UuidPhase::AfterInstructionIds;
     reserve_uuid_references(session, plan, messages, phase, options.is_dry_run).await?;
     // An id that is still used for a row's past date may have lapsed for today, and must then be renewed.
-    if !options.is_dry_run && redate_withheld_rows(session, &mut plan.entries).await? {
+    // A refused row has only read its InstrId, and must reserve it if it has been withheld since.
+    if !options.is_dry_run
+        && (redate_withheld_rows(session, &mut plan.entries).await?
+            || count_refused_rows(plan) < refused_row_count)
+    {
         reserve_in_scope(session, plan, messages, ReservationScope::Transfer, options).await?;
     }
     Ok(())

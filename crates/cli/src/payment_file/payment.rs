@@ -215,6 +215,24 @@ impl Payment {
         self.get_instruction().has_same_transfer(transaction)
     }
 
+    /// Returns whether `first` differs from this transfer only in accounts that are invalid IBANs, which
+    /// version 0.2.0 accepted.
+    fn may_correct_accounts(&self, first: &Transaction) -> bool {
+        let body = first.get_body();
+        let Operation::Pay {
+            payee,
+            currency,
+            amount,
+        } = body.operation
+        else {
+            return false;
+        };
+        (currency, amount) == (self.currency, self.amount)
+            && [(self.payer, body.payer), (self.payee, payee)]
+                .iter()
+                .all(|(own, other)| own == other || other.check_normal_form().is_err())
+    }
+
     /// Returns this payment as it was sent in `first`, if the directory has moved one of its agents since.
     fn restore_accounts(&self, genesis: &Genesis, first: &Transaction) -> Option<Self> {
         let (body, own, other) = (first.get_body(), &self.details, first.get_details()?);
@@ -302,6 +320,12 @@ impl Payment {
             }
             false if may_hide_payment => {
                 "a payment of version 0.2.0, which may have paid this one under another UETR"
+            }
+            false
+                if first.outcome == Outcome::Settled
+                    && self.may_correct_accounts(first.transaction) =>
+            {
+                "a payment of this amount with an invalid IBAN, which may be this one"
             }
             false => {
                 let (duplication, subject) =
@@ -444,5 +468,55 @@ impl<'a> FirstOutcome<'a> {
             format_timestamp(self.timestamp_ms),
             describe_transaction(genesis, self.transaction),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::{TestNetwork, get_euro, parse_account};
+
+    use super::*;
+
+    #[test]
+    fn a_row_that_corrects_an_invalid_iban_of_its_payment_is_withheld() {
+        const VALID_IBAN: &str = "DE89370400440532013000";
+        const INVALID_IBAN: &str = "DE88370400440532013000";
+        let network = TestNetwork::new(1);
+        let create_payment = |[payer, payee]: [&str; 2], amount| Payment {
+            payer: parse_account(payer),
+            payee: parse_account(payee),
+            currency: get_euro(),
+            amount,
+            remittance: "".into(),
+            sequence: None,
+            details: Box::new(PaymentDetails {
+                reference: "INV-1".parse().ok(),
+                ..PaymentDetails::default()
+            }),
+            has_derived_payer: false,
+            has_derived_payee: false,
+            accepts_any_title: false,
+            unsalted_source: None,
+            original_id: None,
+            is_deferred: false,
+        };
+        for ([payer, payee], accounts, amount, is_withheld) in [
+            (["alice", INVALID_IBAN], ["alice", VALID_IBAN], 1, true),
+            ([INVALID_IBAN, "bob"], [VALID_IBAN, "bob"], 1, true),
+            (["alice", INVALID_IBAN], ["alice", VALID_IBAN], 2, false),
+            (["alice", INVALID_IBAN], ["carol", VALID_IBAN], 1, false),
+            (["alice", VALID_IBAN], ["alice", "bob"], 1, false),
+        ] {
+            let payment = create_payment(accounts, amount);
+            let first = FirstOutcome {
+                transaction: &network.sign_detailed_payment(payer, payee, 1, &payment.details),
+                outcome: Outcome::Settled,
+                height: Height::default(),
+                timestamp_ms: 0,
+            };
+            let status = payment.classify_outcome(&network.genesis, &first);
+            assert!(matches!(status, Status::Duplicate(..)), "{status:?}");
+            assert_eq!(status.may_be_paid(), is_withheld, "{status:?}");
+        }
     }
 }

@@ -30,20 +30,18 @@ const PAID_KIND: &[u8] = b"an id of a transfer that may be paid";
 /// This kind does not withhold the original itself.
 const PENDING_KIND: &[u8] = b"an id of a row that is withheld for an unsent one";
 
-/// Returns the markers of the UETR, the reference and the `InstrId` of `payment`. A UUID has one marker
-/// in every field and spelling.
+/// Returns the marker of `id` within `transfer`. A UUID has one marker in every field and spelling.
+pub fn derive_transfer_marker(transfer: Instruction, id: PaymentId) -> Reference {
+    let id = parse_uuid(&id).map_or(id, PaymentId::Uetr);
+    let content = (id.to_string(), transfer.payer, transfer.operation);
+    derive_reference("id-transfer", &encode(&content))
+}
+
+/// Returns the markers of the UETR, the reference and the `InstrId` of `payment`.
 fn list_markers(payment: &Payment, instruction_id: Option<Reference>) -> Vec<Reference> {
-    let operation = payment.get_instruction().operation;
     let ids = (payment.details.iter_ids()).chain(instruction_id.map(PaymentId::Reference));
-    let derive_marker = |id: PaymentId| {
-        let id = parse_uuid(&id).map_or(id, PaymentId::Uetr);
-        derive_reference(
-            "id-transfer",
-            &encode(&(id.to_string(), payment.payer, operation)),
-        )
-    };
     let mut markers = Vec::new();
-    for marker in ids.map(derive_marker) {
+    for marker in ids.map(|id| derive_transfer_marker(payment.get_instruction(), id)) {
         if !markers.contains(&marker) {
             markers.push(marker);
         }

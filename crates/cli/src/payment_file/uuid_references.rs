@@ -21,16 +21,17 @@ use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, Payment, Status};
 use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
+use super::transfer_markers::derive_transfer_marker;
 use crate::added_ids::parse_original_id;
 use crate::session::{Instruction, Resolution, Session};
 use crate::uuid_aliases::{OwnIds, parse_uuid, parse_withholding_id};
 
-/// Reserves the marker of `uetr` for the settled transfer that `used` is or names, before the reservation of
+/// Reserves the marker of `id` for the settled transfer that `used` is or names, before a claim by
 /// `payment` hides `used` from lookups. Only a file of this version leaves [other markers](super::transfer_markers).
 async fn mark_hidden_transfer(
     session: &Session,
     payment: &Payment,
-    uetr: &PaymentId,
+    id: &PaymentId,
     used: &IdUse,
     key: &SigningKey,
 ) -> Result<()> {
@@ -47,12 +48,34 @@ async fn mark_hidden_transfer(
         ..payment.get_instruction()
     };
     if matches!(body.operation, Operation::Pay { .. }) && used.may_be_version(transfer) {
-        let marker = PaymentId::Reference(transfer.derive_marker(uetr));
-        match (session.submit_added_id_as(payment.payer, transfer, &marker, uetr, false, key))
-            .await?
+        let marker = PaymentId::Reference(transfer.derive_marker(id));
+        match (session.submit_added_id_as(payment.payer, transfer, &marker, id, false, key)).await?
         {
             Resolution::IdUsed => {}
-            resolution => _ = convert_reservation(resolution, "marker of a UETR")?,
+            resolution => _ = convert_reservation(resolution, "marker of a lapsed id")?,
+        }
+    }
+    Ok(())
+}
+
+/// Calls [`mark_hidden_transfer`] for each lapsed id that `payment` will claim, unless its transfer has a marker.
+async fn mark_reused_ids(session: &Session, payment: &Payment, key: &SigningKey) -> Result<()> {
+    let find_id_use = async |id| {
+        let _permit = LOOKUP_PERMITS.acquire().await?;
+        anyhow::Ok(find_use(session, &payment.details, id).await?)
+    };
+    for id in payment.details.iter_ids() {
+        if let Some(used) = find_id_use(id.clone()).await?.filter(|used| used.is_lapsed) {
+            let body = used.receipt.transaction.get_body();
+            let transfer = Instruction {
+                payer: body.payer,
+                operation: body.operation,
+                ..payment.get_instruction()
+            };
+            let marker = PaymentId::Reference(derive_transfer_marker(transfer, id.clone()));
+            if find_id_use(marker).await?.is_none() {
+                mark_hidden_transfer(session, payment, &id, &used, key).await?;
+            }
         }
     }
     Ok(())
@@ -192,8 +215,13 @@ pub async fn reserve_uuid_references(
                 entry.status = own_status.unwrap_or_else(|| {
                     create_withheld_status(&session.genesis, payment, &used, subject)
                 });
-                break;
+                return Ok(());
             }
+        }
+        if let Some(key) = key
+            && !session.genesis.parameters.id_retention_days.is_unlimited()
+        {
+            mark_reused_ids(session, payment, key).await?;
         }
         Ok(())
     };

@@ -66,14 +66,7 @@ impl Version {
                 break values;
             }
         };
-        let texts = std::array::from_fn(|field_index| {
-            let number = VALUE_COUNT * case_index + values[field_index]?;
-            Some(match (field_index, number % VALUE_COUNT < UUID_COUNT) {
-                (0, _) => create_uetr(number),
-                (_, true) => format_uuid(number, generator.random_range(0..SPELLING_COUNT)),
-                (_, false) => format!("ID-{number}"),
-            })
-        });
+        let texts = Self::spell_values(generator, case_index, values);
         Self {
             interface,
             day,
@@ -81,6 +74,21 @@ impl Version {
             values,
             texts,
         }
+    }
+
+    fn spell_values(
+        generator: &mut StdRng,
+        case_index: u64,
+        values: [Option<u64>; 3],
+    ) -> [Option<String>; 3] {
+        std::array::from_fn(|field_index| {
+            let number = VALUE_COUNT * case_index + values[field_index]?;
+            Some(match (field_index, number % VALUE_COUNT < UUID_COUNT) {
+                (0, _) => create_uetr(number),
+                (_, true) => format_uuid(number, generator.random_range(0..SPELLING_COUNT)),
+                (_, false) => format!("ID-{number}"),
+            })
+        })
     }
 
     fn shares_id(&self, other: &Self) -> bool {
@@ -220,14 +228,26 @@ fn find_violation(
 }
 
 /// Runs `steps`, each of which has an interface and the number of its day.
-fn check_invariant(mut network: Network, seed: u64, steps: &[(Interface, u16)]) {
+fn check_invariant(network: Network, seed: u64, steps: &[(Interface, u16)]) {
+    let forgets_ids = steps.iter().any(|&(_, day)| day > 0);
+    check_versions(network, seed, steps, |generator, case_index, step_index| {
+        Version::generate_version(generator, case_index, steps[step_index], forgets_ids)
+    });
+}
+
+/// Runs `steps` with the versions that `create_version` returns for a case index and a step index.
+fn check_versions(
+    mut network: Network,
+    seed: u64,
+    steps: &[(Interface, u16)],
+    create_version: impl Fn(&mut StdRng, u64, usize) -> Version,
+) {
     let seed = std::env::var("VATRENA_ID_MODEL_SEED").map_or(seed, |text| text.parse().unwrap());
     (network.devnet.run_command("issue acme --amount 1000000")).assert_exit(0);
     let (mut generator, mut today) = (StdRng::seed_from_u64(seed), 0);
-    let forgets_ids = steps.iter().any(|&(_, day)| day > 0);
     let mut histories = Vec::from_iter((0..CASE_COUNT).map(|_| Vec::new()));
     let mut violation_count = 0;
-    for &step @ (interface, day) in steps {
+    for (step_index, &(interface, day)) in steps.iter().enumerate() {
         if day > today {
             network.devnet.advance_days(day - today);
             today = day;
@@ -236,9 +256,10 @@ fn check_invariant(mut network: Network, seed: u64, steps: &[(Interface, u16)]) 
             Command => COMMAND_CASE_COUNT,
             Pacs008 | Csv => CASE_COUNT,
         };
-        let versions = Vec::from_iter((0..case_count).map(|case_index| {
-            Version::generate_version(&mut generator, case_index, step, forgets_ids)
-        }));
+        let versions = Vec::from_iter(
+            (0..case_count)
+                .map(|case_index| create_version(&mut generator, case_index, step_index)),
+        );
         let reports = match interface {
             Pacs008 => send_message(&network, &versions),
             Csv => send_rows(&network, &versions),
@@ -308,4 +329,46 @@ fn no_move_of_an_id_pays_a_transfer_whose_reservations_outlast_its_markers() {
         .map(|(period_count, day_count)| period_count * RETENTION_DAYS + day_count);
     let steps = Vec::from_iter([Csv, Pacs008].into_iter().cycle().zip(days));
     check_invariant(Network::start_with_retention(), 4, &steps);
+}
+
+/// Random versions rarely share just one id with a history. Here, another transfer has the UETR 0, and the original
+/// has the value 2. Each combination of ids follows, and then a version with only one of those ids.
+#[test]
+fn each_id_of_a_withheld_version_withholds_a_later_one() {
+    let list_values = |count| std::iter::once(None).chain((0..count).map(Some));
+    let mut combinations = Vec::new();
+    for original in [
+        [None, Some(2), None],
+        [None, None, Some(2)],
+        [Some(1), None, Some(2)],
+    ] {
+        for uetr in list_values(UUID_COUNT) {
+            for reference in list_values(VALUE_COUNT) {
+                combinations
+                    .extend(list_values(VALUE_COUNT).map(|id| (original, [uetr, reference, id])));
+            }
+        }
+    }
+    for field_index in 0..3 {
+        let cases = Vec::from_iter(
+            combinations
+                .iter()
+                .filter(|(_, values)| values[field_index].is_some()),
+        );
+        assert!(cases.len() as u64 <= CASE_COUNT);
+        let create_version = |generator: &mut StdRng, case_index: u64, step_index: usize| {
+            let (original, version) = *cases[usize::try_from(case_index).unwrap() % cases.len()];
+            let mut single_id = [None; 3];
+            single_id[field_index] = version[field_index];
+            let values = [[Some(0), None, None], original, version, single_id][step_index];
+            Version {
+                interface: Pacs008,
+                day: 0,
+                amount: 2 * case_index + 1 + u64::from(step_index == 0),
+                values,
+                texts: Version::spell_values(generator, case_index, values),
+            }
+        };
+        check_versions(Network::start(), 5, &[(Pacs008, 0); 4], create_version);
+    }
 }

@@ -16,6 +16,16 @@ impl Network {
         self.pay_text(&message, "");
         self.read_report_fields("TxSts").concat()
     }
+
+    #[track_caller]
+    fn assert_current_payment(&self, amount: u64, ids: &str, expected_exit_code: i32) {
+        let today = self.devnet.get_today();
+        let arguments =
+            format!("pay --from acme --to emma --amount {amount} {ids} --business-date {today}");
+        self.devnet
+            .run_command(&arguments)
+            .assert_exit(expected_exit_code);
+    }
 }
 
 #[test]
@@ -189,4 +199,54 @@ fn a_version_that_outlasts_its_markers_does_not_release_the_forgotten_payment() 
         network.assert_current_message(&[(ids, 1)], &["PDNG"]);
     }
     network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+fn a_command_finds_a_paid_instruction_id_whose_first_reservation_has_lapsed() {
+    const AMOUNT: u64 = 50_000_000;
+    let mut network = Network::start_with_retention();
+    let format_ids = |number| format!("<InstrId>X-1</InstrId><UETR>{}</UETR>", create_uetr(number));
+    for number in [1, 2] {
+        network.assert_current_message(&[(&format_ids(number), AMOUNT)], &["RJCT"]);
+    }
+    (network
+        .devnet
+        .run_command(&format!("issue acme --amount {}", 2 * AMOUNT)))
+    .assert_exit(0);
+    network.devnet.advance_days(RETENTION_DAYS + 1);
+    network.assert_current_message(&[(&format_ids(3), AMOUNT)], &["ACSC"]);
+    network.devnet.advance_days(1);
+    network.assert_current_payment(AMOUNT, "--reference X-1", 4);
+    network.assert_credits(&[("emma", AMOUNT)]);
+}
+
+/// Returns the status of a row that repeats `vatrena pay --uetr`, after `reuse_uetr` has paid another transfer.
+fn resend_after_uetr_reuse(reuse_uetr: fn(&Network, &str)) -> String {
+    let (mut network, uetr) = (Network::start_with_retention(), create_uetr(1));
+    network.assert_current_payment(1, &format!("--uetr {uetr}"), 0);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    reuse_uetr(&network, &uetr);
+    network.send_dated_transaction(
+        "acme",
+        &format!("<UETR>{uetr}</UETR>"),
+        1,
+        network.devnet.get_today(),
+    )
+}
+
+#[test]
+fn a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
+    let status = resend_after_uetr_reuse(|network, uetr| {
+        network.assert_current_message(&[(&format!("<UETR>{uetr}</UETR>"), 100)], &["ACSC"]);
+    });
+    assert_eq!(status, "PDNG");
+}
+
+#[test]
+#[should_panic(expected = "the status of a paid transfer is RJCT")]
+fn a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
+    let status = resend_after_uetr_reuse(|network, uetr| {
+        network.assert_current_payment(100, &format!("--uetr {uetr}"), 0);
+    });
+    assert_eq!(status, "PDNG", "the status of a paid transfer is {status}");
 }

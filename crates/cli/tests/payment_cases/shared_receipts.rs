@@ -2,6 +2,7 @@
 
 use crate::Network;
 use crate::legacy_rows::format_legacy_ids;
+use crate::resending::create_message;
 use crate::upgrade::start_fixture;
 
 #[test]
@@ -48,4 +49,21 @@ fn a_receipt_of_version_0_2_0_settles_one_row_with_its_end_to_end_id() {
     network.assert_message(&[(&new_ids, 10)], "--unpaid-before-upgrade", &["ACSC"]);
     network.assert_message(&[(&first_ids, 10), (&new_ids, 10)], "", &["ACSC"; 2]);
     network.assert_credits(&[("emma", 10)]);
+}
+
+/// Version 0.2.0 paid `I-1`, and recorded no `InstrId`.
+#[test]
+#[should_panic(expected = "the unpaid row is ACSC")]
+fn a_receipt_of_version_0_2_0_does_not_settle_an_unpaid_row_that_is_rerun_alone() {
+    let network = start_fixture("0.2.0", 2);
+    network.settle_legacy_transaction("RENT", 10);
+    network.pay_text(
+        &create_message(&[(&format_legacy_ids("I-2", "RENT"), 10)]),
+        "",
+    );
+    assert_ne!(
+        network.read_report_fields("TxSts"),
+        ["ACSC"],
+        "the unpaid row is ACSC"
+    );
 }
