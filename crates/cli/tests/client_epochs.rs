@@ -285,6 +285,23 @@ fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
 }
 
 #[test]
+fn one_of_two_payers_finishes_a_titled_file_after_a_suspension() {
+    let devnet = start_with_suspended_member();
+    let config = issue_credential(&devnet, "reader", "submit,read-own");
+    for rows in [
+        "dora,alice,1,A\nerik,alice,2,B",
+        "dora,alice,1,A\ndora,alice,4,C",
+    ] {
+        devnet.write_file(
+            "rows.csv",
+            format!("Payroll\npayer,payee,amount,payment_id\n{rows}"),
+        );
+        run_uninformed(&devnet, &config, "pay-file rows.csv --batch-id january").assert_exit(0);
+    }
+    assert_eq!(devnet.read_balance("dora"), "95.00");
+}
+
+#[test]
 fn batch_id_of_a_settlement_account_is_readable_after_a_suspension() {
     let mut devnet = Devnet::start(4);
     devnet.require_credentials();

@@ -9,7 +9,12 @@ use crate::csv_words::{is_currency_code, is_listed};
 const COLUMN_NAME_WORDS: &str = "unused unnamed reserved optional spare custom extra other column field \
     payer payee debtor creditor beneficiary recipient customer employee first last name address street city \
     state country postal postcode zip phone fax contact bank account iban swift routing sort code number id \
-    ref reference text message info status type category project tag";
+    ref reference text message info status type category project tag vendor supplier company payment transaction \
+    invoice invoicedate order po vat tax fee fees charge charges discount cost center centre method priority line \
+    mobile email bic branch details narrative description remittance information verwendungszweck";
+/// The words after which a number is the index of a column. After any other, it may be the number of the file.
+const INDEXED_WORDS: &str = "unused unnamed reserved optional spare custom extra other column field name address \
+    street line phone mobile fax email contact text info tag";
 /// The normalized headings of optional columns whose values are usually integers.
 const INTEGER_HEADINGS: &str =
     "id no nr # line row department costcenter employeeid invoice invoicenumber";
@@ -112,19 +117,29 @@ pub fn may_be_note(heading: &str) -> bool {
         (Column::Amount, Some(_)) => heading.trim().contains(char::is_whitespace),
         (Column::Unknown, _) => {
             let heading = heading.trim().to_lowercase();
-            // `Address 2` and `Column12` end in an index.
-            let name = heading.trim_end_matches(|last: char| last.is_ascii_digit());
-            let max_index_digits = if name.contains(char::is_alphabetic) {
-                2
-            } else {
-                0
-            };
-            let mut words = name.split([' ', '_', '-', '.', ':']);
-            heading.len() - name.len() > max_index_digits
-                || words.any(|word| !word.is_empty() && !is_listed(COLUMN_NAME_WORDS, word))
+            let mut words = heading.rsplit(|character: char| !character.is_alphabetic());
+            let is_indexed = (words.find(|word| !word.is_empty()))
+                .is_some_and(|word| is_listed(INDEXED_WORDS, word));
+            !is_column_name(&heading)
+                || heading.ends_with(|last: char| last.is_ascii_digit()) && !is_indexed
         }
         _ => false,
     }
+}
+
+/// Returns whether `heading` consists of [`COLUMN_NAME_WORDS`], and up to two final digits.
+pub fn is_column_name(heading: &str) -> bool {
+    let heading = heading.trim().to_lowercase();
+    let name = heading.trim_end_matches(|last: char| last.is_ascii_digit());
+    let max_digit_count = if name.contains(char::is_alphabetic) {
+        2
+    } else {
+        0
+    };
+    let mut words = name.split([' ', '_', '-', '.', ':']);
+    heading.len() - name.len() <= max_digit_count
+        && (words.all(|word| word.is_empty() || is_listed(COLUMN_NAME_WORDS, word))
+            || is_listed(COLUMN_NAME_WORDS, &normalize_heading(&heading)))
 }
 
 /// Returns whether `heading` names a known optional column in which an integer is unusual.

@@ -12,9 +12,12 @@ use vatrena_types::{CurrencyCode, Digest, PaymentDetails, RoutingId};
 
 use crate::agents::Agents;
 use crate::amount::{Decimal, DecimalSeparator, split_currency};
-use crate::csv_columns::{Column, is_optional_text_heading, may_be_note, normalize_heading};
+use crate::csv_columns::{
+    Column, is_column_name, is_optional_text_heading, may_be_note, normalize_heading,
+};
 use crate::csv_ids::{check_id_notation, check_sequence_digits};
 use crate::csv_title::Title;
+use crate::csv_words::is_currency_code;
 use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
 use crate::row::{Row, RowList, Transfer, normalize_text, parse_account, parse_currency};
@@ -27,14 +30,19 @@ const IGNORED_CELLS_DOMAIN: &str = "vatrena/5/payment-file/ignored-cells";
 const MAX_HEADER_LINE: usize = 50;
 /// Well above the size of a transaction. The parser needs nine bytes of memory for each delimiter.
 const MAX_RECORD_BYTES: usize = 1 << 20;
+/// The largest amount has seven groups of digits, and a decimal comma adds a field.
+const MAX_AMOUNT_FIELDS: usize = 8;
+/// Bounds [`PaymentFile::earlier_title_digests`], which has a digest for each subset of these columns.
+const MAX_EARLIER_NOTES: usize = 8;
+const NEGATIVE_SIGNS: [char; 3] = ['-', '−', '('];
 
 /// The delimiter and the columns of a table.
 struct Layout<'a> {
     delimiter: u8,
     header: StringRecord,
     columns: Vec<Column>,
-    /// Whether an integer in the column before the amounts may be the first digits of an amount.
-    has_text_before_amount: bool,
+    /// For each column, whether an integer in it may be digits of an amount.
+    is_text_column: Vec<bool>,
     /// The currency in the heading of the amounts, and those in the title.
     currencies: Vec<CurrencyCode>,
     options: &'a ReadOptions,
@@ -44,6 +52,7 @@ struct Layout<'a> {
 pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
     let (mut layout, header_offset, body_offset) = find_header(text, options)?;
     let mut title = layout.read_title(&text[..header_offset])?;
+    let earlier_title_digests = layout.compute_earlier_title_digests(&title);
     // An unknown heading is a note only if its column is empty, so this error follows those of the rows.
     let note_result =
         layout.read_header_note(&mut title, text[..header_offset].lines().count() + 1);
@@ -73,6 +82,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
                 messages: Vec::new(),
                 title_digest: title.compute_digest(),
                 has_header_note,
+                earlier_title_digests,
                 ignored_cells_digest: (ignored_cells_sum != 0)
                     .then(|| Digest::hash_value(IGNORED_CELLS_DOMAIN, &ignored_cells_sum)),
                 ignores_title: options.ignores_title,
@@ -171,10 +181,8 @@ impl<'a> Layout<'a> {
         if !required.iter().all(|column| columns.contains(column)) {
             return Ok(None);
         }
-        let has_text_before_amount = (header.iter().zip(&columns[1..]))
-            .any(|(heading, &next)| next == Column::Amount && is_optional_text_heading(heading));
         let layout = Self {
-            has_text_before_amount,
+            is_text_column: header.iter().map(is_optional_text_heading).collect(),
             delimiter,
             header,
             columns,
@@ -287,8 +295,11 @@ impl<'a> Layout<'a> {
             }
             follows_date = column == Column::Date;
         }
+        title.add_words(&notes.join(";"));
+        let has_notes = !notes.is_empty();
+        // `Project 12` states no unit and no date.
+        notes.retain(|heading| !is_column_name(heading));
         let note = notes.join(";");
-        title.add_words(&note);
         if !self.options.ignores_title {
             let check_months = |title: &Title| title.check_months(self.options.today);
             (title.read_line(line, &note, self.options))
@@ -301,7 +312,35 @@ impl<'a> Layout<'a> {
                     )
                 })?;
         }
-        Ok(!notes.is_empty())
+        Ok(has_notes)
+    }
+
+    /// Returns the digests of `title`, which has no notes yet, with each subset of the ignored headings as notes.
+    fn compute_earlier_title_digests(&self, title: &Title) -> Vec<Digest> {
+        let is_accepted = |heading| {
+            is_column_name(heading) || Title::default().read_line(0, heading, self.options).is_ok()
+        };
+        // Each heading has the bit that selects it, or zero if it is a note in every run.
+        let (mut notes, mut ignored_count) = (Vec::new(), 0);
+        for (column, heading, _) in self.iter_cells(&self.header) {
+            match column {
+                _ if !may_be_note(heading) => {}
+                Column::Unknown => notes.push((0, heading)),
+                Column::Ignored if ignored_count < MAX_EARLIER_NOTES && is_accepted(heading) => {
+                    notes.push((1 << ignored_count, heading));
+                    ignored_count += 1;
+                }
+                _ => {}
+            }
+        }
+        let compute_digest = |subset: u32| {
+            let mut title = title.clone();
+            for (_, heading) in notes.iter().filter(|(bit, _)| subset & bit == *bit) {
+                title.add_words(heading);
+            }
+            title.compute_digest()
+        };
+        (1..1 << ignored_count).filter_map(compute_digest).collect()
     }
 
     /// Returns whether `record` has two accounts and a number where a row has them. The number and one of
@@ -373,29 +412,59 @@ impl<'a> Layout<'a> {
         let Some(index) = index.filter(|_| is_checked) else {
             return Ok(());
         };
-        let check_fields = |first: &str, second: &str, advice: &str| {
-            if first.ends_with(|last: char| last.is_ascii_digit())
-                && second.starts_with(|first: char| first.is_ascii_digit())
-                && let joined = [first, second].join(",")
-                && source.contains(&joined)
-                && let (number, _) = split_currency(joined.trim())
-                && is_plausible_amount(number, self.options.decimal_separator)
-            {
-                bail!(
-                    "{} may be one amount without quotes; {advice}, or pass --expected-total",
-                    quote_cell(&joined)
-                );
-            }
+        let check_fields = |start: usize, end: usize, advice: &str| {
+            let fields = (start..=end).map(|index| &record[index]);
+            let joined = Vec::from_iter(fields).join(",");
+            let (number, code) = split_currency(joined.trim().trim_start_matches(NEGATIVE_SIGNS));
+            // `INV-1` before the amount is text.
+            let is_text = start < index
+                && code.is_some_and(|code| {
+                    record[start].contains(code)
+                        && !is_currency_code(code)
+                        && !code.starts_with('X')
+                });
+            let number = number.trim_start_matches(NEGATIVE_SIGNS).trim_start();
+            ensure!(
+                is_text
+                    || !source.contains(&joined)
+                    || !is_plausible_amount(number, self.options.decimal_separator),
+                "{} may be one amount without quotes; {advice}, or pass --expected-total",
+                quote_cell(&joined)
+            );
             Ok(())
         };
-        if !(self.columns[index + 1..].iter()).all(|column| column.requires_value()) {
-            let advice = "quote the amount, write it with decimals";
-            check_fields(&record[index], &record[index + 1], advice)?;
+        let continues_number = |&index: &usize| {
+            record[index].ends_with(|last: char| last.is_ascii_digit())
+                && record[index + 1].starts_with(|first: char| first.is_ascii_digit())
+        };
+        if !(self.columns[index + 1..].iter()).all(|column| column.requires_value())
+            && continues_number(&index)
+            && !self.is_long_inner_integer(record, index + 1)
+        {
+            check_fields(index, index + 1, "quote the amount, write it with decimals")?;
         }
-        if self.has_text_before_amount {
-            check_fields(&record[index - 1], &record[index], "quote the amount")?;
+        let starts = (0..index).rev().take(MAX_AMOUNT_FIELDS - 1);
+        for start in starts.take_while(continues_number) {
+            if self.is_text_column[start..index].contains(&true)
+                || record[start].trim_start().starts_with(NEGATIVE_SIGNS)
+            {
+                check_fields(start, index, "quote the amount")?;
+            }
         }
         Ok(())
+    }
+
+    /// Returns whether the field at `index` is an integer of more than three digits, in a column of numbers
+    /// that no omission of the last field can shift.
+    fn is_long_inner_integer(&self, record: &StringRecord, index: usize) -> bool {
+        let text = &record[index];
+        !self.is_text_column[index]
+            && self
+                .columns
+                .last()
+                .is_some_and(|last| last.requires_value())
+            && text.len() > 3
+            && text.bytes().all(|byte| byte.is_ascii_digit())
     }
 
     /// Iterates over the column, the heading and the trimmed text of each cell.

@@ -62,7 +62,7 @@ const NAME_DELIMITERS: [char; 13] = [
 const MAX_NAME_WORDS: usize = 3;
 const MIN_NAME_LETTERS: usize = 3;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Title {
     pub currencies: Vec<CurrencyCode>,
     /// The words of all lines, without the delimiters and quotes that a spreadsheet adds.

@@ -74,6 +74,8 @@ pub struct PaymentFile {
     pub title_digest: Option<Digest>,
     /// Whether the title includes a note in the header row, which no version before 0.5.0 recorded.
     pub has_header_note: bool,
+    /// The values of `title_digest` in runs in which some of the ignored columns were empty and not ignored.
+    pub earlier_title_digests: Vec<Digest>,
     /// The digest of the cells of the ignored CSV columns, in any order. `None` if they are all empty.
     pub ignored_cells_digest: Option<Digest>,
     /// Whether the title is ignored, so that an earlier run of the file may have recorded none.
@@ -93,6 +95,7 @@ impl PaymentFile {
                 messages,
                 title_digest: None,
                 has_header_note: false,
+                earlier_title_digests: Vec::new(),
                 ignored_cells_digest: None,
                 ignores_title: false,
                 has_reference_column: false,

@@ -542,3 +542,60 @@ fn a_future_month_is_a_period_only_if_no_title_line_can_make_it_a_date() {
         assert!(rows[0].contains(expected), "{title}: {rows:?}");
     }
 }
+
+#[test]
+fn an_unquoted_amount_is_refused_with_any_sign_and_group_count() {
+    for (columns, fields, is_refused) in [
+        ("memo,amount", "-1,234.50", true),
+        ("memo,amount", "-12,50", true),
+        ("memo,amount", "-$1,234.50", true),
+        ("memo,amount", "EUR −1,234.50", true),
+        ("invoice,amount", "-1,234.50", true),
+        ("memo,comment,amount", "1,034,567.50", true),
+        ("memo,invoice,amount", "1,234,567.50", true),
+        ("invoice,memo,amount", "1,000,250.00", true),
+        ("memo,amount,comment", "(1,234,567.50)", true),
+        ("amount,invoice,txid", "1,250,ID-1", true),
+        ("memo,amount", "INV-1,234.50", false),
+        ("memo,amount", "INV104,250.00", false),
+        ("memo,amount", "034,567.50", false),
+        ("memo,amount", "-1,\"234.50\"", false),
+        ("amount,invoice,txid", "250,1041,ID-1", false),
+        ("amount,invoice,txid", "250,1040,ID-1", false),
+        ("amount,invoice,txid", "250.00,104,ID-1", false),
+    ] {
+        let rows = describe_rows(&format!("from,to,{columns}\na,b,{fields}"));
+        let expected = if is_refused { "one amount" } else { "2 a b" };
+        assert!(rows[0].contains(expected), "{columns} {fields}: {rows:?}");
+    }
+}
+
+fn parse_empty_column(heading: &str) -> PaymentFile {
+    let text = format!("from,to,amount,{heading}\na,b,1,");
+    PaymentFile::parse(text.into(), &ReadOptions::default()).unwrap()
+}
+
+#[test]
+fn an_empty_column_with_a_common_name_is_no_title() {
+    let headings = "VAT,Payment Type,Cost Centre,PO Number,Vendor ID,Supplier,Payment Reference,Address Line 2,\
+        Details,Narrative,Verwendungszweck,Invoice Date,Fee,Mobile,Beneficiary BIC,Tax";
+    for heading in headings.split(',') {
+        assert_eq!(parse_empty_column(heading).title_digest, None, "{heading}");
+    }
+}
+
+#[test]
+fn the_number_of_a_label_in_the_header_row_is_part_of_the_title() {
+    for label in [
+        "Ref ",
+        "Reference: ",
+        "ID",
+        "Number ",
+        "Payment ",
+        "Project ",
+    ] {
+        let [first, second] =
+            [11, 12].map(|number| parse_empty_column(&format!("{label}{number}")).title_digest);
+        assert_ne!(first, second, "{label}");
+    }
+}

@@ -47,8 +47,8 @@ pub struct Reservation<'a> {
     batch_id: &'a str,
     /// The digest of the rows, or the kind of column that identifies them.
     subject: String,
-    /// The subject of a run that recorded no title, if this run ignores its title.
-    untitled_subject: Option<String>,
+    /// The subjects of runs with other header notes, and of one without a title if this run ignores its title.
+    earlier_subjects: Vec<String>,
     /// Whether `subject` covers a note in the header row.
     has_header_note: bool,
     /// Whether no row can have an outcome before the reservation.
@@ -145,6 +145,7 @@ impl<'a> Scheme<'a> {
     ) -> Option<Reservation<'a>> {
         let format_title = |digest| format!("{TITLE_PREFIX}{}", abbreviate_digest(digest));
         let title = file.title_digest.map(format_title).unwrap_or_default();
+        let earlier_titles = file.earlier_title_digests.iter().copied().map(format_title);
         let column_name = match *self {
             Self::Messages(messages) => {
                 let sources = messages.iter().flat_map(|message| {
@@ -166,7 +167,9 @@ impl<'a> Scheme<'a> {
                 return Some(Reservation {
                     batch_id,
                     subject: format!("{rows}{title}"),
-                    untitled_subject: file.ignores_title.then_some(rows),
+                    earlier_subjects: (earlier_titles.chain(file.ignores_title.then(String::new)))
+                        .map(|title| format!("{rows}{title}"))
+                        .collect(),
                     has_header_note: file.has_header_note,
                     precedes_payments: true,
                 });
@@ -182,7 +185,12 @@ impl<'a> Scheme<'a> {
         let ignored_cells = (file.ignored_cells_digest.filter(|_| batch_id.is_none()))
             .map(|digest| format!("{IGNORED_CELLS_PREFIX}{}", abbreviate_digest(digest)))
             .unwrap_or_default();
+        let earlier_sources: std::sync::Arc<[String]> = (earlier_titles
+            .filter(|_| batch_id.is_some()))
+        .map(|title| format!("{untitled_source}{title}"))
+        .collect();
         for payment in iter_payments(entries) {
+            payment.earlier_sources = earlier_sources.clone();
             add_source(
                 &mut payment.details,
                 format!("{untitled_source}{title}{ignored_cells}"),
@@ -193,7 +201,7 @@ impl<'a> Scheme<'a> {
         Some(Reservation {
             batch_id: batch_id?,
             subject: format!("rows with their own {column_name}"),
-            untitled_subject: None,
+            earlier_subjects: Vec::new(),
             has_header_note: false,
             precedes_payments: false,
         })
@@ -362,7 +370,7 @@ impl Reservation<'_> {
     }
 
     fn check_subject(&self, receipt: &SettlementReceipt) -> Result<()> {
-        let mut subjects = std::iter::once(&self.subject).chain(&self.untitled_subject);
+        let mut subjects = std::iter::once(&self.subject).chain(&self.earlier_subjects);
         if receipt.transaction.get_body().operation == Operation::ReserveId
             && subjects.any(|subject| subject.as_bytes() == receipt.transaction.get_remittance())
         {

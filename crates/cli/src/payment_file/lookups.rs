@@ -440,7 +440,7 @@ fn classify_transfer(
         has_derived_payer: false,
         has_derived_payee: false,
         accepts_any_title: false,
-        unsalted_source: None,
+        earlier_sources: Default::default(),
         original_id: None,
         is_deferred: false,
     };

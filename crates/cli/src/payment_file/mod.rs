@@ -67,6 +67,9 @@ pub async fn pay_rows(
     let mut plan = plan::create_plan(session, std::mem::take(&mut file.rows), is_csv).await?;
     identity::mark_repeated_ids(&mut plan.entries);
     let repeats_row = Vec::from_iter(plan.entries.iter().map(|entry| entry.status.may_be_paid()));
+    if is_csv {
+        refused_rows::defer_id_errors(&mut plan.entries);
+    }
     let problems = plan.check_all_rows_valid().err().filter(|_| is_csv);
     let is_identifiable = (plan.entries.iter())
         .all(|entry| entry.payment.is_some() && !matches!(entry.status, Status::Duplicate(..)));
@@ -82,6 +85,9 @@ pub async fn pay_rows(
             salts = source_salts::SourceSalts::load_salts(session, &mut plan.entries).await?;
         }
         first_outcomes::find_by_sequence(session, &mut plan).await?;
+        if let Some(salts) = &mut salts {
+            salts.recover_salts(session, &mut plan).await?;
+        }
         anyhow::Ok((scheme, reservation))
     };
     let (scheme, reservation) = match problems {

@@ -169,8 +169,8 @@ pub struct Payment {
     pub has_derived_payee: bool,
     /// Whether a payment with this one's source, but with another title or none, is from the same file.
     pub accepts_any_title: bool,
-    /// The source that a version before 0.5.0 signed, if the one in `details` is salted.
-    pub unsalted_source: Option<std::sync::Arc<str>>,
+    /// The other sources that a run of this file may have signed: with other header notes, another salt or none.
+    pub earlier_sources: std::sync::Arc<[String]>,
     /// The id of another row of the file, for which this withheld row reserves its `InstrId`.
     pub original_id: Option<Box<PaymentId>>,
     /// Whether it reserves its UETRs, and is sent, after the rows that are not deferred.
@@ -365,9 +365,9 @@ impl Payment {
     }
 
     /// Iterates over the sources with which a run of this payment's file may have signed it.
-    fn iter_sources(&self) -> impl Iterator<Item = &str> {
+    pub fn iter_sources(&self) -> impl Iterator<Item = &str> {
         (get_attribute(&self.details, SOURCE_ATTRIBUTE).into_iter())
-            .chain(self.unsalted_source.as_deref())
+            .chain(self.earlier_sources.iter().map(String::as_str))
     }
 
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
@@ -496,7 +496,7 @@ mod tests {
             has_derived_payer: false,
             has_derived_payee: false,
             accepts_any_title: false,
-            unsalted_source: None,
+            earlier_sources: Default::default(),
             original_id: None,
             is_deferred: false,
         };

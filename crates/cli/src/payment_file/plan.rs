@@ -436,7 +436,7 @@ impl Accounts {
             has_derived_payer,
             has_derived_payee,
             accepts_any_title: false,
-            unsalted_source: None,
+            earlier_sources: Default::default(),
             original_id: None,
             is_deferred: false,
         })

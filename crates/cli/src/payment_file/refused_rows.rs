@@ -75,6 +75,22 @@ pub fn clear_used_sequence_errors(plan: &mut Plan, has_distinct_ids: bool) {
     }
 }
 
+/// Removes the format errors, which concern ids, of each CSV row that another error keeps from being looked up.
+/// An earlier version may have paid it under those ids, so they are reported once that error is corrected.
+pub fn defer_id_errors(entries: &mut [Entry]) {
+    let is_reported = |refusal: &Refusal| refusal.code != ReasonCode::InvalidFormat;
+    for entry in entries.iter_mut().filter(|entry| entry.payment.is_none()) {
+        if let Status::Refused(refusals) = &mut entry.status
+            && refusals.iter().any(is_reported)
+        {
+            *refusals = std::mem::take(refusals)
+                .into_iter()
+                .filter(is_reported)
+                .collect();
+        }
+    }
+}
+
 fn concerns_agent(refusal: &Refusal) -> bool {
     matches!(
         refusal.code,

@@ -2,114 +2,195 @@
 //!
 //! An unsalted digest confirms guesses of the other rows. Every rerun needs the same salt, on any machine and
 //! with any key, so it is the remittance of a reservation that only the payer's member can read. No id depends
-//! on it: a run without the salt withholds the paid rows.
+//! on it: a run without the salt withholds the paid rows. Each payer has its own, since the customer of a suspended
+//! member can read only its own reservations.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_client::ReadError;
 use vatrena_types::{
-    Claim, Operation, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
+    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
 };
 
+use super::first_outcomes::find_by_sequence;
 use super::identity::{BATCH_KIND, derive_reference, iter_payments, submit_reservation};
-use super::payment::{Entry, SOURCE_ATTRIBUTE, get_attribute};
-use super::plan::{Plan, get_payer_key};
-use super::withholding::get_today;
+use super::payment::{Entry, SOURCE_ATTRIBUTE, Status};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
+use super::withholding::{get_today, has_used_reference};
+use crate::output::warn_on_error;
 use crate::session::{Instruction, Session};
 
 pub struct SourceSalts {
-    unsalted_source: Arc<str>,
-    /// The id of the reservation. It omits the title and the ignored cells, so that the sources of files that
-    /// differ only in those stay comparable.
-    reference: Reference,
-    salts: BTreeMap<ValidatorIndex, Vec<u8>>,
+    /// The source of this run, and then those that earlier runs may have had.
+    unsalted_sources: Vec<String>,
+    /// The first salt of a payer is that of its unsent rows.
+    salts: HashMap<AccountId, Vec<Vec<u8>>>,
 }
 
 impl SourceSalts {
-    /// Applies the salts of earlier runs to `entries`, the rows of a CSV file. Returns `None` if their source has
-    /// no digest of the file's content.
+    /// Applies the salts of earlier runs to `entries`, the rows of a CSV file. Returns `None` if none of their
+    /// sources has a digest of the file's content.
     pub async fn load_salts(
         session: &Session,
         entries: &mut [Entry],
     ) -> Result<Option<Self>, ReadError> {
-        let source = (iter_payments(entries).next())
-            .and_then(|payment| get_attribute(&payment.details, SOURCE_ATTRIBUTE))
-            .filter(|source| source.split(' ').any(is_content_digest));
-        let Some(source) = source else {
+        let sources = (iter_payments(entries).next())
+            .map(|payment| Vec::from_iter(payment.iter_sources().map(str::to_owned)))
+            .filter(|sources| sources.iter().any(|source| has_content_digest(source)));
+        let Some(unsalted_sources) = sources else {
             return Ok(None);
         };
-        let (file_name, _) = source.split_once(' ').unwrap_or((source, ""));
         let mut result = Self {
-            unsalted_source: source.into(),
-            reference: derive_reference("salt", file_name.as_bytes()),
-            salts: BTreeMap::new(),
+            unsalted_sources,
+            salts: HashMap::new(),
         };
-        let members = iter_payments(entries).map(|payment| payment.details.member);
-        for member in BTreeSet::from_iter(members) {
-            let id = PaymentId::Reference(result.reference.clone());
+        let load_salt = async |(payer, member)| {
+            let id = PaymentId::Reference(result.derive_salt_reference(payer));
             match (session.look_up_claim(Claim::Payment { member, id }, None)).await {
-                Ok(Some(settled)) => {
-                    let salt = settled.receipt.transaction.get_remittance();
-                    result.salts.insert(member, salt.to_vec());
-                }
-                Ok(None) => {}
+                Ok(settled) => Ok(settled.map(|settled| {
+                    (
+                        payer,
+                        vec![settled.receipt.transaction.get_remittance().to_vec()],
+                    )
+                })),
                 // The answer to the reservation has the salt too.
-                Err(error) if error.is_access_denied() => {}
-                Err(error) => return Err(error),
+                Err(error) if error.is_access_denied() => Ok(None),
+                Err(error) => Err(error),
             }
-        }
+        };
+        result.salts = (stream::iter(list_payers(entries, |_| true)).map(load_salt))
+            .buffer_unordered(MAX_READS_IN_FLIGHT)
+            .try_filter_map(async |salt| Ok(salt))
+            .try_collect()
+            .await?;
         result.apply_salts(entries);
         Ok(Some(result))
     }
 
-    /// Reserves a salt at the member of each unsent row, and applies the one that the ledger has ordered first.
+    /// A sequence outlasts the id of its salt. So on a network that forgets ids, this reads the salts of each
+    /// withheld row with a sequence from its payer's feed, and classifies the row again.
+    pub async fn recover_salts(&mut self, session: &Session, plan: &mut Plan) -> Result<()> {
+        let is_withheld = |entry: &Entry| {
+            matches!(entry.status, Status::Duplicate(..))
+                && (entry.payment.iter()).any(|payment| payment.sequence.is_some())
+        };
+        let payers = list_payers(&plan.entries, is_withheld);
+        if payers.is_empty() || session.genesis.parameters.id_retention_days.is_unlimited() {
+            return Ok(());
+        }
+        for payer in payers.into_keys() {
+            let salt_reference = self.derive_salt_reference(payer);
+            let result = has_used_reference(session, payer, |reference, transaction| {
+                if *reference == salt_reference {
+                    (self.salts.entry(payer).or_default())
+                        .push(transaction.get_remittance().to_vec());
+                }
+                // A later run may have reserved another salt.
+                false
+            });
+            // After an error, the rows stay withheld.
+            warn_on_error(result.await.map(drop).map_err(Into::into));
+        }
+        self.apply_salts(&mut plan.entries);
+        for entry in plan.entries.iter_mut().filter(|entry| is_withheld(entry)) {
+            if let Some(payment) = &entry.payment
+                && let Some(sequence) = payment.sequence
+                && (plan.payers[&payment.payer].used_sequences).contains_sequence(sequence)
+            {
+                entry.status = Status::NotSent;
+            }
+        }
+        find_by_sequence(session, plan).await
+    }
+
+    /// Reserves a salt for the payer of each unsent row, and applies the one that the ledger has ordered first.
     /// On a network that forgets ids, this renews a lapsed reservation.
     pub async fn reserve_salts(&mut self, session: &Session, plan: &mut Plan) -> Result<()> {
+        if !has_content_digest(&self.unsalted_sources[0]) {
+            return Ok(());
+        }
         let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
-        let entries = plan.entries.iter().filter(|entry| entry.is_unsent());
-        let payers = (entries.flat_map(|entry| &entry.payment))
-            .map(|payment| (payment.details.member, payment.payer))
-            .filter(|(member, _)| forgets_ids || !self.salts.contains_key(member));
-        for (member, payer) in BTreeMap::from_iter(payers) {
-            let salt = (self.salts.entry(member))
-                .or_insert_with(|| format!("salt {:032x}", rand::random::<u128>()).into_bytes());
+        let mut payers = list_payers(&plan.entries, Entry::is_unsent);
+        payers.retain(|payer, _| forgets_ids || !self.salts.contains_key(payer));
+        let reserve_salt = async |(payer, member)| {
+            let salt = match self.salts.get(&payer) {
+                Some(salts) => salts[0].clone(),
+                None => format!("salt {:032x}", rand::random::<u128>()).into_bytes(),
+            };
             let details = PaymentDetails {
                 member,
                 business_date: forgets_ids.then(get_today),
-                reference: Some(self.reference.clone()),
+                reference: Some(self.derive_salt_reference(payer)),
                 ..PaymentDetails::default()
             };
             let instruction = Instruction {
                 payer,
                 operation: Operation::ReserveId,
                 details: Some(&details),
-                remittance: salt,
+                remittance: &salt,
             };
             let key = get_payer_key(&plan.payers, payer)?;
-            let first_receipt = submit_reservation(session, instruction, 0, key, "file's salt");
-            if let Some(receipt) = first_receipt.await? {
-                *salt = receipt.transaction.get_remittance().to_vec();
-            }
+            let receipt = submit_reservation(session, instruction, 0, key, "file's salt").await?;
+            let first_salt = receipt.map(|receipt| receipt.transaction.get_remittance().to_vec());
+            anyhow::Ok((payer, first_salt.unwrap_or(salt)))
+        };
+        let salts: Vec<_> = (stream::iter(payers).map(reserve_salt))
+            .buffer_unordered(MAX_READS_IN_FLIGHT)
+            .try_collect()
+            .await?;
+        for (payer, salt) in salts {
+            self.salts.entry(payer).or_default().insert(0, salt);
         }
         self.apply_salts(&mut plan.entries);
         Ok(())
     }
 
+    /// Returns the id of the reservation of `payer`. It omits the title and the ignored cells, so that the
+    /// sources of files that differ only in those stay comparable.
+    fn derive_salt_reference(&self, payer: AccountId) -> Reference {
+        let source = self.unsalted_sources[0].as_str();
+        let (file_name, _) = source.split_once(' ').unwrap_or((source, ""));
+        derive_reference("salt", &encode(&(file_name, payer)))
+    }
+
     fn apply_salts(&self, entries: &mut [Entry]) {
-        for (&member, salt) in &self.salts {
-            let source = derive_salted_source(&self.unsalted_source, salt);
-            for payment in iter_payments(entries).filter(|payment| payment.details.member == member)
-            {
-                payment.unsalted_source = Some(self.unsalted_source.clone());
-                let mut attributes = payment.details.attributes.iter_mut();
-                if let Some((_, text)) = attributes.find(|(name, _)| name == SOURCE_ATTRIBUTE) {
-                    text.clone_from(&source);
-                }
+        let mut payer_sources = HashMap::<_, Arc<[String]>>::new();
+        for payment in iter_payments(entries) {
+            let Some(salts) = self.salts.get(&payment.payer) else {
+                continue;
+            };
+            let sources = payer_sources.entry(payment.payer).or_insert_with(|| {
+                let salted_sources = salts.iter().flat_map(|salt| {
+                    (self.unsalted_sources.iter()).map(|source| derive_salted_source(source, salt))
+                });
+                salted_sources
+                    .chain(self.unsalted_sources.clone())
+                    .collect()
+            });
+            payment.earlier_sources = sources.clone();
+            let mut attributes = payment.details.attributes.iter_mut();
+            if let Some((_, text)) = attributes.find(|(name, _)| name == SOURCE_ATTRIBUTE) {
+                text.clone_from(&sources[0]);
             }
         }
     }
+}
+
+/// Returns the payers of those `entries` that satisfy `predicate`, each with its member.
+fn list_payers(
+    entries: &[Entry],
+    predicate: fn(&Entry) -> bool,
+) -> HashMap<AccountId, ValidatorIndex> {
+    let payments =
+        (entries.iter().filter(|entry| predicate(entry))).flat_map(|entry| &entry.payment);
+    (payments.map(|payment| (payment.payer, payment.details.member))).collect()
+}
+
+fn has_content_digest(source: &str) -> bool {
+    source.split(' ').any(is_content_digest)
 }
 
 fn is_content_digest(part: &str) -> bool {

@@ -13,7 +13,7 @@ use vatrena_client::ReadError;
 use vatrena_payment_file::Message;
 use vatrena_types::{
     AccountId, Claim, Day, FeedCursor, FeedSubject, Operation, Outcome, PaymentDetails, PaymentId,
-    Reference, SettlementReceipt, ValidatorIndex, encode,
+    Reference, SettlementReceipt, Transaction, ValidatorIndex, encode,
 };
 
 use super::RunOptions;
@@ -227,11 +227,11 @@ async fn has_checked_feed(
     ))
 }
 
-/// Returns whether `payer` has settled a transaction whose reference satisfies `predicate`.
-async fn has_used_reference(
+/// Returns whether `payer` has settled a transaction that satisfies `predicate`, which also gets its reference.
+pub async fn has_used_reference(
     session: &Session,
     payer: AccountId,
-    predicate: fn(&Reference) -> bool,
+    mut predicate: impl FnMut(&Reference, &Transaction) -> bool,
 ) -> Result<bool, ReadError> {
     static FEED_PERMITS: Semaphore = Semaphore::const_new(MAX_FEEDS_IN_FLIGHT);
     let _permit = FEED_PERMITS.acquire().await;
@@ -245,7 +245,8 @@ async fn has_used_reference(
              }| {
                 (transaction.get_body().payer, proof.outcome) == (payer, Outcome::Settled)
                     && (transaction.get_details().iter())
-                        .any(|details| details.reference.as_ref().is_some_and(predicate))
+                        .flat_map(|details| &details.reference)
+                        .any(|reference| predicate(reference, transaction))
             },
         );
         if has_reference || page.is_at_head() {
@@ -269,8 +270,8 @@ async fn find_unmarked_batch_payers(
     payers.retain(|payer, _| !checked_payers.contains(payer));
     let progress_bar = create_progress_bar(payers.len() as u64, "feeds");
     let has_paid_rows = async |(payer, _)| {
-        let has_rows =
-            (has_used_reference(session, payer, is_row_reference).await).with_context(|| {
+        let has_rows = (has_used_reference(session, payer, |id, _| is_row_reference(id)).await)
+            .with_context(|| {
                 format!(
                     "cannot read whether an earlier version paid rows of {payer} without ids; \
                  a file with --batch-id needs no such read"

@@ -50,6 +50,29 @@ impl Network {
 }
 
 #[test]
+fn a_paid_csv_row_with_an_invalid_account_is_not_told_to_change_its_id() {
+    let network = Network::start();
+    let source = derive_reference("batch", b"january").unwrap();
+    let details = create_details("00168".parse().ok(), &[("source", source.as_str())]);
+    network.settle_transaction(create_payment(1), &details, "");
+    let pay_row = |row: &str| {
+        let text = format!("payer,payee,amount,payment_id\n{row}");
+        network.pay_text(&text, "--batch-id january")
+    };
+    for transfer in [
+        "acme,DE01370400440532013001,1.00",
+        "DE01370400440532013001,emma,1.00",
+    ] {
+        let output = pay_row(&format!("{transfer},00168"))
+            .assert_exit(1)
+            .assert_contains("IBAN");
+        assert!(!output.stderr.contains("payment id"), "{output:?}");
+    }
+    (pay_row("acme,emma,1.00,00168").assert_exit(0)).assert_contains("this run moved nothing");
+    (pay_row("acme,emma,1.00,00169").assert_exit(1)).assert_contains("payment id");
+}
+
+#[test]
 fn transactions_that_version_0_2_0_paid_with_one_instruction_id_stay_settled() {
     let mut network = start_fixture("0.2.0", 2);
     let payments = [("INV-11", 10), ("INV-12", 25), ("INV-13", 10)];

@@ -5,6 +5,7 @@ use vatrena_types::{Digest, PaymentDetails};
 
 use crate::Network;
 use crate::legacy_claims::{create_details, create_payment};
+use crate::retention::RETENTION_DAYS;
 
 const FILE_TEXT: &str =
     "Payroll\npayment_id,payer,payee,amount,comment\nA,acme,emma,1,x\nB,acme,emma,2,";
@@ -70,5 +71,19 @@ fn a_file_that_was_partly_paid_with_an_unsalted_source_is_finished() {
     for _ in 0..2 {
         (network.pay_text(FILE_TEXT, "").assert_exit(0)).assert_contains("2 settled");
     }
+    network.assert_credits(&[("emma", 3)]);
+}
+
+#[test]
+fn a_file_with_sequences_stays_settled_after_the_id_of_its_salt_is_forgotten() {
+    let mut network = Network::start_with_retention();
+    let text = "sequence,payer,payee,amount\n1,acme,emma,1\n1,acme2,emma,2";
+    network.pay_text(text, "").assert_exit(0);
+    network.devnet.advance_days(2 * RETENTION_DAYS + 3);
+    (network.devnet.run_command("issue acme --amount 1")).assert_exit(0);
+    for options in ["--dry-run", ""] {
+        (network.pay_text(text, options).assert_exit(0)).assert_contains("2 settled");
+    }
+    (network.pay_text(&format!("Payroll\n{text}"), "")).assert_exit(3);
     network.assert_credits(&[("emma", 3)]);
 }

@@ -141,3 +141,31 @@ fn a_batch_whose_header_note_was_not_recorded_names_the_rerun_that_settles_it() 
     pay_batch("").assert_exit(0);
     network.assert_credits(&[("emma", 1)]);
 }
+
+#[test]
+fn a_growing_file_stays_settled_when_its_empty_columns_gain_values() {
+    let mut network = Network::start();
+    let mut text = "payment_id,payer,payee,amount,Contractor,Team".to_owned();
+    let mut options = "--batch-id invoices".to_owned();
+    for (row, option) in [
+        ("\nA,acme,emma,1,,", ""),
+        ("\nB,acme,emma,2,C-7,", " --ignore-column Contractor"),
+        ("\nC,acme,emma,4,C-7,T-1", " --ignore-column Team"),
+    ] {
+        text += row;
+        options += option;
+        network.pay_text(&text, &options).assert_exit(0);
+    }
+    (network.pay_text(&format!("Payroll\n{text}"), &options)).assert_exit(3);
+    network.assert_credits(&[("emma", 7)]);
+}
+
+#[test]
+fn a_batch_stays_settled_when_its_empty_column_gains_a_value() {
+    let mut network = Network::start();
+    for (value, option) in [("", ""), ("T-1", "--ignore-column Team")] {
+        let text = format!("payer,payee,amount,Team\nacme,emma,1,{value}");
+        (network.pay_text(&text, &format!("--batch-id payroll {option}"))).assert_exit(0);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
