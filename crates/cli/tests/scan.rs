@@ -11,8 +11,8 @@ use vatrena_node::config::read_genesis;
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{FindingCode, StatusReport};
 use vatrena_node::scan::DataKind;
-use vatrena_storage::BatchStore;
-use vatrena_types::{Batch, Digest, Signer, testing::TestNetwork};
+use vatrena_storage::{BatchStore, HeightStore, archive_segment, list_sealed_segments};
+use vatrena_types::{Batch, Digest, Height, Signer, testing::TestNetwork};
 
 const NODE: &str = "validator-0";
 
@@ -176,6 +176,52 @@ fn loss_of_the_newest_archived_segment_is_reported_only_until_its_repair() {
     cluster.wait_for_report(NODE, "the unmounted archive is reported", is_reported);
     fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
     cluster.assert_passes_audit(NODE);
+}
+
+/// Starts [`NODE`] without peers, and without the index and the newest archived file of `store_name`.
+fn assert_keeps_link_after_index_rebuild(store_name: &str) {
+    let mut cluster = start_cluster(3, 10);
+    cluster.wait_for_report(NODE, "five blocks", |report| report.certified_height >= 5);
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+    }
+    let path = cluster.get_path(NODE).join("data").join(store_name);
+    fs::rename(&path, cluster.get_path("original")).unwrap();
+    let original = HeightStore::open(&cluster.get_path("original")).unwrap();
+    // The copy has one record per segment, and no checkpoint.
+    let copy = HeightStore::open_with_segment_bytes(&path, 1).unwrap();
+    for height in Height::iter_range(Height(1)..=original.get_contiguous_height()) {
+        let value = original.get_record(height).unwrap().unwrap();
+        copy.put_record(height, &value).unwrap();
+    }
+    copy.sync_records().unwrap();
+    drop(copy);
+    let segments = list_sealed_segments(&path, 0).unwrap();
+    for segment in &segments[..3] {
+        archive_segment(segment, &cluster.get_path("archive")).unwrap();
+    }
+    let link = &segments[2].path;
+    fs::remove_file(link.read_link().unwrap()).unwrap();
+
+    cluster.start_node(NODE);
+    cluster.wait_for_report(NODE, "five passes have ended", |report| {
+        assert!(link.is_symlink(), "the link was removed before the repair");
+        report.scan.pass_count >= 5
+    });
+    cluster.start_node("validator-1");
+    cluster.start_node("validator-2");
+    cluster.wait_for_report(NODE, "the link is removed", |_| !link.is_symlink());
+    cluster.assert_passes_audit(NODE);
+}
+
+#[test]
+fn link_to_lost_headers_outlasts_an_index_rebuild() {
+    assert_keeps_link_after_index_rebuild("blocks");
+}
+
+#[test]
+fn link_to_lost_results_outlasts_an_index_rebuild() {
+    assert_keeps_link_after_index_rebuild("results");
 }
 
 #[test]

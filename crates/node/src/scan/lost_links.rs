@@ -3,13 +3,14 @@
 //! The archive check probes the newest link, so it reports `archive_unavailable` until that removal.
 
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::{ArchiveMonitor, Result, remove_lost_link};
+use vatrena_storage::{ArchiveMonitor, LogGap, Result, remove_lost_link};
 use vatrena_types::{Height, ValidatorIndex};
 
 use super::ScanContext;
@@ -26,14 +27,15 @@ pub(super) fn run_checks(context: &ScanContext) {
     ];
     while !context.supervisor.is_stopping() {
         for (index, wait_for_records) in wait_functions.iter().enumerate() {
-            let mut repair = SegmentRepair {
+            let repair = SegmentRepair {
                 context,
                 // The archive check reports a listing that fails.
                 lost_numbers: monitors[index].list_lost_segments().unwrap_or_default(),
-                has_requested_pass: false,
+                has_requested_pass: Cell::new(false),
             };
             if !repair.lost_numbers.is_empty()
-                && wait_for_records(&mut repair).is_some()
+                && repair.wait_for_complete_indexes().is_some()
+                && wait_for_records(&repair).is_some()
                 && let Err(error) = (repair.lost_numbers.iter())
                     .try_for_each(|&number| remove_lost_link(&directories[index], number))
             {
@@ -47,15 +49,31 @@ pub(super) fn run_checks(context: &ScanContext) {
     }
 }
 
-/// Each method waits until no index entry names one of `lost_numbers`, and returns `None` if the node stops first.
+/// Waits until no index entry names one of `lost_numbers`. Each method returns `None` if the node stops first.
 struct SegmentRepair<'a> {
     context: &'a ScanContext,
     lost_numbers: BTreeSet<u32>,
-    has_requested_pass: bool,
+    has_requested_pass: Cell<bool>,
 }
 
 impl SegmentRepair<'_> {
-    fn wait_for_batches(&mut self) -> Option<()> {
+    /// An index that was rebuilt without a segment has no entries for its records, until peers supply them.
+    fn wait_for_complete_indexes(&self) -> Option<()> {
+        let log = &self.context.log;
+        let (results, _) = self.context.settlements.get_stores();
+        let (blocks, results) = (log.get_block_store(), results.get_height_store());
+        let height = (log.get_assembled_height())
+            .max(blocks.get_heights().get_highest_height())
+            .max(results.get_heights().get_highest_height());
+        self.wait_until(|| {
+            log.get_gap() == LogGap::Absent
+                && log.get_assembled_height() >= height
+                && blocks.get_contiguous_height() >= height
+                && results.contains_prefix(height)
+        })
+    }
+
+    fn wait_for_batches(&self) -> Option<()> {
         let batches = self.context.log.get_batch_reader();
         for (lane, last_height) in ValidatorIndex::enumerate(batches.get_assembled_lane_heights()) {
             for height in 1..=last_height {
@@ -65,26 +83,30 @@ impl SegmentRepair<'_> {
         Some(())
     }
 
-    fn wait_for_headers(&mut self) -> Option<()> {
+    fn wait_for_headers(&self) -> Option<()> {
         let blocks = self.context.log.get_block_store();
         Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height())
             .try_for_each(|height| self.wait_for_record(|| blocks.find_segment(height)))
     }
 
-    fn wait_for_results(&mut self) -> Option<()> {
+    fn wait_for_results(&self) -> Option<()> {
         let (results, _) = self.context.settlements.get_stores();
         let results = results.get_height_store();
         Height::iter_range(Height(1)..=results.get_heights().get_highest_height())
             .try_for_each(|height| self.wait_for_record(|| results.find_segment(height)))
     }
 
-    fn wait_for_record(&mut self, find_segment: impl Fn() -> Result<Option<u32>>) -> Option<()> {
+    fn wait_for_record(&self, find_segment: impl Fn() -> Result<Option<u32>>) -> Option<()> {
+        let is_intact = |number| !self.lost_numbers.contains(&number);
+        self.wait_until(|| find_segment().is_ok_and(|number| number.is_some_and(is_intact)))
+    }
+
+    fn wait_until(&self, is_repaired: impl Fn() -> bool) -> Option<()> {
         while !self.context.supervisor.is_stopping() {
-            let is_intact = |number| !self.lost_numbers.contains(&number);
-            if find_segment().is_ok_and(|number| number.is_none_or(is_intact)) {
+            if is_repaired() {
                 return Some(());
             }
-            if !std::mem::replace(&mut self.has_requested_pass, true) {
+            if !self.has_requested_pass.replace(true) {
                 self.context.is_pass_requested.store(true, Relaxed);
             }
             std::thread::sleep(STOP_CHECK_INTERVAL);
