@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use crc_fast::{CrcAlgorithm, Digest};
 
@@ -26,6 +26,8 @@ use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 const RESERVE_FILE: &str = "reserve";
 /// For the link's target, and for the growth of its directory.
 const RESERVE_BYTES: u64 = 64 << 10;
+/// Two modifications of a directory within this interval may have the same timestamp.
+const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
 const COMPARISON_BUFFER_BYTES: u64 = 1 << 20;
 /// Opening all segments in one check could take hours on a network file system.
 const MAX_SAMPLED_SEGMENTS: usize = 256;
@@ -167,13 +169,15 @@ fn find_archive_error((archive, target): (PathBuf, PathBuf)) -> Option<(PathBuf,
     Some((archive, result.err()?))
 }
 
-/// Probes only the newest segment of each archive of a store. It lists the segments only at first and
-/// after a deletion, so other calls take no time in proportion to the log.
+/// Probes only the newest segment of each archive of a store. It lists the segments only after their
+/// directory has changed, so other calls take no time in proportion to the log.
 pub struct ArchiveMonitor {
     directory: PathBuf,
     newest_numbers: BTreeSet<u32>,
-    /// The segment that is archived next, or `None` until the store has a segment.
-    next_number: Option<u32>,
+    /// No segment below this one can become a link.
+    first_local_number: u32,
+    /// That of `directory` at the last listing, or `None` if a later change could have the same time.
+    modified_at: Option<SystemTime>,
 }
 
 impl ArchiveMonitor {
@@ -181,7 +185,8 @@ impl ArchiveMonitor {
         Self {
             directory: store_directory.join(SEGMENT_DIRECTORY),
             newest_numbers: BTreeSet::new(),
-            next_number: None,
+            first_local_number: 0,
+            modified_at: None,
         }
     }
 
@@ -210,22 +215,25 @@ impl ArchiveMonitor {
     fn update_newest_targets(&mut self) -> Result<Vec<(PathBuf, PathBuf)>> {
         let files = RecordReader::new(&self.directory).files;
         let read_target = |number| read_archive_link(&files.get_path(number), number);
-        let has_entry = |number: &u32| files.get_path(*number).symlink_metadata().is_ok();
+        let is_local = |number: &u32| read_target(*number).is_none();
+        let metadata = self.directory.metadata();
+        let modified_at = (metadata.and_then(|metadata| metadata.modified()).ok())
+            .filter(|time| time.elapsed().is_ok_and(|age| age > TIMESTAMP_GRANULARITY));
         let mut numbers = Vec::from_iter(self.newest_numbers.iter().copied());
-        let mut next_number = self.next_number;
-        while let Some((number, ..)) = next_number.and_then(read_target) {
-            numbers.push(number);
-            next_number = Some(number + 1);
-        }
-        if !(next_number.as_ref().is_some_and(has_entry) && numbers.iter().all(has_entry)) {
+        let has_lost_link = numbers.iter().any(is_local);
+        if has_lost_link || modified_at.is_none() || modified_at != self.modified_at {
             numbers = files.list_numbers()?;
-            let is_local = |number: &u32| read_target(*number).is_none();
-            next_number = numbers.iter().copied().rev().take_while(is_local).last();
+            numbers.retain(|number| {
+                has_lost_link
+                    || *number >= self.first_local_number
+                    || self.newest_numbers.contains(number)
+            });
+            self.first_local_number = numbers.iter().copied().find(is_local).unwrap_or(0);
+            self.modified_at = modified_at;
         }
         let links = numbers.into_iter().filter_map(read_target);
         let newest_links =
             BTreeMap::from_iter(links.map(|(number, archive, target)| (archive, (number, target))));
-        self.next_number = next_number;
         self.newest_numbers = newest_links.values().map(|(number, _)| *number).collect();
         Ok((newest_links.into_iter())
             .map(|(archive, (_, target))| (archive, target))

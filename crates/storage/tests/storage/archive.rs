@@ -367,6 +367,38 @@ fn the_monitor_probes_every_archive_after_the_deletion_of_a_link() {
     assert_eq!(count_failures(), 2);
 }
 
+#[test]
+fn the_monitor_probes_a_first_archive_above_a_missing_segment() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive] = ["blocks", "archive"].map(|name| root.path().join(name));
+    let segments = create_sealed_segments(&directory);
+    let mut monitor = vatrena_storage::ArchiveMonitor::new(&directory);
+    assert!(monitor.list_failures().unwrap().is_empty());
+    fs::remove_file(&segments[0].path).unwrap();
+    archive_segment(&segments[1], &archive).unwrap();
+    fs::remove_dir_all(&archive).unwrap();
+    assert_eq!(monitor.list_failures().unwrap().len(), 1);
+}
+
+/// `archive` skips a segment that has a bad sector, or that a restart reads.
+#[test]
+fn the_monitor_probes_the_archives_above_and_below_a_skipped_segment() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("blocks");
+    let segments = create_sealed_segments(&directory);
+    let mut monitor = vatrena_storage::ArchiveMonitor::new(&directory);
+    for (failure_count, index) in [2, 0].into_iter().enumerate() {
+        // Without a recent modification, the monitor caches its listing.
+        let file = fs::File::open(directory.join("segments")).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_eq!(monitor.list_failures().unwrap().len(), failure_count);
+        let archive = root.path().join(format!("archive-{index}"));
+        archive_segment(&segments[index], &archive).unwrap();
+        fs::remove_dir_all(&archive).unwrap();
+        assert_eq!(monitor.list_failures().unwrap().len(), failure_count + 1);
+    }
+}
+
 /// An open bug: see `journal/bug-first-archive-defeats-mount-check.md`.
 #[test]
 #[should_panic(expected = "the unmounted archive is accepted")]
