@@ -11,4 +11,4 @@
 **Test.** `validator_in_state_transfer_learns_an_admission_from_the_new_member` in `crates/cli/tests/epoch_recovery/handover.rs`. It writes the first-start mark itself, instead of interrupting a suspended node's transfer.
 A node without that mark now also enters the epoch, and then waits for its peers' chain as after a lost disk.
 
-**Cost.** One thread during a transfer, with at most 64 connections of 10 s each.
+**Cost.** One thread during a transfer, with at most 64 connections of 10 s each. [A later fix](bug-waiting-clients-starve-offer.md) raised both limits.

@@ -13,13 +13,17 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, sleep_until},
 };
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_network::bind_tcp_listener;
 
-use crate::{ApiContext, ApiState, connection::serve_connection, fair_pool::FairPool};
+use crate::{
+    ApiContext, ApiState,
+    connection::serve_connection,
+    fair_pool::{FairPool, Lease},
+};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Connections that have not presented a valid credential. The address with the most loses one first.
@@ -91,14 +95,7 @@ pub(crate) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
         .collect()
 }
 
-/// Must be called within a runtime.
-pub(crate) fn bind_api_listener(context: &ApiContext) -> Result<TcpListener> {
-    let address = context.config.api_listen;
-    (bind_tcp_listener(address).and_then(TcpListener::from_std))
-        .with_context(|| format!("cannot listen on api_listen {address}"))
-}
-
-pub(crate) fn hash_source(hasher: &RandomState, address: SocketAddr) -> u64 {
+fn hash_source(hasher: &RandomState, address: SocketAddr) -> u64 {
     match address.ip().to_canonical() {
         IpAddr::V4(address) => hasher.hash_one(address),
         // One host can have a whole /64.
@@ -108,12 +105,12 @@ pub(crate) fn hash_source(hasher: &RandomState, address: SocketAddr) -> u64 {
 
 pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Result<()> {
     let context = &api.context;
-    let listener = {
+    let acceptor = {
         let _guard = api.shards[0].enter();
-        bind_api_listener(context)?
+        Acceptor::bind_port(context, MAX_HANDSHAKES)?
     };
     api.shards[0].spawn(api.buffer_budget.clone().enforce_limit());
-    api.shards[0].spawn(accept_connections(api.clone(), listener));
+    api.shards[0].spawn(accept_connections(api.clone(), acceptor));
     for (shard_index, runtime) in runtimes.into_iter().enumerate() {
         let api = api.clone();
         context.supervisor.spawn_responsive_thread(
@@ -128,39 +125,83 @@ pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
     Ok(())
 }
 
-async fn accept_connections(api: Arc<ApiState>, listener: TcpListener) {
-    let budget = api.context.config.socket_budget;
-    // An evicted connection closes a moment later. The extra socket is the one that evicts it.
-    let socket_permits = Arc::new(Semaphore::new(
-        budget.handshake_count + budget.connection_count + 1,
-    ));
-    let handshakes = FairPool::new(budget.handshake_count, Duration::ZERO);
-    let hasher = RandomState::new();
-    let rate = HANDSHAKES_PER_SHARD_SECOND * api.shards.len() as u64;
-    let (mut limiter, origin) = (
-        RateLimiter::new(RateLimit::per_second(rate, rate)),
-        Instant::now(),
-    );
-    for shard_index in (0..api.shards.len()).cycle() {
-        if !limiter.has_tokens(origin.elapsed()) {
-            sleep_until(origin + limiter.get_ready_time(1)).await;
+/// Bounds the descriptors and the CPU time that unauthenticated callers can take.
+pub(crate) struct Acceptor {
+    listener: TcpListener,
+    socket_permits: Arc<Semaphore>,
+    handshakes: Arc<FairPool>,
+    hasher: RandomState,
+    limiter: RateLimiter,
+    origin: Instant,
+}
+
+pub(crate) struct AcceptedConnection {
+    pub stream: std::net::TcpStream,
+    pub address: SocketAddr,
+    /// Identifies the caller's host.
+    pub source: u64,
+    pub lease: Lease,
+}
+
+impl Acceptor {
+    /// Must be called within a runtime.
+    pub fn bind_port(context: &ApiContext, max_handshake_count: usize) -> Result<Self> {
+        let (address, budget) = (context.config.api_listen, context.config.socket_budget);
+        let rate = HANDSHAKES_PER_SHARD_SECOND * context.config.api_threads as u64;
+        Ok(Self {
+            listener: (bind_tcp_listener(address).and_then(TcpListener::from_std))
+                .with_context(|| format!("cannot listen on api_listen {address}"))?,
+            // An evicted connection closes a moment later. The extra socket is the one that evicts it.
+            socket_permits: Arc::new(Semaphore::new(
+                budget.handshake_count + budget.connection_count + 1,
+            )),
+            handshakes: FairPool::new(
+                budget.handshake_count.min(max_handshake_count),
+                Duration::ZERO,
+            ),
+            hasher: RandomState::new(),
+            limiter: RateLimiter::new(RateLimit::per_second(rate, rate)),
+            origin: Instant::now(),
+        })
+    }
+
+    /// The caller must hold the permit until it has closed the stream.
+    pub async fn accept_connection(&mut self) -> (AcceptedConnection, OwnedSemaphorePermit) {
+        if !self.limiter.has_tokens(self.origin.elapsed()) {
+            sleep_until(self.origin + self.limiter.get_ready_time(1)).await;
         }
-        limiter.consume_tokens(origin.elapsed(), 1);
-        let permit = socket_permits.clone().acquire_owned().await;
-        let accepted = listener.accept().await;
-        let (stream, address) =
+        self.limiter.consume_tokens(self.origin.elapsed(), 1);
+        let permit = self.socket_permits.clone().acquire_owned().await;
+        let (stream, address) = loop {
+            let accepted = self.listener.accept().await;
             match accepted.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!("cannot accept a client connection: {error}");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
-        let source = hash_source(&hasher, address);
-        let lease = handshakes
-            .acquire_lease([source; 3])
+                Ok(accepted) => break accepted,
+                Err(error) => tracing::warn!("cannot accept a client connection: {error}"),
+            }
+            sleep(ACCEPT_RETRY_DELAY).await;
+        };
+        let source = hash_source(&self.hasher, address);
+        let lease = (self.handshakes.acquire_lease([source; 3]))
             .expect("without an idle timeout, any lease yields");
+        let connection = AcceptedConnection {
+            stream,
+            address,
+            source,
+            lease,
+        };
+        (connection, permit.expect("the semaphore is never closed"))
+    }
+}
+
+async fn accept_connections(api: Arc<ApiState>, mut acceptor: Acceptor) {
+    for shard_index in (0..api.shards.len()).cycle() {
+        let (connection, permit) = acceptor.accept_connection().await;
+        let AcceptedConnection {
+            stream,
+            address,
+            source,
+            lease,
+        } = connection;
         let connection_api = api.clone();
         api.shards[shard_index].spawn(async move {
             if let Err(error) =

@@ -4,7 +4,6 @@
 
 use std::{
     convert::Infallible,
-    hash::RandomState,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -13,23 +12,21 @@ use anyhow::Result;
 use futures_util::future::Either;
 use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{net::TcpStream, sync::oneshot, time::sleep};
 use tonic::{Status, body::Body, codegen::Service};
 
 use crate::{
     ApiContext,
     connection::{HANDSHAKE_TIMEOUT, MAX_HEADER_BYTES, pace_unauthenticated_stream},
-    fair_pool::FairPool,
     handover::{HandoverService, is_handover_call},
-    listener::{bind_api_listener, hash_source},
+    listener::Acceptor,
     tls::TlsAcceptor,
 };
 
 /// A transfer that ends within this time never opens the port early.
 const START_DELAY: Duration = Duration::from_secs(3);
-/// These bound the descriptors, the memory and the CPU time that unauthenticated callers can take.
-const MAX_CONNECTION_COUNT: usize = 64;
-const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
+/// Bounds the memory that unauthenticated callers can take, since each connection has one stream.
+const MAX_CONNECTION_COUNT: usize = 1_024;
 
 /// The port is closed when `drop` returns.
 pub struct OfferListener {
@@ -41,7 +38,9 @@ impl OfferListener {
     pub fn start_thread(context: &Arc<ApiContext>) -> Result<Self> {
         let (stop_sender, stop_receiver) = oneshot::channel();
         let (exit_sender, exit_receiver) = mpsc::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread()
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(context.config.api_threads)
+            .thread_name("api-offers")
             .enable_all()
             .build()?;
         let server = serve_offers(context.clone());
@@ -73,7 +72,7 @@ impl Drop for OfferListener {
 /// Returns only if it cannot start.
 async fn serve_offers(context: Arc<ApiContext>) -> Result<()> {
     sleep(START_DELAY).await;
-    let listener = bind_api_listener(&context)?;
+    let mut acceptor = Acceptor::bind_port(&context, MAX_CONNECTION_COUNT)?;
     let tls_acceptor = Arc::new(TlsAcceptor::new(&context.transport_key, false)?);
     let handover =
         HandoverService::create_server(context.genesis.clone(), context.enter_epoch.clone());
@@ -84,17 +83,10 @@ async fn serve_offers(context: Arc<ApiContext>) -> Result<()> {
         let status = Status::unavailable("the node is transferring its state from its peers");
         Either::Right(std::future::ready(Ok(status.into_http::<Body>())))
     });
-    let capacity = MAX_CONNECTION_COUNT.min(context.config.socket_budget.handshake_count);
-    let (connections, hasher) = (FairPool::new(capacity, Duration::ZERO), RandomState::new());
     loop {
-        sleep(ACCEPT_INTERVAL).await;
-        let Ok((stream, address)) = listener.accept().await else {
-            continue;
-        };
-        let source = hash_source(&hasher, address);
-        let lease = (connections.acquire_lease([source; 3]))
-            .expect("without an idle timeout, any lease yields");
-        let stream = pace_unauthenticated_stream(&context, stream, source);
+        let (connection, permit) = acceptor.accept_connection().await;
+        let stream = (TcpStream::from_std(connection.stream).map_err(Into::into))
+            .and_then(|stream| pace_unauthenticated_stream(&context, stream, connection.source));
         let (tls_acceptor, service) = (tls_acceptor.clone(), service.clone());
         let calls = async move {
             let stream = tls_acceptor.accept_stream(stream?).await?;
@@ -109,9 +101,10 @@ async fn serve_offers(context: Arc<ApiContext>) -> Result<()> {
         tokio::spawn(async move {
             tokio::select! {
                 _ = calls => {}
-                () = lease.wait_for_eviction() => {}
+                () = connection.lease.wait_for_eviction() => {}
                 () = sleep(HANDSHAKE_TIMEOUT) => {}
             }
+            drop(permit);
         });
     }
 }

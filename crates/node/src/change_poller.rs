@@ -8,12 +8,13 @@
 //! The one that is behind may know no validator that is up, so the thread also offers the changes to the others.
 
 use std::{
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use vatrena_client::{
     Credential, Grant,
     proto::{GetChangesRequest, OfferChangeRequest},
@@ -33,6 +34,8 @@ use crate::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// An offer takes two connections, each of which may wait in a full accept queue.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(15);
 /// An idle network finalizes a block each second.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// While blocks are finalized without some validator, one peer is called this often.
@@ -55,6 +58,7 @@ pub(crate) fn start_thread(
             .filter(|&(member, _)| member != own_member)
             .collect();
         let (mut height, mut finalized_at) = (finalized_height.get_value(), Instant::now());
+        let mut offers = HashMap::new();
         for &(member, validator) in peers.iter().cycle() {
             let offer_at = Instant::now() + OFFER_INTERVAL;
             loop {
@@ -71,12 +75,16 @@ pub(crate) fn start_thread(
                     break;
                 }
             }
+            // A slow peer must not delay the calls to the others.
+            if offers.get(&member).is_none_or(JoinHandle::is_finished) {
+                let offer = offer_change(genesis.clone(), member);
+                offers.insert(
+                    member,
+                    tokio::spawn(tokio::time::timeout(OFFER_TIMEOUT, offer)),
+                );
+            }
             let request = fetch_changes(&genesis, validator, &transport_key);
-            let (result, _) = tokio::join!(
-                tokio::time::timeout(REQUEST_TIMEOUT, request),
-                tokio::time::timeout(REQUEST_TIMEOUT, offer_change(&genesis, member))
-            );
-            if let Ok(Ok(next)) = result
+            if let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
                 && next.get_epoch() > genesis.get_epoch()
             {
                 return restart.request_restart(next);
@@ -108,7 +116,7 @@ pub(crate) fn spawn_poller(
 }
 
 /// Gives the validator of `member` its next change, if it is in an earlier epoch and proves its key of that one.
-async fn offer_change(genesis: &Genesis, member: ValidatorIndex) -> Result<()> {
+async fn offer_change(genesis: Arc<Genesis>, member: ValidatorIndex) -> Result<()> {
     if genesis.get_epoch() == 0 {
         return Ok(());
     }

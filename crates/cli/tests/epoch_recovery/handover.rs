@@ -1,5 +1,12 @@
 //! A validator enters the next epoch whoever of its old peers is down, and whatever is staged in its directory.
 
+use std::net::SocketAddr;
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 use vatrena_client::{proto::OfferChangeRequest, transport::Endpoint};
 use vatrena_node::{
     config::{NodeDirectory, read_genesis},
@@ -51,14 +58,43 @@ fn validator_learns_an_admission_from_the_new_member() {
     cluster.run_command(PAY).assert_exit(0);
 }
 
+/// Repeatedly connects to `address`, and waits until the node has rejected the handshake.
+async fn reconnect_client(address: SocketAddr) {
+    loop {
+        if let Ok(mut stream) = TcpStream::connect(address).await {
+            _ = stream.write_all(b"no TLS record").await;
+            _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+}
+
 #[test]
 fn validator_in_state_transfer_learns_an_admission_from_the_new_member() {
+    assert_learns_admission_during_transfer(0);
+}
+
+#[test]
+fn reconnecting_clients_do_not_starve_an_offer_during_a_state_transfer() {
+    let mut limits = getrlimit(Resource::Nofile);
+    limits.current = limits.maximum;
+    setrlimit(Resource::Nofile, limits).unwrap();
+    assert_learns_admission_during_transfer(1_500);
+}
+
+fn assert_learns_admission_during_transfer(client_count: usize) {
     let mut cluster = start_cluster(3);
     add_member(&cluster, "late", "--remove member-2");
     // A suspended node writes this mark during its transfer. Without it, the node is a second fault.
     confirm_first_start(&NodeDirectory(cluster.get_path("late"))).unwrap();
     cluster.stop_node("validator-2", Signal::TERM);
     leave_only_added_member_running(&mut cluster);
+    let genesis = read_genesis(&cluster.get_path("late.toml")).unwrap();
+    let address = genesis.validators[3].api_address.parse().unwrap();
+    let clients = tokio::runtime::Runtime::new().unwrap();
+    for _ in 0..client_count {
+        clients.spawn(reconnect_client(address));
+    }
     cluster.start_node("late");
     wait_for_voter(&cluster, "late", 3);
     cluster.run_command(PAY).assert_exit(0);
