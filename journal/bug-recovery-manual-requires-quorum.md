@@ -10,4 +10,4 @@
 
 **Test.** `half_of_an_even_committee_continues_from_the_agreed_block` in `crates/cli/tests/epoch_recovery/forks.rs` follows the corrected steps. No code changed.
 
-**Cost.** None. The command does not refuse a further node that has voted, but assembled no later block: it cannot distinguish that lock from one of an abandoned chain, which it must drop. Such a node counts toward f. This case was read from the code, and not reproduced.
+**Cost.** None. [A later fix](bug-confirm-log-drops-new-lock.md) makes the command refuse a further node that has voted.

@@ -38,13 +38,16 @@ pub(crate) fn record_fork(
         .context(format!("two blocks are finalized at height {height}"))
 }
 
+pub(crate) fn has_fork_evidence(directory: &NodeDirectory) -> Result<bool> {
+    let path = get_path(directory);
+    path.try_exists()
+        .with_context(|| format!("cannot look for {}", path.display()))
+}
+
 /// Fails with [`ChainForked`] if an earlier run has recorded a fork.
 pub(crate) fn ensure_no_fork(directory: &NodeDirectory) -> Result<()> {
-    let path = get_path(directory);
-    let exists = path
-        .try_exists()
-        .with_context(|| format!("cannot look for {}", path.display()))?;
-    if exists {
+    if has_fork_evidence(directory)? {
+        let path = get_path(directory);
         Err(ChainForked { path }.into())
     } else {
         Ok(())

@@ -3,14 +3,16 @@
 //! A node that has met another chain may hold that chain's later blocks, locks and changes. A node with a
 //! new disk cannot know that its log is complete. The operator's confirmation resolves both.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, fs, io::ErrorKind, path::PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use vatrena_consensus::WalRecord;
 use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::get_unix_time_ms;
-use vatrena_storage::{BatchStore, BlockStore, HeightStore, LogGap, Recovered, sync_directory};
+use vatrena_storage::{
+    BatchStore, BlockStore, HeightStore, LogGap, Recovered, sync_directory, write_atomically,
+};
 use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Genesis, Height};
 
 use crate::{
@@ -18,8 +20,8 @@ use crate::{
     config::{NodeDirectory, read_genesis},
     control::open_wal,
     epochs::{read_known_genesis, store_changes, store_last_boundary},
-    fork::resolve_fork,
-    identity::read_node_key,
+    fork::{has_fork_evidence, resolve_fork},
+    identity::{read_node_key, read_wal_records},
 };
 
 /// The end of a stopped node's own chain.
@@ -113,8 +115,8 @@ impl LogEnd {
     }
 
     /// Makes the block with `hash` the end of the log, and lets the validator vote on its children
-    /// without waiting for peers that have their write-ahead logs. Returns its height. It can be repeated.
-    /// It deletes a change that the log does not contradict only if `discards_changes`.
+    /// without waiting for peers that have their write-ahead logs. Returns its height. It can be repeated
+    /// until the validator votes. It deletes a change that the log does not contradict only if `discards_changes`.
     pub fn confirm_block(self, hash: Digest, discards_changes: bool) -> Result<Height> {
         let Self {
             directory, genesis, ..
@@ -143,6 +145,18 @@ impl LogEnd {
             "{} has a change that block {height} does not follow; use the first genesis file",
             genesis_path.display()
         );
+        // After a fork, the lock may be the other chain's.
+        if may_have_voted_above(&read_wal_records(directory)?, height)
+            && !has_fork_evidence(directory)?
+            && has_recovery_mark(directory, hash)?
+        {
+            bail!(
+                "the network has continued, and this validator may have voted above block {height}; nothing \
+                 was changed. Start it without a confirmation. Only if the members begin a new recovery, \
+                 move {} away first (\"A fork\" in docs/monitoring.md)",
+                directory.get_wal_directory().display()
+            );
+        }
         let (mut wal, records) = open_wal(directory)?;
         if self.store.get_heights().get_highest_height() > height {
             self.discard_later_blocks(height)?;
@@ -161,6 +175,10 @@ impl LogEnd {
         }
         wal.rewrite_records(records.iter().map(WalRecord::encode_record))?;
         wal.sync_records()?;
+        write_atomically(
+            &get_confirmation_path(directory),
+            hash.to_string().as_bytes(),
+        )?;
         store_changes(directory, genesis)?;
         resolve_fork(directory)?;
         Ok(height)
@@ -186,6 +204,32 @@ impl LogEnd {
         })?;
         Ok(sync_directory(&self.directory.get_data_directory())?)
     }
+}
+
+/// The file has the hash of the last confirmed block.
+fn get_confirmation_path(directory: &NodeDirectory) -> PathBuf {
+    directory.get_wal_directory().join("confirmed-block")
+}
+
+/// Returns whether the node is still recovering from a lost disk, or has already confirmed the block with `hash`.
+/// Its votes above that block then belong to the continued chain.
+fn has_recovery_mark(directory: &NodeDirectory, hash: Digest) -> Result<bool> {
+    let path = get_confirmation_path(directory);
+    let content = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    Ok(content == hash.to_string().as_bytes() || directory.get_lost_disk_path().try_exists()?)
+}
+
+fn may_have_voted_above(records: &[WalRecord], height: Height) -> bool {
+    !WalRecord::shows_lost_data(records)
+        && records.iter().any(|record| match record {
+            WalRecord::Lock(certificate) => certificate.statement.0.height > height,
+            WalRecord::FastLock(certificate) => certificate.statement.0.height > height,
+            WalRecord::Header(header) => header.height > height,
+            _ => false,
+        })
 }
 
 /// Stores the blocks around the last boundary if they continue the stored chain, as the next start would.

@@ -298,6 +298,51 @@ fn half_of_an_even_committee_continues_from_the_agreed_block() {
     cluster.assert_passes_audit(SURVIVOR);
 }
 
+/// Lets the survivor vote after `prepare_node`, which gets the hash of its last block. All its files but the
+/// write-ahead log are then reset, as if it had stopped before it stored a later block.
+fn assert_keeps_new_lock(prepare_node: impl FnOnce(&mut Cluster, &str)) {
+    let mut cluster = start_cluster(3);
+    cluster.wait_for_report(SURVIVOR, "a block", |report| report.certified_height > 0);
+    stop_nodes(&mut cluster);
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    prepare_node(&mut cluster, &hash);
+    let [data, backup] = ["data", "backup"].map(|name| cluster.get_path(SURVIVOR).join(name));
+    copy_directory(&data, &backup);
+    cluster.start_validators();
+    wait_for_voter(&cluster, SURVIVOR, 0);
+    cluster.stop_node(RESTORED[1], Signal::TERM);
+    cluster.run_command(PAY).assert_exit(0);
+    stop_nodes(&mut cluster);
+    copy_directory(&data.join("wal"), &backup.join("wal"));
+    copy_directory(&backup, &data);
+
+    let read_wal = || fs::read(data.join("wal/wal.segment")).unwrap();
+    let expected = read_wal();
+    (confirm_log(&cluster, SURVIVOR, &hash).assert_exit(1))
+        .assert_contains("the network has continued");
+    assert!(read_wal() == expected, "the write-ahead log was modified");
+    // The procedure for a second recovery from the same block.
+    fs::remove_dir_all(data.join("wal")).unwrap();
+    confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
+}
+
+#[test]
+fn confirmation_is_refused_after_a_node_has_rejoined_and_voted() {
+    assert_keeps_new_lock(|cluster, _| {
+        fs::remove_dir_all(cluster.get_path(SURVIVOR).join("data/wal")).unwrap();
+        cluster.start_node(SURVIVOR);
+        cluster.wait_for_report(SURVIVOR, "consensus", |report| report.control.is_some());
+        cluster.stop_node(SURVIVOR, Signal::TERM);
+    });
+}
+
+#[test]
+fn repeated_confirmation_is_refused_after_a_node_has_voted() {
+    assert_keeps_new_lock(|cluster, hash| {
+        confirm_log(cluster, SURVIVOR, hash).assert_exit(0);
+    });
+}
+
 #[test]
 fn log_that_only_a_follower_has_continues_after_a_majority_has_lost_its_disks() {
     const FOLLOWER: &str = "follower";
