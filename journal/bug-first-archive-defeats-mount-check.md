@@ -10,6 +10,6 @@
 
 **Test.** `only_a_file_of_the_same_node_shows_that_an_archive_is_mounted` in `crates/storage/tests/storage/archive.rs`.
 
-**Cost.** If a shared archive loses every file of one node, that node fetches them only after its operator deletes the links, as with an archive of its own. A failed read takes three `readlink` calls per foreign file that it lists.
+**Cost.** If a shared archive loses every file of one node, with their [markers](bug-shared-archive-only-file-unrepaired.md), that node fetches them only after its operator deletes the links, as with an archive of its own. A failed read takes three `readlink` calls per foreign file that it lists.
 
 **Limits.** The first run of a node still writes below the mount point: nothing distinguishes that from a new, empty directory. A node copied with `cp -RL` has segments equal to its origin's, whose copies have the same names, so its first run can still mislead the origin. That case is open: `the_files_of_a_copied_node_do_not_show_that_an_archive_is_mounted` is expected to fail.

@@ -3,6 +3,7 @@
 mod harness;
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use harness::Signal;
@@ -24,6 +25,12 @@ fn start_cluster(validator_count: u16, payment_count: usize) -> Cluster {
     cluster.send_payments(payment_count);
     cluster.cover_payments(NODE);
     cluster
+}
+
+fn list_archived_segments(cluster: &Cluster) -> Vec<PathBuf> {
+    let mut paths = cluster.list_files("archive");
+    paths.retain(|path| path.extension() == Some("segment".as_ref()));
+    paths
 }
 
 fn count_damage(report: &StatusReport) -> u64 {
@@ -80,7 +87,7 @@ fn each_kind_of_file_is_repaired_in_a_running_node() {
         wait_for_repair(&cluster, kind, earlier_count);
     };
     let get_path = |name| cluster.get_path(format!("{NODE}/data/{name}"));
-    let archived = cluster.list_files("archive");
+    let archived = list_archived_segments(&cluster);
     // A repair also stores the later batches of that block and lane again, whatever their segment. So
     // only the first damage to a segment is sure to hit a batch in use. A record's framing has 16 bytes.
     assert_repaired(DataKind::Batch, &|| {
@@ -143,7 +150,7 @@ fn missing_archived_segment_is_repaired_in_a_running_node() {
     let mut cluster = start_cluster(3, 400);
     cluster.archive_segments(NODE, "archive");
     assert_eq!(count_damage(&wait_for_clean_pass(&cluster)), 0);
-    fs::remove_file(&cluster.list_files("archive")[1]).unwrap();
+    fs::remove_file(&list_archived_segments(&cluster)[1]).unwrap();
     wait_for_repair(&cluster, DataKind::Batch, 0);
     wait_for_clean_pass(&cluster);
     cluster.assert_passes_audit(NODE);
@@ -157,7 +164,7 @@ fn loss_of_the_newest_archived_segment_is_reported_only_until_its_repair() {
     for name in peers {
         cluster.stop_node(name, Signal::TERM);
     }
-    fs::remove_file(cluster.list_files("archive").last().unwrap()).unwrap();
+    fs::remove_file(list_archived_segments(&cluster).last().unwrap()).unwrap();
     let is_reported = |report: &StatusReport| !report.unavailable_archives.is_empty();
     let start = cluster.wait_for_report(NODE, "the loss is reported", is_reported);
     cluster.wait_for_report(NODE, "three passes have ended", |report| {

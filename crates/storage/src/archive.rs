@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use crc_fast::{CrcAlgorithm, Digest};
 
-use crate::archive_loss::is_archived_segment_lost;
+use crate::archive_loss::{get_marker_path, is_archived_segment_lost};
 use crate::bad_sector::check_file_readable;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{
@@ -371,6 +371,8 @@ pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Res
             StorageError::new_corrupt(temporary_path, "the copy differs from the segment")
         })
     })?;
+    // It may exist already. Without it, only the node's other files show that the archive is mounted.
+    _ = File::create_new(get_marker_path(&target));
     let create_link = || {
         replace_file(&segment.path, |link_path| {
             symlink(&target, link_path).with_path("create link", link_path)

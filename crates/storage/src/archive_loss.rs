@@ -1,7 +1,7 @@
 //! Distinguishes a file that a mounted archive has lost from an archive that is not mounted.
 //!
-//! Only a file to which this node links shows that the archive is mounted. A node without links cannot detect a
-//! missing mount, so its files may be below the mount point.
+//! Only a file to which this node links, or its marker, shows that the archive is mounted. A node without links
+//! cannot detect a missing mount, so its files may be below the mount point.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,10 +10,17 @@ use crate::error::{IoContext, Result};
 use crate::record_log::RecordReader;
 use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 
+/// Returns the path of the empty file that accompanies the copy at `target`. Copies before 0.5.0 have none.
+pub(crate) fn get_marker_path(target: &Path) -> PathBuf {
+    target.with_extension("marker")
+}
+
 /// Returns whether `target`, to which `link_path` links, is missing from a mounted archive.
 pub(crate) fn is_target_lost(link_path: &Path, target: &Path) -> bool {
     // The archive may have been mounted since the caller's failed open, or unmounted since the listing.
-    find_linked_sibling(link_path, target)
+    Some(get_marker_path(target))
+        .filter(|marker| marker.exists())
+        .or_else(|| find_linked_sibling(link_path, target))
         .is_some_and(|sibling| matches!(target.try_exists(), Ok(false)) && sibling.exists())
 }
 

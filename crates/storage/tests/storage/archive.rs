@@ -121,7 +121,8 @@ fn concurrent_copies_of_equal_segments_are_complete() {
             }
         });
     }
-    assert_eq!(fs::read_dir(&archive).unwrap().count(), 10);
+    // Each copy has a marker.
+    assert_eq!(fs::read_dir(&archive).unwrap().count(), 2 * 10);
 }
 
 #[test]
@@ -397,6 +398,24 @@ fn the_monitor_probes_the_archives_above_and_below_a_skipped_segment() {
         fs::remove_dir_all(&archive).unwrap();
         assert_eq!(monitor.list_failures().unwrap().len(), failure_count + 1);
     }
+}
+
+#[test]
+fn the_loss_of_the_only_archived_file_differs_from_an_unmounted_archive() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive] = ["blocks", "archive"].map(|name| root.path().join(name));
+    let segment = create_sealed_segments(&directory).remove(1);
+    let store = HeightStore::open(&directory).unwrap();
+    archive_segment(&segment, &archive).unwrap();
+    fs::remove_file(segment.path.read_link().unwrap()).unwrap();
+    vatrena_storage::check_archive_mounted(&directory, &archive).unwrap();
+    (1..=5).for_each(|height| drop(store.get_record(Height(height))));
+    assert_eq!(store.get_corrupt_heights().len(), 1);
+
+    fs::rename(&archive, root.path().join("unmounted")).unwrap();
+    fs::create_dir(&archive).unwrap();
+    let error = vatrena_storage::check_archive_mounted(&directory, &archive).unwrap_err();
+    assert!(error.is_archive_unavailable(), "{error}");
 }
 
 /// An open bug: see `journal/bug-first-archive-defeats-mount-check.md`.

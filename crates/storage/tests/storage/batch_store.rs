@@ -313,7 +313,8 @@ fn archiving_resumes_after_a_crash_at_any_step() {
         remove_abandoned_copies(archive.path());
         archive_segment(segment, archive.path()).unwrap();
         assert!(segment.path.is_symlink() && fs::read(&segment.path).unwrap() == contents);
-        assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 2);
+        // Each copy has a marker.
+        assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 2 * 2);
     }
     assert_eq!(
         fs::read(foreign_path).unwrap(),
