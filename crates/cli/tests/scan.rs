@@ -209,6 +209,8 @@ fn assert_keeps_link_after_index_rebuild(store_name: &str) {
     }
     let link = &segments[2].path;
     fs::remove_file(link.read_link().unwrap()).unwrap();
+    // The write-ahead log has a second copy of the headers of so short a chain.
+    fs::remove_dir_all(cluster.get_path(NODE).join("data/wal")).unwrap();
 
     cluster.start_node(NODE);
     cluster.wait_for_report(NODE, "five passes have ended", |report| {

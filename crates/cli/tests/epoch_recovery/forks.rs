@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 
 use vatrena_node::evidence_file::{Evidence, EvidenceFile};
 use vatrena_node::setup::PortBlock;
-use vatrena_storage::BlockStore;
+use vatrena_storage::{BlockStore, Wal};
 use vatrena_types::{Batch, Digest, Height, testing::TestNetwork};
 
 use super::harness::{PORTS_PER_NODE, reserve_ports, run_command, wait_until};
@@ -316,7 +316,7 @@ fn assert_keeps_new_lock(prepare_node: impl FnOnce(&mut Cluster, &str)) {
     copy_directory(&data.join("wal"), &backup.join("wal"));
     copy_directory(&backup, &data);
 
-    let read_wal = || fs::read(data.join("wal/wal.segment")).unwrap();
+    let read_wal = || Wal::read_records(&data.join("wal")).unwrap();
     let expected = read_wal();
     (confirm_log(&cluster, SURVIVOR, &hash).assert_exit(1))
         .assert_contains("the network has continued");

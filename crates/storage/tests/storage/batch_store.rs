@@ -313,8 +313,8 @@ fn archiving_resumes_after_a_crash_at_any_step() {
         remove_abandoned_copies(archive.path());
         archive_segment(segment, archive.path()).unwrap();
         assert!(segment.path.is_symlink() && fs::read(&segment.path).unwrap() == contents);
-        // Each copy has a marker.
-        assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 2 * 2);
+        // The foreign file, the copy and its marker.
+        assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 3);
     }
     assert_eq!(
         fs::read(foreign_path).unwrap(),
