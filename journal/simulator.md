@@ -279,5 +279,6 @@ From seed 800,000,000 on, a quarter of the scenarios with Byzantine validators p
 | 900,000,000 | 100,000 | The consensus of 4ef39f3, on 6945ea2 | None |
 | 910,000,000 | 100,000 | 70d395b | [910013844](bug-round-zero-dated-in-the-past.md), fixed |
 | 920,000,000 with `--change` | 5,000 | a427936, with a check of blames that has since been tightened | None |
+| 930,000,000 | 100,000 | a21bc18 | None |
 
 Each of the three is a test in `crates/simulator/tests/time_bounds.rs`. The two older failures [have their own file](bug-simulator-seeds-miss-time-bounds.md).
