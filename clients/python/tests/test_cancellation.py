@@ -190,3 +190,19 @@ def test_settled_sequence_with_other_details_is_unknown(devnet: Path) -> None:
             client.cancel_transaction(key, attempt)
         assert send_attempt(remittance="June") is Outcome.SEQUENCE_USED
         assert send_attempt(amount="2") is Outcome.SEQUENCE_USED
+
+
+@pytest.mark.parametrize(
+    ("sequence", "normalized", "original"),
+    [(911, "May", "May "), (912, "Caf\u00e9", "Cafe\u0301"), (913, "A\nB\nC", "A\r\nB\rC")],
+)
+def test_remittance_is_compared_in_the_normal_form_of_files(
+    devnet: Path, sequence: int, normalized: str, original: str
+) -> None:
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    with Client(devnet / "genesis.toml") as client:
+        send_attempt = functools.partial(send_payment, client, key, sequence=sequence)
+        assert send_attempt(remittance=normalized) is Outcome.SETTLED
+        assert send_attempt(remittance=original) is Outcome.SETTLED
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            send_attempt(remittance=original, details=PaymentDetails(0, debtor_name="A"))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::{runtime::Handle, sync::OnceCell, task::block_in_place};
 use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, SubmitError};
 use vatrena_keys::SigningKey;
-use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE, is_equivalent_text};
 use vatrena_types::{
     Account, AccountId, AccountProof, Approval, BusinessDateError, Claim, Currency, CurrencyCode,
     Day, Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId,
@@ -63,6 +63,13 @@ impl Instruction<'_> {
         })
     }
 
+    /// Returns whether this is a payment with the remittance of `transaction`. Either may come from a file,
+    /// which normalizes its texts.
+    fn has_same_remittance(&self, transaction: &Transaction) -> bool {
+        matches!(self.operation, Operation::Pay { .. })
+            && is_equivalent_text(self.remittance, transaction.get_remittance())
+    }
+
     /// Returns whether `transaction` asks for the same, whatever its ids. A detail that this instruction omits
     /// is not compared, nor is the remittance that a payment with ids omits. An agent only checks the accounts,
     /// and its id may change between two attempts.
@@ -79,7 +86,7 @@ impl Instruction<'_> {
         let [own_text, other_text] = [self.remittance, transaction.get_remittance()]
             .map(|remittance| Approval::strip_remittance(self.operation, remittance));
         (body.payer, body.operation) == (self.payer, self.operation)
-            && (omits_remittance || own_text == other_text)
+            && (omits_remittance || own_text == other_text || self.has_same_remittance(transaction))
             && (texts.iter()).all(|(own, other)| own.is_empty() || own == other)
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
@@ -104,7 +111,7 @@ impl Instruction<'_> {
             && self.has_same_transfer(&receipt.transaction)
             && (self.remittance.is_empty()
                 || remittance.is_empty()
-                || self.remittance == remittance)
+                || self.has_same_remittance(&receipt.transaction))
     }
 
     /// Returns whether `transaction`, which has one of the instruction's claims, is its payer's cancellation.

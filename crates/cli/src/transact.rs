@@ -247,7 +247,7 @@ pub async fn send_and_report(
         idempotency_key.arguments += &format!(" and --deadline {time:.3}");
     }
     let (exit, mut text, object) = match &withholding_cause {
-        Some(cause) => describe_withholding(cause),
+        Some(cause) => describe_withholding(cause, idempotency_key.sequence),
         None => describe_resolution(&session.genesis, idempotency_key, &resolution),
     };
     if ids.len() > 1 && exit == Exit::Rejected {
@@ -393,11 +393,11 @@ fn describe_possible_version(genesis: &Genesis, receipt: &SettlementReceipt) -> 
     })
 }
 
-fn describe_withholding(cause: &str) -> (Exit, String, Value) {
+fn describe_withholding(cause: &str, sequence: Option<u64>) -> (Exit, String, Value) {
     (
         Exit::Unknown,
         format!("unknown: {cause}\nthis attempt has no effect"),
-        json!({ "status": "unknown", "error": cause, "height": null, "sequence": null }),
+        json!({ "status": "unknown", "error": cause, "height": null, "sequence": sequence }),
     )
 }
 

@@ -11,7 +11,6 @@ use vatrena_types::{
     Account, AccountId, CurrencyCode, Operation, PaymentDetails, Role, Transaction, ValidatorIndex,
 };
 
-use crate::payment_versions::generate_unused_id;
 use crate::session::{Instruction, Session};
 
 /// How long a payment waits for a current block. Without one it is sent all the same, since the
@@ -79,7 +78,7 @@ impl Session {
         Ok(Some((account, key.clone())))
     }
 
-    /// Corrects the member and the `key` of `payer` if they are only assumed, and the nodes deny them.
+    /// Corrects the member and the `key` of `payer` if they are only assumed, by a proof or a quorum.
     /// Payment details name the member, which may be another than that of the credential.
     ///
     /// Fails with a [`ReadError`] if the nodes neither confirm nor deny them within the timeout.
@@ -89,12 +88,27 @@ impl Session {
         let (Role::Customer { member, .. }, true) = (&mut payer.role, is_assumed) else {
             return Ok(());
         };
-        let proof = self.sign_id_proof(payer.id, *member, generate_unused_id(), key)?;
-        let lookup = (self.get_reader()).get_settlement_as_payer(proof.get_claim(), None, &proof);
-        match lookup.await {
-            Ok(_) => return Ok(()),
+        match self.get_reader().get_account(payer.id).await {
             Err(error) if error.is_access_denied() => {}
-            Err(error) => return Err(error.into()),
+            // A node with `anonymous_access` proves the account, and would confirm any member.
+            result => {
+                if let Some(proof) = result?
+                    && let Role::Customer {
+                        member: proven_member,
+                        ..
+                    } = proof.account.role
+                {
+                    *member = proven_member;
+                }
+                return Ok(());
+            }
+        }
+        if (self
+            .find_confirmed_signer(payer.id, &[(*member, key)])
+            .await?)
+            .is_some()
+        {
+            return Ok(());
         }
         let keys = self.keys.load_candidate_keys(payer.id)?;
         let members = ValidatorIndex::iter_below(self.genesis.validators.len());

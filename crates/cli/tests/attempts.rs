@@ -435,3 +435,42 @@ fn timeout_does_not_confirm_the_payers_member() {
     assert_eq!(output.assert_exit(1).parse_json()["status"], "not_sent");
     assert_eq!(devnet.read_balance("bob"), "1000300.00");
 }
+
+#[test]
+fn remittance_is_compared_in_the_normal_form_of_files() {
+    let devnet = Devnet::start(1);
+    let payment = "pay --from alice --to bob --amount 100 --json --remittance Cafe\u{301}";
+    let send_attempt = |options| devnet.run_command(&format!("{payment} {options}"));
+    send_attempt("--sequence 1").assert_exit(0);
+    devnet.write_file(
+        "rows.csv",
+        "payer,payee,amount,sequence,remittance\n\
+         alice,bob,100.00,1,Cafe\u{301}\nalice,bob,100.00,2,Cafe\u{301}\n",
+    );
+    let file_output = devnet.run_command("pay-file rows.csv");
+    let output = send_attempt("--sequence 2").assert_exit(0);
+    assert_eq!(output.parse_json()["repeated"], true);
+    file_output
+        .assert_contains("1 settled (100.00 EUR), 0 rejected, 0 unknown, 0 not sent, 1 duplicate");
+    let output = send_attempt("--sequence 2 --debtor-name Alice").assert_exit(4);
+    assert_eq!(read_sequence(output), 2);
+    assert_eq!(devnet.read_balance("bob"), "1000200.00");
+}
+
+#[test]
+fn anonymous_access_does_not_confirm_the_payers_member() {
+    let mut devnet = Devnet::start(3);
+    (devnet.run_command("credential issue gateway --scope submit --member member-1"))
+        .assert_exit(0);
+    let config = "credential = 'gateway.pem'\npreferred_validator = 'member-1'";
+    devnet.write_file("gateway.toml", config);
+    send_payment(&devnet, "--sequence 1 --debtor-name Alice").assert_exit(0);
+    for name in ["validator-0/node.toml", "validator-2/node.toml"] {
+        let config = devnet.read_file(name);
+        let config = config.replace("anonymous_access = true", "anonymous_access = false");
+        devnet.write_file(name, config);
+    }
+    devnet.restart_network();
+    send_payment(&devnet, "--sequence 2 --debtor-name Alice").assert_exit(0);
+    send_payment(&devnet, "--reference A").assert_exit(0);
+}

@@ -180,6 +180,18 @@ fn decode_text(bytes: Vec<u8>, encoding: Option<&'static Encoding>) -> Result<St
     }
 }
 
+/// Returns whether `first` and `second` are equal after the normalization of a cell: line ends, outer
+/// whitespace and NFC. Bytes that are not UTF-8 are compared exactly.
+#[must_use]
+pub fn is_equivalent_text(first: &[u8], second: &[u8]) -> bool {
+    let normalize_cell = |bytes: &[u8]| {
+        let text = str::from_utf8(bytes).ok()?.trim();
+        normalize_line_ends(row::normalize_text(text)).ok()
+    };
+    first == second
+        || normalize_cell(first).is_some_and(|text| Some(text) == normalize_cell(second))
+}
+
 /// Replaces `\r\n` and `\r` by `\n`, without a second buffer.
 fn normalize_line_ends(text: String) -> Result<String> {
     let (mut bytes, mut follows_return) = (text.into_bytes(), false);

@@ -50,6 +50,14 @@ def _normalize_text(text: str) -> str:
     return unicodedata.normalize("NFC", text.strip(_WHITESPACE))
 
 
+def normalize_remittance(remittance: bytes) -> bytes:
+    """Return `remittance` as `pay-file` signs it, or unchanged if it is not UTF-8."""
+    try:
+        return _normalize_text(re.sub("\r\n?", "\n", remittance.decode())).encode()
+    except UnicodeDecodeError:
+        return remittance
+
+
 def _is_valid_iban(iban: str) -> bool:
     pattern = _ACCOUNT_NUMBER_PATTERNS.get(iban[:2])
     if pattern is None or not re.fullmatch(pattern, iban[4:]) or iban[2:4] in ("00", "01"):

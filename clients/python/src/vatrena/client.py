@@ -56,6 +56,7 @@ from ._input import (
     normalize_account,
     normalize_operation,
     normalize_reference,
+    normalize_remittance,
 )
 from ._retention import (
     compute_reuse_date,
@@ -203,6 +204,13 @@ def _convert_report(submitted: Transaction, report: Outcome | str) -> VatrenaErr
     )
 
 
+def _has_same_remittance(submitted: Transaction, other: Transaction) -> bool:
+    """Return whether `submitted` is a payment with the remittance of `other`, once normalized."""
+    return isinstance(submitted.body.operation, Pay) and (
+        normalize_remittance(submitted.remittance) == normalize_remittance(other.remittance)
+    )
+
+
 def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Settlement:
     if receipt.transaction is submitted:
         return Settlement(receipt.proof.outcome, False, receipt)
@@ -216,6 +224,8 @@ def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Se
         repetition = replace(submitted, details=first)
         if submitted.has_payment_id() and not submitted.remittance:
             repetition = replace(repetition, remittance=receipt.transaction.remittance)
+    if _has_same_remittance(submitted, receipt.transaction):
+        repetition = replace(repetition, remittance=receipt.transaction.remittance)
     if not repetition.has_same_instruction(receipt.transaction):
         outcome = Outcome.ID_USED if submitted.has_payment_id() else Outcome.SEQUENCE_USED
         return Settlement(outcome, False, receipt)
@@ -237,7 +247,8 @@ def _check_sequence_conflict(submitted: Transaction, receipt: SettlementReceipt)
     """
     own, other = submitted.remittance, receipt.transaction.remittance
     is_payment = isinstance(submitted.body.operation, Pay)
-    if is_payment and may_be_version(submitted, receipt) and (not own or not other or own == other):
+    is_compatible = not own or not other or _has_same_remittance(submitted, receipt.transaction)
+    if is_payment and may_be_version(submitted, receipt) and is_compatible:
         raise OutcomeUnknownError(
             f"an equal transfer with sequence {submitted.body.sequence} has settled at height "
             f"{receipt.proof.header.height}, and may be this one; "
