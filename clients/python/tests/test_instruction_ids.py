@@ -284,8 +284,19 @@ def test_the_reservation_of_its_uetr_does_not_hide_a_settled_reference(
     assert b"first attempt" in subprocess.check_output([binary, *arguments.split()], cwd=devnet)
 
 
+@pytest.mark.parametrize(
+    ("retention_days", "payment_day", "repetition_day", "has_own_attempt"),
+    [(2, 3, 4, False), (2, 3, 4, True), (5, 9, 13, False)],
+    ids=["lapsed", "own-holder", "forgotten"],
+)
 def test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed(
-    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    binary: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    retention_days: int,
+    payment_day: int,
+    repetition_day: int,
+    has_own_attempt: bool,
 ) -> None:
     amount, get_time = "50000000", time.time
 
@@ -297,16 +308,32 @@ def test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed(
             arguments = [binary, "member", "confirm-clock", f"--dir=validator-{index}"]
             subprocess.run(arguments, cwd=tmp_path, check=True)
 
-    with run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)):
+    with run_devnet(binary, tmp_path, 2, (f"--id-retention-days={retention_days}",)):
+        if has_own_attempt:
+            arguments = f"pay --from alice --to bob --amount {amount} --reference X-1"
+            arguments += f" --business-date {datetime.now(UTC).date()}"
+            assert subprocess.call([binary, *arguments.split()], cwd=tmp_path) == 3
         with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
             pay_message(binary, tmp_path, "alice", "X-1", amount, age_days=0)
         subprocess.run([binary, "issue", "alice", "--amount=100000000"], cwd=tmp_path, check=True)
-    shift_clocks(3)
+    shift_clocks(payment_day)
     with run_devnet(binary, tmp_path, 2):
-        pay_message(binary, tmp_path, "alice", "X-1", amount, age_days=0)
-    shift_clocks(4)
+        age_days = payment_day - retention_days - 1
+        pay_message(binary, tmp_path, "alice", "X-1", amount, age_days)
+    shift_clocks(repetition_day)
     with run_devnet(binary, tmp_path, 2), Client(tmp_path / "genesis.toml") as client:
+        # The ledger forgets a reservation when it executes a block.
+        subprocess.run([binary, "issue", "alice", "--amount=1"], cwd=tmp_path, check=True)
         details = PaymentDetails(0, reference="X-1")
         today = datetime.fromtimestamp(time.time(), UTC).date()
         with pytest.raises(OutcomeUnknownError, match="its reference is the InstrId"):
             pay_bob(client, tmp_path, amount=amount, details=details, business_date=today)
+
+
+def test_a_uetr_that_is_reserved_for_an_instruction_id_is_not_unused(
+    binary: str, devnet: Path
+) -> None:
+    instruction_id = uuid.uuid4().hex
+    pay_message(binary, devnet, "alice", instruction_id)
+    with Client(devnet / "genesis.toml") as client, pytest.raises(OutcomeUnknownError):
+        client.find_payment("member-0", instruction_id)

@@ -369,8 +369,8 @@ async fn reconcile_ids(
         && let Some(added_ids) = session.find_instruction_holder(instruction, key).await?
     {
         let cause = format!(
-            "its reference is the InstrId of an equal transaction with {}, which may be this one; \
-             if it is another payment, send this one under new ids",
+            "its reference is the InstrId of an equal transaction with {}, or they share another id, \
+             so it may be this one; if it is another payment, send this one under new ids",
             added_ids.original_id
         );
         (Some(added_ids), cause)

@@ -4,6 +4,7 @@ The ledger does not execute such a repetition, so a later one with only the adde
 """
 
 import contextlib
+import unicodedata
 import uuid
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -19,6 +20,8 @@ from .transaction import Operation, ReserveId, Transaction
 ADDED_ID_KIND = b"an id that was added to a settled payment"
 # The same for a row of a file that is not known to be the original. Readers do not follow it.
 UNCONFIRMED_ID_KIND = b"an id of a row that may repeat a settled payment"
+# The remittance of a transfer marker that does not withhold the original that it names.
+_PENDING_KIND = b"an id of a row that is withheld for an unsent one"
 # The remittance of the reservation of a reference within a payee and an amount.
 HOLDER_KIND = b"transactions with a UETR or a TxId"
 _ORIGINAL_UETR_ATTRIBUTE = "original_uetr"
@@ -219,14 +222,46 @@ def follow_lapsed_reservations(
         ):
             reference = _derive_payer_successor(submitted, reference)
             continue
-        # The payment reads the markers of its own ids.
-        if holder_ids[0] in list_ids(submitted):
-            break
-        if find_state(reference).receipt or (
-            (used := find_state(holder_ids[0]).receipt) and may_be_version(submitted, used)
+        # A rejected attempt of `submitted` has successors like any other holder.
+        if holder_ids[0] not in list_ids(submitted) and (
+            find_state(reference).receipt
+            or ((used := find_state(holder_ids[0]).receipt) and may_be_version(submitted, used))
         ):
             return holder_ids
         reference = derive_marker(submitted, holder_ids[0])
+    return None
+
+
+def _escape_character(character: str) -> str:
+    """Approximate Rust's `Debug`, which also escapes the property Other_Grapheme_Extend."""
+    if not character.isprintable() or unicodedata.category(character) in ("Mn", "Me"):
+        return f"\\u{{{ord(character):x}}}"
+    return f"\\{character}" if character in '"\\' else character
+
+
+def _format_id(payment_id: uuid.UUID | str) -> str:
+    """Return the text from which the command line derives the transfer marker of `payment_id`."""
+    if isinstance(payment_id, uuid.UUID):
+        return f"UETR {payment_id}"
+    return 'reference "' + "".join(map(_escape_character, payment_id)) + '"'
+
+
+def find_marked_transfer(
+    submitted: Transaction, ids: list[uuid.UUID | str], find_state: Callable[[str], IdState]
+) -> list[uuid.UUID | str] | None:
+    """Return the original's id, if one of `ids` has a marker within the transfer of `submitted`.
+
+    On a network that forgets ids, `vatrena pay-file` marks each id of a paid or a withheld row.
+    """
+    operation = encode_value(submitted.body.operation, _OPERATION_TYPE)
+    transfer = encode_value(submitted.body.payer, AccountName) + operation
+    for payment_id in ids:
+        content = encode_value(_format_id(payment_id), String) + transfer
+        if receipt := find_state(_derive_reference("id-transfer", content)).receipt:
+            original_ids = _list_named_ids(receipt.transaction)
+            is_pending = receipt.transaction.remittance == _PENDING_KIND
+            if original_ids and not (is_pending and original_ids[0] in list_ids(submitted)):
+                return original_ids
     return None
 
 
@@ -266,4 +301,5 @@ def describe_version(version: SettlementReceipt) -> str:
 
 def describe_holder(holder_id: uuid.UUID | str) -> str:
     subject = f"an equal transaction with the id {holder_id}"
-    return f"its reference is the InstrId of {subject}, which may be this one; {_REMEDY}"
+    cause = f"its reference is the InstrId of {subject}, or they share another id"
+    return f"{cause}, so it may be this one; {_REMEDY}"

@@ -38,6 +38,11 @@ def _parse_uuid(payment_id: uuid.UUID | str) -> uuid.UUID | None:
     return None
 
 
+def list_normalized_ids(submitted: Transaction) -> list[uuid.UUID | str]:
+    """Return the ids of `submitted`, with the UETR in place of a reference that spells one."""
+    return [_parse_uuid(payment_id) or payment_id for payment_id in list_ids(submitted)]
+
+
 def _list_aliases(uetr: uuid.UUID) -> list[uuid.UUID | str]:
     return [uetr, str(uetr).upper(), uetr.hex.upper(), str(uetr), uetr.hex]
 

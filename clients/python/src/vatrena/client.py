@@ -32,6 +32,7 @@ from ._added_ids import (
     describe_holder,
     describe_version,
     find_instruction_holder,
+    find_marked_transfer,
     find_successor_holder,
     follow_lapsed_reservations,
     has_conflicting_ids,
@@ -66,7 +67,12 @@ from ._retention import (
     is_future_date,
     is_receipt_final,
 )
-from ._uuid_aliases import find_alias_version, find_uncommon_uuid, is_spelling_reservation
+from ._uuid_aliases import (
+    find_alias_version,
+    find_uncommon_uuid,
+    is_spelling_reservation,
+    list_normalized_ids,
+)
 from .account import Account, AccountProof, Customer, Member
 from .assertion import (
     AccountAbsent,
@@ -734,7 +740,9 @@ class Client:
         if holder_ids or self.genesis.id_retention_days is None:
             return holder_ids
         find_newest_state = functools.partial(find_state, is_dated=False)
-        return follow_lapsed_reservations(submitted, find_state, find_newest_state)
+        holder_ids = follow_lapsed_reservations(submitted, find_state, find_newest_state)
+        ids = list_normalized_ids(submitted)
+        return holder_ids or find_marked_transfer(submitted, ids, find_state)
 
     def _find_alias_version(
         self, key: SigningKey, submitted: Transaction
@@ -1051,7 +1059,7 @@ class Client:
         receipts = filter(None, (self._find_id(member_index, id_) for id_ in ids))
         receipt = next(receipts, None)
         if receipt and is_spelling_reservation(receipt, ids):
-            receipt = next(receipts, None)
+            receipt = next(receipts, receipt)
         return receipt and self._resolve_added_id(receipt)
 
     def _find_id(self, member: int, payment_id: uuid.UUID | str) -> SettlementReceipt | None:

@@ -40,6 +40,8 @@ pub struct Holder {
     pub is_sole_id: bool,
     /// Empty if a version before 0.5.0 made the reservation.
     pub ids: Vec<PaymentId>,
+    /// Whether this is the marker of the previous holder's id, so that `ids` has the id for which that is withheld.
+    is_marker: bool,
 }
 
 /// Returns whether the `InstrId` is the only id of a transaction.
@@ -69,6 +71,7 @@ impl Holder {
                 Some(id) => vec![PaymentId::clone(id)],
                 None => payment.details.iter_ids().collect(),
             },
+            is_marker: false,
         }
     }
 
@@ -77,6 +80,7 @@ impl Holder {
             payer: reservation.get_body().payer,
             is_sole_id: reservation.get_remittance() == SOLE_ID_KIND,
             ids: iter_named_ids(reservation).collect(),
+            is_marker: parse_original_id(reservation).is_some(),
         }
     }
 
@@ -157,7 +161,22 @@ impl Holder {
 impl Session {
     /// Returns the ids that `payment`, which is from no file, must reserve if its reference is the `InstrId` of
     /// an equal transfer. Unlike a row, it is withheld even if the ledger has rejected that transfer.
+    ///
+    /// The ledger may have forgotten a reservation that leads to a paid row, so this also reads that row's markers.
     pub async fn find_instruction_holder(
+        &self,
+        payment: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<Option<AddedIds>> {
+        let (holder_ids, marker_ids) = tokio::try_join!(
+            Box::pin(self.find_reservation_holder(payment, key)),
+            Box::pin(self.find_marked_transfer(payment, key))
+        )?;
+        Ok(holder_ids.or(marker_ids))
+    }
+
+    /// Like [`Self::find_instruction_holder`], without the markers.
+    async fn find_reservation_holder(
         &self,
         payment: Instruction<'_>,
         key: &SigningKey,
@@ -230,11 +249,11 @@ impl Session {
                 reference = derive_payer_successor(&reference, payment.payer);
                 continue;
             };
-            // The payment reads the markers of its own ids.
-            if holder.shares_claim(payment, instruction_id) {
-                break;
-            }
             reference = payment.derive_marker(&required_id);
+            // A rejected attempt of `payment` has successors like any other holder.
+            if holder.shares_claim(payment, instruction_id) {
+                continue;
+            }
             if find_current_use(id).await?.is_some()
                 || (find_current_use(required_id).await?).is_some_and(|receipt| {
                     payment.may_be_version(&receipt.transaction, receipt.proof.outcome)
@@ -582,7 +601,10 @@ impl TransferReservation<'_> {
                             genesis, payment, &used, subject,
                         )));
                     }
-                    if used.is_lapsed {
+                    // A marker may name an `InstrId`, whose use by another transfer proves no rejection.
+                    if used.is_lapsed
+                        || holder.is_marker && !payment.has_same_transfer(&used.receipt.transaction)
+                    {
                         break;
                     }
                     instruction.derive_marker(&id)

@@ -10,7 +10,7 @@
 //! An edit may also change the `EndToEndId` or the payer. So a second reservation, which binds every payer,
 //! has the `InstrId` within the payee and the amount. It also names [its holder](super::instruction_holders).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -26,7 +26,7 @@ use super::identity::derive_reference;
 use super::instruction_holders::{
     Holder, TransferReservation, derive_transfer_reference, has_sole_id,
 };
-use super::lookups::{look_up_payment, redate_withheld_rows};
+use super::lookups::{find_use, look_up_payment, redate_withheld_rows};
 use super::moved_ids::{assign_original_ids, withhold_ids_moved_within_file, withhold_moved_ids};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
@@ -61,6 +61,77 @@ struct ReservationState {
     is_reserved: bool,
 }
 
+/// The indexes of the refused rows, which have only read their `InstrId`s. Any later step may withhold one.
+pub struct UnreservedRows(HashSet<usize>);
+
+impl UnreservedRows {
+    fn from_entries(entries: &[Entry]) -> Self {
+        Self(
+            (0..entries.len())
+                .filter(|&index| is_refused(&entries[index]))
+                .collect(),
+        )
+    }
+
+    /// Iterates over the rows that may be paid, and so must not be reported before [`Self::reserve_withheld_rows`].
+    pub fn iter_withheld_rows<'a>(
+        &self,
+        entries: &'a mut [Entry],
+    ) -> impl Iterator<Item = &'a mut Entry> {
+        (entries.iter_mut().enumerate())
+            .filter(|(index, entry)| self.0.contains(index) && entry.status.may_be_paid())
+            .map(|(_, entry)| entry)
+    }
+
+    /// Reserves the `InstrId` of each row that has been withheld since the last call, whichever step did that.
+    pub async fn reserve_withheld_rows(
+        &mut self,
+        session: &Arc<Session>,
+        plan: &mut Plan,
+        messages: &[Message],
+        options: RunOptions<'_>,
+    ) -> Result<()> {
+        if options.is_dry_run || self.iter_withheld_rows(&mut plan.entries).next().is_none() {
+            return Ok(());
+        }
+        stream::iter(self.iter_withheld_rows(&mut plan.entries))
+            .map(|entry| assign_original_holder(session, entry))
+            .buffer_unordered(MAX_READS_IN_FLIGHT)
+            .try_collect::<()>()
+            .await?;
+        let (scope, is_selected) = (ReservationScope::Transfer, |index| self.0.contains(&index));
+        reserve_in_scope(session, plan, messages, scope, options, is_selected).await?;
+        self.0.retain(|&index| is_refused(&plan.entries[index]));
+        Ok(())
+    }
+
+    /// Withholds the refused rows whose references are reserved, before an unsent row can take their `InstrId`s.
+    async fn withhold_moved_rows(
+        &mut self,
+        session: &Arc<Session>,
+        plan: &mut Plan,
+        messages: &[Message],
+        options: RunOptions<'_>,
+    ) -> Result<()> {
+        withhold_moved_ids(session, plan, messages, options, is_refused).await?;
+        self.reserve_withheld_rows(session, plan, messages, options)
+            .await
+    }
+}
+
+/// Makes the original of a withheld row the holder of that row's `InstrId`, if it is paid or can be. Another
+/// transfer may have the row's own id, which would release the reservation to the next row of the file.
+async fn assign_original_holder(session: &Session, entry: &mut Entry) -> Result<()> {
+    if let Some(payment) = &mut entry.payment
+        && let Status::Duplicate(Duplication::PossibleOriginal(added_ids), _) = &entry.status
+        && (find_use(session, &payment.details, added_ids.original_id.clone()).await?)
+            .is_none_or(|used| used.may_be_version(payment.get_instruction()))
+    {
+        payment.original_id = Some(added_ids.original_id.clone().into());
+    }
+    Ok(())
+}
+
 /// Reserves the `InstrId` of each row that will be sent or may have settled, and sets the status of each row
 /// whose `InstrId` is reserved for another one. For a refused row, and in a dry run, it only looks.
 pub async fn reserve_instruction_ids(
@@ -68,33 +139,41 @@ pub async fn reserve_instruction_ids(
     plan: &mut Plan,
     messages: &[Message],
     options: RunOptions<'_>,
-) -> Result<()> {
+) -> Result<UnreservedRows> {
     if !session.genesis.parameters.id_retention_days.is_unlimited() {
         withhold_lapsed_rows(session, plan, messages).await?;
     }
     withhold_ids_moved_within_file(session, &mut plan.entries, messages).await?;
     assign_original_ids(&mut plan.entries, messages);
-    let count_refused_rows =
-        |plan: &Plan| plan.entries.iter().filter(|row| is_refused(row)).count();
-    let refused_row_count = count_refused_rows(plan);
+    let mut unreserved_rows = UnreservedRows::from_entries(&plan.entries);
+    unreserved_rows
+        .withhold_moved_rows(session, plan, messages, options)
+        .await?;
     // One after the other, so that two concurrent runs do not each obtain one reservation. A row
     // that the second scope withholds must hold the first.
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
-        reserve_in_scope(session, plan, messages, scope, options).await?;
+        reserve_in_scope(session, plan, messages, scope, options, |_| true).await?;
     }
-    withhold_moved_ids(session, plan, messages, options).await?;
+    unreserved_rows
+        .withhold_moved_rows(session, plan, messages, options)
+        .await?;
+    withhold_moved_ids(session, plan, messages, options, |_| true).await?;
+    // The `InstrId` of a refused row may be a reference that this run has just reserved.
+    let refused_rows = UnreservedRows::from_entries(&plan.entries);
+    let is_selected = |index| refused_rows.0.contains(&index);
+    let scope = ReservationScope::Transfer;
+    reserve_in_scope(session, plan, messages, scope, options, is_selected).await?;
     defer_rows(&mut plan.entries, messages);
     let phase = UuidPhase::AfterInstructionIds;
     reserve_uuid_references(session, plan, messages, phase, options.is_dry_run).await?;
+    unreserved_rows
+        .reserve_withheld_rows(session, plan, messages, options)
+        .await?;
     // An id that is still used for a row's past date may have lapsed for today, and must then be renewed.
-    // A refused row has only read its InstrId, and must reserve it if it has been withheld since.
-    if !options.is_dry_run
-        && (redate_withheld_rows(session, &mut plan.entries).await?
-            || count_refused_rows(plan) < refused_row_count)
-    {
-        reserve_in_scope(session, plan, messages, ReservationScope::Transfer, options).await?;
+    if !options.is_dry_run && redate_withheld_rows(session, &mut plan.entries).await? {
+        reserve_in_scope(session, plan, messages, scope, options, |_| true).await?;
     }
-    Ok(())
+    Ok(unreserved_rows)
 }
 
 /// Withholds each row whose `InstrId` was reserved for an equal transfer under a date that has lapsed.
@@ -126,12 +205,14 @@ async fn withhold_lapsed_rows(
         .await
 }
 
+/// Makes or reads the reservation within `scope` of each row whose index `is_selected`.
 async fn reserve_in_scope(
     session: &Arc<Session>,
     plan: &mut Plan,
     messages: &[Message],
     scope: ReservationScope,
     options: RunOptions<'_>,
+    is_selected: impl Fn(usize) -> bool,
 ) -> Result<()> {
     let iter_ids = || messages.iter().flat_map(|message| &message.transfers);
     let payers = &plan.payers;
@@ -145,8 +226,9 @@ async fn reserve_in_scope(
     // A refused row holds no reservation against a valid one, nor a withheld row against its original.
     let mut original_ids = HashMap::new();
     for takes_refused_rows in [false, true] {
-        for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
-            if is_refused(entry) == takes_refused_rows
+        for (index, (entry, ids)) in plan.entries.iter().zip(iter_ids()).enumerate() {
+            if is_selected(index)
+                && is_refused(entry) == takes_refused_rows
                 && let Some((payment, instruction_id, key)) = derive_key(session, entry, ids, scope)
             {
                 let is_original = |id: &&PaymentId| {
@@ -250,7 +332,9 @@ async fn reserve_in_scope(
         }
         Ok(())
     };
-    (stream::iter(plan.entries.iter_mut().zip(iter_ids())).map(update_entry))
+    let rows = (plan.entries.iter_mut().zip(iter_ids()).enumerate())
+        .filter_map(|(index, row)| is_selected(index).then_some(row));
+    (stream::iter(rows).map(update_entry))
         .buffer_unordered(MAX_READS_IN_FLIGHT)
         .try_collect()
         .await

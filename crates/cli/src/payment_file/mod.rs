@@ -186,7 +186,9 @@ pub async fn pay_rows(
     let phase = uuid_references::UuidPhase::BeforeInstructionIds;
     uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, phase, is_dry_run)
         .await?;
-    instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options).await?;
+    let unreserved_rows =
+        instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options)
+            .await?;
     if !is_dry_run {
         if matches!(scheme, Scheme::Batch(_)) {
             withholding::mark_batch_payers(session, &plan).await?;
@@ -203,29 +205,39 @@ pub async fn pay_rows(
         send_rows(session, &mut plan, &file.messages, &mut signals).await?;
         tokio::select! {
             biased;
-            () = confirm_statuses(session, &mut plan, &file.messages, false) => {}
+            () = confirm_statuses(session, &mut plan, &file.messages, unreserved_rows, options) => {}
             () = signals.wait_for_signal() => {
                 print_diagnostic("stopped: interrupted");
                 clear_unconfirmed_statuses(&mut plan.entries, forgets_ids);
             }
         }
     } else {
-        confirm_statuses(session, &mut plan, &file.messages, true).await;
+        confirm_statuses(session, &mut plan, &file.messages, unreserved_rows, options).await;
     }
     Ok(plan.entries)
 }
 
-/// Makes the lookups and, unless `is_dry_run`, the reservations that must precede the report.
+/// Makes the lookups and, except in a dry run, the reservations that must precede the report.
 async fn confirm_statuses(
-    session: &Session,
+    session: &std::sync::Arc<Session>,
     plan: &mut plan::Plan,
     messages: &[Message],
-    is_dry_run: bool,
+    mut unreserved_rows: instruction_ids::UnreservedRows,
+    options: RunOptions<'_>,
 ) {
     lookups::withhold_rejections(session, &mut plan.entries).await;
     rejections::withhold_unproven_rejections(session, &mut plan.entries, messages).await;
     shared_receipts::withhold_shared_receipts(&mut plan.entries);
-    if !is_dry_run {
+    if let Err(error) = unreserved_rows
+        .reserve_withheld_rows(session, plan, messages, options)
+        .await
+    {
+        print_diagnostic(format_args!("stopped: {error:#}"));
+        for entry in unreserved_rows.iter_withheld_rows(&mut plan.entries) {
+            entry.status = Status::Unknown;
+        }
+    }
+    if !options.is_dry_run {
         if !session.genesis.parameters.id_retention_days.is_unlimited() {
             transfer_markers::mark_paid_rows(session, plan, messages).await;
         }

@@ -169,18 +169,21 @@ pub fn assign_original_ids(entries: &mut [Entry], messages: &[Message]) {
     }
 }
 
-/// Sets the status of each row whose reference is reserved as the `InstrId` of an equal transfer, and
-/// reserves the references of the other unsent rows. For a refused row, and in a dry run, it only reads.
+/// Sets the status of each row that `is_selected` and whose reference is reserved as the `InstrId` of an equal transfer,
+/// and reserves the references of the other unsent rows. For a refused row, and in a dry run, it only reads.
 pub async fn withhold_moved_ids(
     session: &Session,
     plan: &mut Plan,
     messages: &[Message],
     options: RunOptions<'_>,
+    is_selected: fn(&Entry) -> bool,
 ) -> Result<()> {
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
     let payers = &plan.payers;
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
-        if let Some((payment, reference)) = get_unchecked_reference(session, entry, instruction_id)
+        if is_selected(entry)
+            && let Some((payment, reference)) =
+                get_unchecked_reference(session, entry, instruction_id)
         {
             let reservation = TransferReservation {
                 payment,

@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::Message;
-use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, Reference, encode};
+use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, Reference, Transaction, encode};
 
 use super::identity::{convert_reservation, derive_reference};
 use super::instruction_ids::is_refused;
@@ -26,7 +26,7 @@ use crate::session::{Instruction, Resolution, Session};
 use crate::uuid_aliases::parse_uuid;
 
 /// The remittances of the two kinds of marker, which names an id of the original. They are stored on the ledger.
-const PAID_KIND: &[u8] = b"an id of a transfer that may be paid";
+pub const PAID_KIND: &[u8] = b"an id of a transfer that may be paid";
 /// This kind does not withhold the original itself.
 const PENDING_KIND: &[u8] = b"an id of a row that is withheld for an unsent one";
 
@@ -49,6 +49,45 @@ fn list_markers(payment: &Payment, instruction_id: Option<Reference>) -> Vec<Ref
     markers
 }
 
+/// Returns the ids that `payment` must reserve, if `marker` withholds it.
+fn parse_marker(payment: Instruction, marker: &Transaction) -> Option<AddedIds> {
+    let original_id = iter_named_ids(marker).next()?;
+    if marker.get_remittance() == PENDING_KIND && payment.iter_ids().any(|id| id == original_id) {
+        return None;
+    }
+    // The kind of the marker shows whether its original is unsent, whatever its age.
+    Some(AddedIds {
+        ids: payment.iter_ids().filter(|id| *id != original_id).collect(),
+        original_id,
+        is_lapsed: false,
+    })
+}
+
+impl Session {
+    /// Returns the ids that `payment`, which is from no file, must reserve if one of its markers is in force.
+    pub(super) async fn find_marked_transfer(
+        &self,
+        payment: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<Option<AddedIds>> {
+        if self.genesis.parameters.id_retention_days.is_unlimited() {
+            return Ok(None);
+        }
+        for id in payment.iter_ids() {
+            let marker = PaymentId::Reference(derive_transfer_marker(payment, id));
+            if let Some(receipt) = self
+                .find_id_state(payment, marker, key)
+                .await?
+                .into_receipt()
+                && let Some(added_ids) = parse_marker(payment, &receipt.transaction)
+            {
+                return Ok(Some(added_ids));
+            }
+        }
+        Ok(None)
+    }
+}
+
 /// Withholds each row without an outcome that has a marker.
 pub async fn withhold_marked_rows(
     session: &Session,
@@ -61,34 +100,24 @@ pub async fn withhold_marked_rows(
         }) else {
             return Ok(());
         };
-        let (member, mut ids) = (
-            payment.details.member,
-            Vec::from_iter(payment.details.iter_ids()),
-        );
+        let member = payment.details.member;
         for marker in list_markers(payment, instruction_id) {
             let claim = Claim::Payment {
                 member,
                 id: PaymentId::Reference(marker),
             };
             if let Some(settled) = session.look_up_claim(claim, None).await?
-                && let transaction = settled.get_transaction()
-                && let Some(original_id) = iter_named_ids(transaction).next()
-                && !(transaction.get_remittance() == PENDING_KIND && ids.contains(&original_id))
+                && let Some(added_ids) =
+                    parse_marker(payment.get_instruction(), settled.get_transaction())
             {
                 let subject = format!(
-                    "an equal transfer with {original_id} had one of its ids at {}, and may be this one",
+                    "an equal transfer with {} had one of its ids at {}, and may be this one",
+                    added_ids.original_id,
                     format_timestamp(settled.receipt.proof.header.timestamp_ms)
                 );
-                ids.retain(|id| *id != original_id);
                 // A concurrent run may have paid and marked the row since its ids were looked up.
                 let own_status = look_up_payment(session, payment).await?;
                 let is_own = |own: &Status| own.is_final() || own.may_be_paid();
-                // The kind of the marker shows whether its original is unsent, whatever its age.
-                let added_ids = AddedIds {
-                    original_id,
-                    ids,
-                    is_lapsed: false,
-                };
                 entry.status = (own_status.filter(is_own))
                     .unwrap_or_else(|| Status::from_version(Some(added_ids), subject));
                 break;
@@ -144,25 +173,38 @@ async fn reserve_markers(
         remittance = PENDING_KIND;
     }
     for marker in markers {
-        let details = PaymentDetails {
-            member: payment.details.member,
-            reference: Some(marker),
-            attributes: Vec::from_iter(original_id.or(own_id.as_ref()).map(format_id_attribute)),
-            business_date: Some(get_today()),
-            ..PaymentDetails::default()
-        };
-        let instruction = Instruction {
-            payer: payment.payer,
-            operation: Operation::ReserveId,
-            details: Some(&details),
-            remittance,
-        };
-        match session.submit_instruction(instruction, 0, key).await? {
-            Resolution::IdUsed => {}
-            resolution => _ = convert_reservation(resolution, "marker of an id")?,
-        }
+        let original_id = original_id.or(own_id.as_ref());
+        reserve_marker(session, payment, marker, original_id, remittance, key).await?;
     }
     Ok(())
+}
+
+/// Reserves `marker`, which names `original_id`, under today's date and from the payer of `payment`.
+pub async fn reserve_marker(
+    session: &Session,
+    payment: &Payment,
+    marker: Reference,
+    original_id: Option<&PaymentId>,
+    remittance: &[u8],
+    key: &SigningKey,
+) -> Result<()> {
+    let details = PaymentDetails {
+        member: payment.details.member,
+        reference: Some(marker),
+        attributes: Vec::from_iter(original_id.map(format_id_attribute)),
+        business_date: Some(get_today()),
+        ..PaymentDetails::default()
+    };
+    let instruction = Instruction {
+        payer: payment.payer,
+        operation: Operation::ReserveId,
+        details: Some(&details),
+        remittance,
+    };
+    match session.submit_instruction(instruction, 0, key).await? {
+        Resolution::IdUsed => Ok(()),
+        resolution => convert_reservation(resolution, "marker of an id").map(drop),
+    }
 }
 
 /// Reserves the markers of the settled rows, and of those that are withheld because of another. After a

@@ -21,20 +21,17 @@ use super::moved_ids::iter_instruction_ids;
 use super::payment::{Entry, Payment, Status};
 use super::plan::{Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
-use super::transfer_markers::derive_transfer_marker;
+use super::transfer_markers::{PAID_KIND, derive_transfer_marker, reserve_marker};
 use crate::added_ids::parse_original_id;
 use crate::session::{Instruction, Resolution, Session};
 use crate::uuid_aliases::{OwnIds, parse_uuid, parse_withholding_id};
 
-/// Reserves the marker of `id` for the settled transfer that `used` is or names, before a claim by
-/// `payment` hides `used` from lookups. Only a file of this version leaves [other markers](super::transfer_markers).
-async fn mark_hidden_transfer(
+/// Returns `payment` with the payer and the operation of the settled transfer that `used` is or names.
+async fn find_settled_transfer<'a>(
     session: &Session,
-    payment: &Payment,
-    id: &PaymentId,
+    payment: &'a Payment,
     used: &IdUse,
-    key: &SigningKey,
-) -> Result<()> {
+) -> Result<Option<Instruction<'a>>> {
     let mut original = None;
     if let Some(id) = parse_original_id(&used.receipt.transaction) {
         let _permit = LOOKUP_PERMITS.acquire().await?;
@@ -47,7 +44,21 @@ async fn mark_hidden_transfer(
         operation: body.operation,
         ..payment.get_instruction()
     };
-    if matches!(body.operation, Operation::Pay { .. }) && used.may_be_version(transfer) {
+    let is_settled =
+        matches!(body.operation, Operation::Pay { .. }) && used.may_be_version(transfer);
+    Ok(is_settled.then_some(transfer))
+}
+
+/// Reserves the marker of `id` for the settled transfer that `used` is or names, before a claim by
+/// `payment` hides `used` from lookups. Only a file of this version leaves [other markers](super::transfer_markers).
+async fn mark_hidden_transfer(
+    session: &Session,
+    payment: &Payment,
+    id: &PaymentId,
+    used: &IdUse,
+    key: &SigningKey,
+) -> Result<()> {
+    if let Some(transfer) = find_settled_transfer(session, payment, used).await? {
         let marker = PaymentId::Reference(transfer.derive_marker(id));
         match (session.submit_added_id_as(payment.payer, transfer, &marker, id, false, key)).await?
         {
@@ -58,24 +69,22 @@ async fn mark_hidden_transfer(
     Ok(())
 }
 
-/// Calls [`mark_hidden_transfer`] for each lapsed id that `payment` will claim, unless its transfer has a marker.
+/// Reserves the [transfer marker](super::transfer_markers) of each lapsed id that `payment` will claim, unless it
+/// exists. Unlike the marker of [`mark_hidden_transfer`], it withholds no other payer.
 async fn mark_reused_ids(session: &Session, payment: &Payment, key: &SigningKey) -> Result<()> {
     let find_id_use = async |id| {
         let _permit = LOOKUP_PERMITS.acquire().await?;
         anyhow::Ok(find_use(session, &payment.details, id).await?)
     };
     for id in payment.details.iter_ids() {
-        if let Some(used) = find_id_use(id.clone()).await?.filter(|used| used.is_lapsed) {
-            let body = used.receipt.transaction.get_body();
-            let transfer = Instruction {
-                payer: body.payer,
-                operation: body.operation,
-                ..payment.get_instruction()
-            };
-            let marker = PaymentId::Reference(derive_transfer_marker(transfer, id.clone()));
-            if find_id_use(marker).await?.is_none() {
-                mark_hidden_transfer(session, payment, &id, &used, key).await?;
-            }
+        if let Some(used) = find_id_use(id.clone()).await?.filter(|used| used.is_lapsed)
+            && let Some(transfer) = find_settled_transfer(session, payment, &used).await?
+            && let marker = derive_transfer_marker(transfer, id.clone())
+            && find_id_use(PaymentId::Reference(marker.clone()))
+                .await?
+                .is_none()
+        {
+            reserve_marker(session, payment, marker, Some(&id), PAID_KIND, key).await?;
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ use vatrena_types::Day;
 use crate::harness::Process;
 use crate::resending::create_message;
 use crate::retention::RETENTION_DAYS;
+use crate::withheld_rows::format_instruction_ids;
 use crate::{Network, create_uetr};
 
 impl Network {
@@ -249,4 +250,98 @@ fn a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
         network.assert_current_payment(100, &format!("--uetr {uetr}"), 0);
     });
     assert_eq!(status, "PDNG", "the status of a paid transfer is {status}");
+}
+
+const UNFUNDED_AMOUNT: u64 = 50_000_000;
+
+impl Network {
+    fn fund_two_payments(&self, payer: &str) {
+        let arguments = format!("issue {payer} --amount {}", 2 * UNFUNDED_AMOUNT);
+        self.devnet.run_command(&arguments).assert_exit(0);
+    }
+}
+
+/// Lets `acme2` reuse the lapsed reference of a payment of `acme` with `amount`, and later for the same operation.
+fn assert_other_payer_is_paid_after_reuse(amount: u64, expected_status: &str) {
+    let mut network = Network::start_with_retention();
+    network.fund_two_payments("acme");
+    network.assert_current_payment(UNFUNDED_AMOUNT, "--reference X-1", 0);
+    for (amount, expected_status) in [(amount, expected_status), (UNFUNDED_AMOUNT, "ACSC")] {
+        network.devnet.advance_days(RETENTION_DAYS + 2);
+        let today = network.devnet.get_today();
+        let status = network.send_dated_transaction("acme2", "<TxId>X-1</TxId>", amount, today);
+        assert_eq!(status, expected_status);
+        network.fund_two_payments("acme2");
+    }
+}
+
+#[test]
+fn the_marker_of_a_reused_id_does_not_withhold_another_payer() {
+    assert_other_payer_is_paid_after_reuse(1, "ACSC");
+}
+
+/// Like an interruption, the rejection leaves the row unpaid after its run has reserved the marker.
+#[test]
+fn the_marker_of_a_reused_id_does_not_withhold_the_row_that_reserved_it() {
+    assert_other_payer_is_paid_after_reuse(UNFUNDED_AMOUNT, "RJCT");
+}
+
+#[test]
+fn a_command_finds_a_paid_instruction_id_after_its_own_lapsed_reservation() {
+    let mut network = Network::start_with_retention();
+    network.assert_current_payment(UNFUNDED_AMOUNT, "--reference X-1", 3);
+    network.assert_current_message(
+        &[(&format_instruction_ids("X-1", 1), UNFUNDED_AMOUNT)],
+        &["RJCT"],
+    );
+    network.fund_two_payments("acme");
+    network.devnet.advance_days(RETENTION_DAYS + 1);
+    network.assert_current_message(
+        &[(&format_instruction_ids("X-1", 2), UNFUNDED_AMOUNT)],
+        &["ACSC"],
+    );
+    network.devnet.advance_days(1);
+    network.assert_current_payment(UNFUNDED_AMOUNT, "--reference X-1", 4);
+    network.assert_credits(&[("emma", UNFUNDED_AMOUNT)]);
+}
+
+#[test]
+fn a_command_finds_a_paid_instruction_id_whose_first_reservation_is_forgotten() {
+    let mut network = Network::start_with_retention();
+    network.assert_current_message(
+        &[(&format_instruction_ids("X-1", 1), UNFUNDED_AMOUNT)],
+        &["RJCT"],
+    );
+    network.fund_two_payments("acme");
+    let date = network.devnet.get_today().add_days(RETENTION_DAYS + 1);
+    network.devnet.advance_days(2 * RETENTION_DAYS);
+    let ids = format_instruction_ids("X-1", 2);
+    assert_eq!(
+        network.send_dated_transaction("acme", &ids, UNFUNDED_AMOUNT, date),
+        "ACSC"
+    );
+    network.devnet.advance_days(3);
+    // The ledger forgets the reservation when it executes a block.
+    network.fund_two_payments("acme");
+    network.assert_current_payment(UNFUNDED_AMOUNT, "--reference X-1", 4);
+    network.assert_credits(&[("emma", UNFUNDED_AMOUNT)]);
+}
+
+#[test]
+#[should_panic(expected = "the status of an unpaid transfer is PDNG")]
+fn the_reservation_of_a_lapsed_uetr_does_not_withhold_another_payer() {
+    let (mut network, uetr) = (Network::start_with_retention(), create_uetr(1));
+    network.assert_current_payment(1, &format!("--uetr {uetr}"), 0);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    network.assert_current_message(
+        &[(&format_instruction_ids(&uetr.replace('-', ""), 2), 100)],
+        &["ACSC"],
+    );
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    let (ids, today) = (format!("<UETR>{uetr}</UETR>"), network.devnet.get_today());
+    let status = network.send_dated_transaction("acme2", &ids, 1, today);
+    assert_eq!(
+        status, "ACSC",
+        "the status of an unpaid transfer is {status}"
+    );
 }

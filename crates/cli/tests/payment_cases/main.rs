@@ -21,6 +21,7 @@ mod swapped_ids;
 mod titles;
 mod upgrade;
 mod uuid_references;
+mod withheld_rows;
 
 use std::path::Path;
 

@@ -1,0 +1,14 @@
+# `pay` stopped at a forgotten reservation, and paid twice
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** With R = 5, a row with the `InstrId` X was rejected on day 0. On day 9 it settled under a new UETR and the date of day 6. On day 13, `vatrena pay --reference X` settled too. Python did the same.
+
+**Cause.** The ledger had forgotten the first reservation of the chain that leads to the payment.
+
+**Fix.** A single payment also reads the marker of each of its ids within the payer, the payee and the amount, and is withheld while that is in force.
+Two gaps remain by reading, and have no test. A file that is killed between a payment and its markers leaves none until it is rerun. The marker is derived from Rust's `Debug` text of a reference, which Python does not reproduce for a character with the property Other_Grapheme_Extend, or one that only one of their Unicode versions assigns.
+
+**Tests.** `a_command_finds_a_paid_instruction_id_whose_first_reservation_is_forgotten` in `crates/cli/tests/payment_cases`. `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed` in `clients/python/tests/test_instruction_ids.py`.
+
+**Cost.** With retention, one more read for each id of a single payment.
