@@ -6,7 +6,7 @@
 
 **Cause.** The check joined only two fields, and required a valid, positive amount.
 
-**Fix.** It joins every run of fields that ends in the amount, and ignores a sign. `INV104,250.00` under `memo,amount` and `250,1040,ID-1` under `amount,invoice,payment_id` are accepted again.
+**Fix.** It joins every run of fields that ends in the amount, and ignores a sign. Its two exemptions were [removed later](bug-split-amount-exemptions-paid-in-part.md).
 
 **Test.** `an_unquoted_amount_is_refused_with_any_sign_and_group_count` in `crates/payment-file/tests/csv.rs`.
 

@@ -12,9 +12,19 @@ const COLUMN_NAME_WORDS: &str = "unused unnamed reserved optional spare custom e
     ref reference text message info status type category project tag vendor supplier company payment transaction \
     invoice invoicedate order po vat tax fee fees charge charges discount cost center centre method priority line \
     mobile email bic branch details narrative description remittance information verwendungszweck";
-/// The words after which a number is the index of a column. After any other, it may be the number of the file.
+/// The normalized common column names that consist of several [`COLUMN_NAME_WORDS`].
+const COMPOUND_COLUMN_NAMES: &str = "firstname lastname addressline streetaddress emailaddress postalcode zipcode \
+    countrycode phonenumber contactname companyname customfield bankname bankcode bankaccount accountname \
+    accountnumber accounttype routingnumber sortcode swiftcode payeraddress payeraccount payeriban payeeaddress \
+    payeeaccount payeeiban debtoriban creditoriban beneficiaryname beneficiaryaddress beneficiaryaccount \
+    beneficiarybank beneficiaryiban beneficiarybic recipientname customerid customername customernumber \
+    employeename employeenumber vendorid vendorname vendornumber supplierid suppliername suppliernumber \
+    paymenttype paymentmethod paymentreference paymentstatus paymentdetails transactiontype referencenumber \
+    ordernumber orderid ponumber projectcode projectid costcentre vatnumber vatid taxid taxcode \
+    remittanceinformation";
+/// The normalized names after which a number is the index of a column. After any other, it may be the number of the file.
 const INDEXED_WORDS: &str = "unused unnamed reserved optional spare custom extra other column field name address \
-    street line phone mobile fax email contact text info tag";
+    street addressline customfield phone mobile fax email contact text info tag";
 /// The normalized headings of optional columns whose values are usually integers.
 const INTEGER_HEADINGS: &str =
     "id no nr # line row department costcenter employeeid invoice invoicenumber";
@@ -117,11 +127,16 @@ pub fn may_be_note(heading: &str) -> bool {
         (Column::Amount, Some(_)) => heading.trim().contains(char::is_whitespace),
         (Column::Unknown, _) => {
             let heading = heading.trim().to_lowercase();
-            let mut words = heading.rsplit(|character: char| !character.is_alphabetic());
-            let is_indexed = (words.find(|word| !word.is_empty()))
-                .is_some_and(|word| is_listed(INDEXED_WORDS, word));
-            !is_column_name(&heading)
-                || heading.ends_with(|last: char| last.is_ascii_digit()) && !is_indexed
+            let name = heading.replace(|character: char| !character.is_alphabetic(), "");
+            let is_known_name = match heading.ends_with(|last: char| last.is_ascii_digit()) {
+                true => is_listed(INDEXED_WORDS, &name),
+                false => {
+                    name.is_empty()
+                        || is_listed(COLUMN_NAME_WORDS, &name)
+                        || is_listed(COMPOUND_COLUMN_NAMES, &name)
+                }
+            };
+            !(is_known_name && is_column_name(&heading))
         }
         _ => false,
     }

@@ -17,7 +17,6 @@ use crate::csv_columns::{
 };
 use crate::csv_ids::{check_id_notation, check_sequence_digits};
 use crate::csv_title::Title;
-use crate::csv_words::is_currency_code;
 use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
 use crate::row::{Row, RowList, Transfer, normalize_text, parse_account, parse_currency};
@@ -318,7 +317,9 @@ impl<'a> Layout<'a> {
     /// Returns the digests of `title`, which has no notes yet, with each subset of the ignored headings as notes.
     fn compute_earlier_title_digests(&self, title: &Title) -> Vec<Digest> {
         let is_accepted = |heading| {
-            is_column_name(heading) || Title::default().read_line(0, heading, self.options).is_ok()
+            self.options.ignores_title
+                || is_column_name(heading)
+                || Title::default().read_line(0, heading, self.options).is_ok()
         };
         // Each heading has the bit that selects it, or zero if it is a note in every run.
         let (mut notes, mut ignored_count) = (Vec::new(), 0);
@@ -415,18 +416,9 @@ impl<'a> Layout<'a> {
         let check_fields = |start: usize, end: usize, advice: &str| {
             let fields = (start..=end).map(|index| &record[index]);
             let joined = Vec::from_iter(fields).join(",");
-            let (number, code) = split_currency(joined.trim().trim_start_matches(NEGATIVE_SIGNS));
-            // `INV-1` before the amount is text.
-            let is_text = start < index
-                && code.is_some_and(|code| {
-                    record[start].contains(code)
-                        && !is_currency_code(code)
-                        && !code.starts_with('X')
-                });
-            let number = number.trim_start_matches(NEGATIVE_SIGNS).trim_start();
+            let (number, _) = split_currency(split_number_prefix(joined.trim()).1);
             ensure!(
-                is_text
-                    || !source.contains(&joined)
+                !source.contains(&joined)
                     || !is_plausible_amount(number, self.options.decimal_separator),
                 "{} may be one amount without quotes; {advice}, or pass --expected-total",
                 quote_cell(&joined)
@@ -439,7 +431,6 @@ impl<'a> Layout<'a> {
         };
         if !(self.columns[index + 1..].iter()).all(|column| column.requires_value())
             && continues_number(&index)
-            && !self.is_long_inner_integer(record, index + 1)
         {
             check_fields(index, index + 1, "quote the amount, write it with decimals")?;
         }
@@ -447,24 +438,12 @@ impl<'a> Layout<'a> {
         for start in starts.take_while(continues_number) {
             if self.is_text_column[start..index].contains(&true)
                 || record[start].trim_start().starts_with(NEGATIVE_SIGNS)
+                || !self.columns[start].requires_value() && has_symbol_prefix(&record[start])
             {
                 check_fields(start, index, "quote the amount")?;
             }
         }
         Ok(())
-    }
-
-    /// Returns whether the field at `index` is an integer of more than three digits, in a column of numbers
-    /// that no omission of the last field can shift.
-    fn is_long_inner_integer(&self, record: &StringRecord, index: usize) -> bool {
-        let text = &record[index];
-        !self.is_text_column[index]
-            && self
-                .columns
-                .last()
-                .is_some_and(|last| last.requires_value())
-            && text.len() > 3
-            && text.bytes().all(|byte| byte.is_ascii_digit())
     }
 
     /// Iterates over the column, the heading and the trimmed text of each cell.
@@ -608,6 +587,19 @@ fn check_quotes(mut source: &str, delimiter: char) -> Result<()> {
         }
         source = rest;
     }
+}
+
+/// Splits `text` before its first digit.
+fn split_number_prefix(text: &str) -> (&str, &str) {
+    let digit_index = text.find(|character: char| character.is_ascii_digit());
+    text.split_at(digit_index.unwrap_or(text.len()))
+}
+
+/// Returns whether the first digit of `text` follows a symbol outside a word, as in `EUR -1`, but not in `INV-1` or `#1`.
+fn has_symbol_prefix(text: &str) -> bool {
+    let (prefix, _) = split_number_prefix(text);
+    (prefix.split_whitespace().next_back())
+        .is_some_and(|token| token != "#" && !token.contains(char::is_alphabetic))
 }
 
 /// Returns whether `number` is an amount with at most the three decimals that currencies have.

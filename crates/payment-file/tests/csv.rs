@@ -489,7 +489,7 @@ fn an_omitted_field_does_not_hide_an_unquoted_amount() {
         ("from,to,memo,amount", "a,b,1,234.50", true),
         ("from,to,comment,amount", "a,b,$1,234.50", true),
         ("from,to,memo,amount", "a,b,1,\"234.50\"", false),
-        ("from,to,memo,amount", "a,b,Invoice 1,234.50", false),
+        ("from,to,memo,amount", "a,b,Invoice 1,234.50", true),
         ("from,to,ccy,amount", "a,b,EUR,50", false),
         ("from,to,memo,amount", "a,b,,50", false),
         ("from,to,invoice,amount", "a,b,17,234.50", false),
@@ -556,12 +556,23 @@ fn an_unquoted_amount_is_refused_with_any_sign_and_group_count() {
         ("invoice,memo,amount", "1,000,250.00", true),
         ("memo,amount,comment", "(1,234,567.50)", true),
         ("amount,invoice,txid", "1,250,ID-1", true),
-        ("memo,amount", "INV-1,234.50", false),
-        ("memo,amount", "INV104,250.00", false),
+        ("memo,amount", "INV-1,234.50", true),
+        ("memo,amount", "INV104,250.00", true),
+        ("memo,amount", "CNH 1,234.50", true),
+        ("memo,amount", "–1,234.50", true),
+        ("memo,amount", "- €1,234.50", true),
+        ("memo,amount", "eur 1,234.50", true),
+        ("invoice,amount", "€-1,234.50", true),
+        ("invoice,amount", "EUR -1,234.50", true),
+        ("invoice,amount", "–1,234.50", true),
+        ("amount,invoice,txid", "1234,5600,ID-1", true),
+        ("invoice,amount", "INV-1,234.50", false),
+        ("invoice,amount", "#1,234.50", false),
+        ("txid,amount", "INV-1,234.50", false),
         ("memo,amount", "034,567.50", false),
         ("memo,amount", "-1,\"234.50\"", false),
         ("amount,invoice,txid", "250,1041,ID-1", false),
-        ("amount,invoice,txid", "250,1040,ID-1", false),
+        ("amount,invoice,txid", "250,1040,ID-1", true),
         ("amount,invoice,txid", "250.00,104,ID-1", false),
     ] {
         let rows = describe_rows(&format!("from,to,{columns}\na,b,{fields}"));
@@ -593,9 +604,19 @@ fn the_number_of_a_label_in_the_header_row_is_part_of_the_title() {
         "Number ",
         "Payment ",
         "Project ",
+        "Line ",
     ] {
         let [first, second] =
             [11, 12].map(|number| parse_empty_column(&format!("{label}{number}")).title_digest);
         assert_ne!(first, second, "{label}");
+    }
+}
+
+#[test]
+fn a_combination_of_column_names_in_the_header_row_is_part_of_the_title() {
+    for noun in ["payment", "account"] {
+        let [first, second] = ["Supplier", "Employee"]
+            .map(|kind| parse_empty_column(&format!("{kind} {noun}")).title_digest);
+        assert_ne!(first, second, "{noun}");
     }
 }

@@ -24,7 +24,7 @@ use super::payment::{
 use super::plan::Plan;
 use crate::added_ids::AddedIds;
 use crate::output::format_timestamp;
-use crate::session::{Instruction, Resolution, Session};
+use crate::session::{Instruction, Resolution, Session, explain_date_error};
 
 /// The 128 bits of a digest that a derived reference or source has.
 const DIGEST_DIGITS: usize = 32;
@@ -190,7 +190,7 @@ impl<'a> Scheme<'a> {
         .map(|title| format!("{untitled_source}{title}"))
         .collect();
         for payment in iter_payments(entries) {
-            payment.earlier_sources = earlier_sources.clone();
+            payment.earlier_sources.unsalted_sources = earlier_sources.clone();
             add_source(
                 &mut payment.details,
                 format!("{untitled_source}{title}{ignored_cells}"),
@@ -338,6 +338,9 @@ impl Reservation<'_> {
                 reference: Some(reference.clone()),
                 ..PaymentDetails::default()
             };
+            if is_dry_run && signer.is_some() && plan.entries.iter().any(Entry::is_unsent) {
+                (session.select_business_date(&details)).map_err(explain_date_error)?;
+            }
             let signer = signer.filter(|_| !is_dry_run);
             let mut first_receipt = None;
             // A late rerun pays rows whose ids outlast the reservation, so a lapsed one binds too.

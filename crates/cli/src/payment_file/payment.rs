@@ -1,5 +1,6 @@
 //! A row's payment, and what became of it.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 
 use vatrena_payment_file::{
@@ -13,6 +14,7 @@ use vatrena_types::{
 
 use super::identity::derive_reference;
 use super::instruction_ids::is_refused;
+use super::source_salts::EarlierSources;
 use crate::added_ids::{AddedIds, parse_original_id};
 use crate::describe::{describe_claims, describe_outcome, describe_transaction};
 use crate::output::format_timestamp;
@@ -170,7 +172,7 @@ pub struct Payment {
     /// Whether a payment with this one's source, but with another title or none, is from the same file.
     pub accepts_any_title: bool,
     /// The other sources that a run of this file may have signed: with other header notes, another salt or none.
-    pub earlier_sources: std::sync::Arc<[String]>,
+    pub earlier_sources: EarlierSources,
     /// The id of another row of the file, for which this withheld row reserves its `InstrId`.
     pub original_id: Option<Box<PaymentId>>,
     /// Whether it reserves its UETRs, and is sent, after the rows that are not deferred.
@@ -302,7 +304,7 @@ impl Payment {
         let extends_source = |prefix, strip_part: fn(&str) -> &str| {
             self.iter_sources().any(|own| {
                 let other = other.and_then(|other| get_attribute(other, SOURCE_ATTRIBUTE));
-                own.contains::<&str>(prefix) && Some(strip_part(own)) == other
+                own.contains::<&str>(prefix) && Some(strip_part(&own)) == other
             })
         };
         let subject = match instruction.may_be_version(first.transaction, first.outcome) {
@@ -365,9 +367,10 @@ impl Payment {
     }
 
     /// Iterates over the sources with which a run of this payment's file may have signed it.
-    pub fn iter_sources(&self) -> impl Iterator<Item = &str> {
+    pub fn iter_sources(&self) -> impl Iterator<Item = Cow<'_, str>> {
         (get_attribute(&self.details, SOURCE_ATTRIBUTE).into_iter())
-            .chain(self.earlier_sources.iter().map(String::as_str))
+            .map(Cow::from)
+            .chain(self.earlier_sources.iter_sources())
     }
 
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
@@ -381,8 +384,8 @@ impl Payment {
             || self
                 .iter_sources()
                 .any(|source| match self.accepts_any_title {
-                    true => other_source.map(strip_title) == Some(strip_title(source)),
-                    false => other_source == Some(source),
+                    true => other_source.map(strip_title) == Some(strip_title(&source)),
+                    false => other_source == Some(&*source),
                 });
         let [own_date, other_date] =
             [own, other].map(|details| get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE));

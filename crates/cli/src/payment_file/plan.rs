@@ -225,16 +225,31 @@ async fn read_accounts(
     let client = session.get_reader();
     let account_count = payer_names.union(payee_names).count();
     let progress_bar = create_progress_bar(account_count as u64, "accounts");
-    let read_account = async |&name: &AccountId| match payer_names.contains(&name) {
-        true => (name, client.get_account_with_sequences(name).await),
-        false => (name, client.get_account(name).await),
+    let read_account = async |&name: &AccountId| {
+        let result = match payer_names.contains(&name) {
+            true => client.get_account_with_sequences(name).await,
+            false => client.get_account(name).await,
+        };
+        let is_denied = result.as_ref().is_err_and(|error| error.is_access_denied());
+        let assumed_payer = match assumable_payers.get(&name) {
+            Some(&currency) if is_denied && session.keys.check_key_exists(name).is_ok() => {
+                assume_payer(session, name, currency).await
+            }
+            _ => Ok(None),
+        };
+        (name, result, assumed_payer)
     };
     let mut reads = stream::iter(payer_names.union(payee_names))
         .map(read_account)
         .buffer_unordered(MAX_READS_IN_FLIGHT);
     let mut accounts = Accounts::default();
-    while let Some((name, result)) = reads.next().await {
+    // An await in the loop body would leave the buffered reads unpolled while their timeouts run.
+    while let Some((name, result, assumed_payer)) = reads.next().await {
         progress_bar.inc(1);
+        if let Some(payer) = assumed_payer? {
+            accounts.payers.insert(name, payer);
+            continue;
+        }
         let is_payer = payer_names.contains(&name);
         let proof = match result {
             // Another member's account. A payer whose key is here points to a wrong credential instead.
@@ -246,14 +261,6 @@ async fn read_accounts(
                 let message = format_args!("payer {name} is not an account of this member");
                 (accounts.payer_refusals)
                     .insert(name, ReasonCode::InvalidDebtorAccount.with_message(message));
-                continue;
-            }
-            Err(error)
-                if error.is_access_denied()
-                    && let Some(&currency) = assumable_payers.get(&name)
-                    && let Some(payer) = assume_payer(session, name, currency).await? =>
-            {
-                accounts.payers.insert(name, payer);
                 continue;
             }
             result => result.with_context(|| format!("cannot read account {name}"))?,

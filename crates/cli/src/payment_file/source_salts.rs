@@ -5,6 +5,7 @@
 //! on it: a run without the salt withholds the paid rows. Each payer has its own, since the customer of a suspended
 //! member can read only its own reservations.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -23,6 +24,24 @@ use super::withholding::{get_today, has_used_reference};
 use crate::output::warn_on_error;
 use crate::session::{Instruction, Session};
 
+/// Each of `unsalted_sources`, with each of `salts` and with none. A file has up to 256 sources and each payer has
+/// its own salt, so the combinations are derived on demand.
+#[derive(Debug, Clone, Default)]
+pub struct EarlierSources {
+    pub unsalted_sources: Arc<[String]>,
+    salts: Arc<[Vec<u8>]>,
+}
+
+impl EarlierSources {
+    pub fn iter_sources(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        self.unsalted_sources.iter().flat_map(|source| {
+            (self.salts.iter())
+                .map(|salt| Cow::from(derive_salted_source(source, salt)))
+                .chain([Cow::from(source)])
+        })
+    }
+}
+
 pub struct SourceSalts {
     /// The source of this run, and then those that earlier runs may have had.
     unsalted_sources: Vec<String>,
@@ -38,7 +57,7 @@ impl SourceSalts {
         entries: &mut [Entry],
     ) -> Result<Option<Self>, ReadError> {
         let sources = (iter_payments(entries).next())
-            .map(|payment| Vec::from_iter(payment.iter_sources().map(str::to_owned)))
+            .map(|payment| Vec::from_iter(payment.iter_sources().map(Cow::into_owned)))
             .filter(|sources| sources.iter().any(|source| has_content_digest(source)));
         let Some(unsalted_sources) = sources else {
             return Ok(None);
@@ -157,23 +176,27 @@ impl SourceSalts {
     }
 
     fn apply_salts(&self, entries: &mut [Entry]) {
-        let mut payer_sources = HashMap::<_, Arc<[String]>>::new();
+        let unsalted_sources = Arc::<[String]>::from(self.unsalted_sources.as_slice());
+        let mut payer_sources = HashMap::new();
         for payment in iter_payments(entries) {
             let Some(salts) = self.salts.get(&payment.payer) else {
                 continue;
             };
-            let sources = payer_sources.entry(payment.payer).or_insert_with(|| {
-                let salted_sources = salts.iter().flat_map(|salt| {
-                    (self.unsalted_sources.iter()).map(|source| derive_salted_source(source, salt))
+            let (source, earlier_sources) =
+                payer_sources.entry(payment.payer).or_insert_with(|| {
+                    let earlier_sources = EarlierSources {
+                        unsalted_sources: unsalted_sources.clone(),
+                        salts: salts.as_slice().into(),
+                    };
+                    (
+                        derive_salted_source(&unsalted_sources[0], &salts[0]),
+                        earlier_sources,
+                    )
                 });
-                salted_sources
-                    .chain(self.unsalted_sources.clone())
-                    .collect()
-            });
-            payment.earlier_sources = sources.clone();
+            payment.earlier_sources = earlier_sources.clone();
             let mut attributes = payment.details.attributes.iter_mut();
             if let Some((_, text)) = attributes.find(|(name, _)| name == SOURCE_ATTRIBUTE) {
-                text.clone_from(&sources[0]);
+                text.clone_from(source);
             }
         }
     }

@@ -176,3 +176,17 @@ fn pay_withholds_an_added_id_after_its_use_by_another_transfer_has_lapsed() {
     }
     network.assert_credits(&[("emma", 501)]);
 }
+
+#[test]
+fn a_dry_run_requires_the_business_date_of_a_batch_id_with_unsent_rows() {
+    let network = Network::start_with_retention();
+    let text = "sequence,payer,payee,amount\n1,acme,emma,1";
+    let pay_batch = |options: &str| network.pay_text(text, &format!("--batch-id first {options}"));
+    for options in ["--dry-run", ""] {
+        (pay_batch(options).assert_exit(1)).assert_contains("pass --business-date");
+    }
+    pay_batch(&format!("--business-date {}", network.devnet.get_today())).assert_exit(0);
+    for options in ["--dry-run", ""] {
+        pay_batch(options).assert_exit(0);
+    }
+}

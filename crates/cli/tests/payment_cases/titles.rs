@@ -169,3 +169,14 @@ fn a_batch_stays_settled_when_its_empty_column_gains_a_value() {
     }
     network.assert_credits(&[("emma", 1)]);
 }
+
+#[test]
+fn a_batch_with_an_ignored_title_stays_settled_when_its_empty_column_is_ignored() {
+    let mut network = Network::start();
+    let text = "Northwind payroll\npayer,payee,amount,Region\nacme,emma,1,";
+    for option in ["", "--ignore-column Region"] {
+        let options = format!("--batch-id payroll --ignore-title {option}");
+        network.pay_text(text, &options).assert_exit(0);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
