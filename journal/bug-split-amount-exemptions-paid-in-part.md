@@ -6,8 +6,8 @@
 
 **Cause.** The check knew only listed currencies and signs before the digits, and exempted four digits after the comma.
 
-**Fix.** Both exemptions are deleted. In a text column, the check disregards whatever precedes the first digit. Another optional column, such as `invoice`, is checked if its digits follow a symbol outside a word, except `#`.
+**Fix.** Both exemptions are deleted. In a text column, the check disregards whatever precedes the first digit, unless that has a word of over three letters, as in `Invoice 17`. Another optional column, such as `invoice`, is checked if its digits follow a symbol outside a word, except `#`.
 
 **Test.** `an_unquoted_amount_is_refused_with_any_sign_and_group_count` in `crates/payment-file/tests/csv.rs`.
 
-**Cost.** `Invoice 1,234.50` under `memo,amount` and `250,1040,ID-1` under `amount,invoice,payment_id`, which 0.4.0 paid, need a quoted amount or `--expected-total`. `EUR 1,234.50` under `invoice,amount` is still read as an invoice and 234.50, like `1,234.50`.
+**Cost.** `INV104,250.00` under `memo,amount` and `250,1040,ID-1` under `amount,invoice,payment_id`, which 0.4.0 paid, need a quoted amount or `--expected-total`. `EUR 1,234.50` under `invoice,amount` is still read as an invoice and 234.50, like `1,234.50`.

@@ -416,9 +416,14 @@ impl<'a> Layout<'a> {
         let check_fields = |start: usize, end: usize, advice: &str| {
             let fields = (start..=end).map(|index| &record[index]);
             let joined = Vec::from_iter(fields).join(",");
-            let (number, _) = split_currency(split_number_prefix(joined.trim()).1);
+            let (prefix, number) = split_number_prefix(joined.trim());
+            let (number, _) = split_currency(number);
+            // No amount has a word that is longer than a currency code, as `Invoice 17` does.
+            let is_text = (prefix.split(|character: char| !character.is_alphabetic()))
+                .any(|word| word.chars().count() > 3);
             ensure!(
-                !source.contains(&joined)
+                is_text
+                    || !source.contains(&joined)
                     || !is_plausible_amount(number, self.options.decimal_separator),
                 "{} may be one amount without quotes; {advice}, or pass --expected-total",
                 quote_cell(&joined)

@@ -489,7 +489,7 @@ fn an_omitted_field_does_not_hide_an_unquoted_amount() {
         ("from,to,memo,amount", "a,b,1,234.50", true),
         ("from,to,comment,amount", "a,b,$1,234.50", true),
         ("from,to,memo,amount", "a,b,1,\"234.50\"", false),
-        ("from,to,memo,amount", "a,b,Invoice 1,234.50", true),
+        ("from,to,memo,amount", "a,b,Invoice 1,234.50", false),
         ("from,to,ccy,amount", "a,b,EUR,50", false),
         ("from,to,memo,amount", "a,b,,50", false),
         ("from,to,invoice,amount", "a,b,17,234.50", false),
