@@ -300,7 +300,7 @@ fn half_of_an_even_committee_continues_from_the_agreed_block() {
 
 /// Lets the survivor vote after `prepare_node`, which gets the hash of its last block. All its files but the
 /// write-ahead log are then reset, as if it had stopped before it stored a later block.
-fn assert_keeps_new_lock(prepare_node: impl FnOnce(&mut Cluster, &str)) {
+fn create_lock_above_log(prepare_node: impl FnOnce(&mut Cluster, &str)) -> (Cluster, String) {
     let mut cluster = start_cluster(3);
     cluster.wait_for_report(SURVIVOR, "a block", |report| report.certified_height > 0);
     stop_nodes(&mut cluster);
@@ -315,7 +315,12 @@ fn assert_keeps_new_lock(prepare_node: impl FnOnce(&mut Cluster, &str)) {
     stop_nodes(&mut cluster);
     copy_directory(&data.join("wal"), &backup.join("wal"));
     copy_directory(&backup, &data);
+    (cluster, hash)
+}
 
+fn assert_keeps_new_lock(prepare_node: impl FnOnce(&mut Cluster, &str)) {
+    let (cluster, hash) = create_lock_above_log(prepare_node);
+    let data = cluster.get_path(SURVIVOR).join("data");
     let read_wal = || Wal::read_records(&data.join("wal")).unwrap();
     let expected = read_wal();
     (confirm_log(&cluster, SURVIVOR, &hash).assert_exit(1))
@@ -334,6 +339,20 @@ fn confirmation_is_refused_after_a_node_has_rejoined_and_voted() {
         cluster.wait_for_report(SURVIVOR, "consensus", |report| report.control.is_some());
         cluster.stop_node(SURVIVOR, Signal::TERM);
     });
+}
+
+#[test]
+fn first_confirmation_is_accepted_after_a_node_has_lost_only_its_headers() {
+    let (mut cluster, hash) = create_lock_above_log(|_, _| {});
+    let [data, backup] = ["data", "backup"].map(|name| cluster.get_path(SURVIVOR).join(name));
+    fs::remove_dir_all(data.join("blocks")).unwrap();
+    cluster.start_node(SURVIVOR);
+    cluster.wait_for_report(SURVIVOR, "consensus", |report| report.control.is_some());
+    cluster.stop_node(SURVIVOR, Signal::TERM);
+    // The node keeps its mark, and has its headers again, as if it had fetched them.
+    fs::copy(data.join("lost-disk"), backup.join("lost-disk")).unwrap();
+    copy_directory(&backup, &data);
+    confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
 }
 
 #[test]
