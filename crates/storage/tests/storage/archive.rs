@@ -418,6 +418,43 @@ fn the_loss_of_the_only_archived_file_differs_from_an_unmounted_archive() {
     assert!(error.is_archive_unavailable(), "{error}");
 }
 
+/// Opens a store without its index while `absent_count` of two archived copies are absent, and restores them.
+fn assert_rebuild_reads_restored_copies(absent_count: usize) {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive] = ["blocks", "archive"].map(|name| root.path().join(name));
+    let segments = create_sealed_segments(&directory);
+    let expected = HeightStore::open(&directory).unwrap().get_heights();
+    for segment in &segments[..2] {
+        archive_segment(segment, &archive).unwrap();
+    }
+    let absent_segments = segments[..2].iter().rev().take(absent_count);
+    let targets = Vec::from_iter(absent_segments.map(|segment| segment.path.read_link().unwrap()));
+    for target in &targets {
+        fs::rename(target, target.with_extension("backup")).unwrap();
+    }
+    fs::remove_file(directory.join("checkpoint")).unwrap();
+    if let Err(error) = HeightStore::open(&directory) {
+        assert!(error.is_archive_unavailable(), "{error}");
+    }
+    for target in &targets {
+        fs::rename(target.with_extension("backup"), target).unwrap();
+    }
+    let heights = HeightStore::open(&directory).unwrap().get_heights();
+    assert_eq!(heights, expected, "the index omits a restored segment");
+}
+
+#[test]
+fn an_index_rebuild_waits_for_an_archive_that_has_only_markers() {
+    assert_rebuild_reads_restored_copies(2);
+}
+
+/// An open bug: see `journal/bug-restored-file-ignored-after-rebuild.md`.
+#[test]
+#[should_panic(expected = "the index omits a restored segment")]
+fn a_copy_that_is_restored_after_an_index_rebuild_is_read() {
+    assert_rebuild_reads_restored_copies(1);
+}
+
 /// An open bug: see `journal/bug-first-archive-defeats-mount-check.md`.
 #[test]
 #[should_panic(expected = "the unmounted archive is accepted")]
