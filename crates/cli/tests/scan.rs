@@ -185,6 +185,59 @@ fn loss_of_the_newest_archived_segment_is_reported_only_until_its_repair() {
     cluster.assert_passes_audit(NODE);
 }
 
+#[test]
+fn repair_is_durable_before_the_link_is_removed() {
+    let mut cluster = start_cluster(3, 400);
+    cluster.archive_segments(NODE, "archive");
+    let mut links = cluster.list_files(&format!("{NODE}/data/batches/segments"));
+    links.retain(|path| path.is_symlink());
+    let link = links.last().unwrap();
+    fs::remove_file(link.read_link().unwrap()).unwrap();
+    harness::wait_until("the link is removed", || !link.is_symlink());
+    cluster.stop_node(NODE, Signal::KILL);
+    let command = format!("audit --genesis genesis.toml {NODE}");
+    cluster.run_command(&command).assert_exit(0);
+}
+
+#[test]
+fn restored_file_does_not_block_the_removal_of_another_link() {
+    let mut cluster = start_cluster(3, 400);
+    cluster.cover_payments("validator-1");
+    cluster.archive_segments("validator-1", "peer-archive");
+    cluster.archive_segments(NODE, "archive");
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+    }
+    // All results are stored again, so that no index entry names their first segment.
+    let path = cluster.get_path(NODE).join("data/results");
+    let results = HeightStore::open_with_segment_bytes(&path, 1).unwrap();
+    for height in Height::iter_range(Height(1)..=results.get_contiguous_height()) {
+        let value = results.get_record(height).unwrap().unwrap();
+        results.put_record(height, &value).unwrap();
+    }
+    results.sync_records().unwrap();
+    drop(results);
+    let segment = list_sealed_segments(&path, 0).unwrap().remove(0);
+    archive_segment(&segment, &cluster.get_path("results-archive")).unwrap();
+    cluster.start_node(NODE);
+    wait_for_clean_pass(&cluster);
+
+    let target = list_archived_segments(&cluster).pop().unwrap();
+    fs::rename(&target, cluster.get_path("backup")).unwrap();
+    let start = cluster.wait_for_report(NODE, "damage", |report| count_damage(report) > 0);
+    cluster.wait_for_report(NODE, "three passes have ended", |report| {
+        report.scan.pass_count >= start.scan.pass_count + 3
+    });
+    fs::rename(cluster.get_path("backup"), &target).unwrap();
+    wait_for_clean_pass(&cluster);
+
+    // The peer lets the last blocks settle, but cannot answer the pending repair requests.
+    fs::remove_dir_all(cluster.get_path("peer-archive")).unwrap();
+    cluster.start_node("validator-1");
+    fs::remove_file(segment.path.read_link().unwrap()).unwrap();
+    harness::wait_until("the link is removed", || !segment.path.is_symlink());
+}
+
 /// Starts [`NODE`] without peers, and without the index and the newest archived file of `store_name`.
 fn assert_keeps_link_after_index_rebuild(store_name: &str) {
     let mut cluster = start_cluster(3, 10);

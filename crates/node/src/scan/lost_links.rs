@@ -3,7 +3,7 @@
 //! The archive check probes the newest link, so it reports `archive_unavailable` until that removal.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::BTreeSet,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -19,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) fn run_checks(context: &ScanContext) {
     let directories = context.directory.list_log_directories();
-    let mut monitors = directories.each_ref().map(|path| ArchiveMonitor::new(path));
+    let monitors = (directories.each_ref()).map(|path| RefCell::new(ArchiveMonitor::new(path)));
     let wait_functions = [
         SegmentRepair::wait_for_batches,
         SegmentRepair::wait_for_headers,
@@ -30,7 +30,9 @@ pub(super) fn run_checks(context: &ScanContext) {
             let repair = SegmentRepair {
                 context,
                 // The archive check reports a listing that fails.
-                lost_numbers: monitors[index].list_lost_segments().unwrap_or_default(),
+                lost_numbers: (monitors[index].borrow_mut().list_lost_segments())
+                    .unwrap_or_default(),
+                monitor: &monitors[index],
                 has_requested_pass: Cell::new(false),
             };
             if !repair.lost_numbers.is_empty()
@@ -49,10 +51,12 @@ pub(super) fn run_checks(context: &ScanContext) {
     }
 }
 
-/// Waits until no index entry names one of `lost_numbers`. Each method returns `None` if the node stops first.
+/// Waits until no index entry names one of `lost_numbers`, even after a crash. Each method returns `None` if
+/// the node stops first, the set of lost segments changes, or a sync fails.
 struct SegmentRepair<'a> {
     context: &'a ScanContext,
     lost_numbers: BTreeSet<u32>,
+    monitor: &'a RefCell<ArchiveMonitor>,
     has_requested_pass: Cell<bool>,
 }
 
@@ -75,25 +79,28 @@ impl SegmentRepair<'_> {
 
     fn wait_for_batches(&self) -> Option<()> {
         let batches = self.context.log.get_batch_reader();
-        for (lane, last_height) in ValidatorIndex::enumerate(batches.get_assembled_lane_heights()) {
+        let lane_heights = batches.get_assembled_lane_heights();
+        for (lane, last_height) in ValidatorIndex::enumerate(lane_heights.clone()) {
             for height in 1..=last_height {
                 self.wait_for_record(|| batches.find_segment(lane, height))?;
             }
         }
-        Some(())
+        self.wait_until(|| batches.is_index_durable(&lane_heights))
     }
 
     fn wait_for_headers(&self) -> Option<()> {
         let blocks = self.context.log.get_block_store();
         Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height())
-            .try_for_each(|height| self.wait_for_record(|| blocks.find_segment(height)))
+            .try_for_each(|height| self.wait_for_record(|| blocks.find_segment(height)))?;
+        blocks.sync_blocks().ok()
     }
 
     fn wait_for_results(&self) -> Option<()> {
         let (results, _) = self.context.settlements.get_stores();
         let results = results.get_height_store();
         Height::iter_range(Height(1)..=results.get_heights().get_highest_height())
-            .try_for_each(|height| self.wait_for_record(|| results.find_segment(height)))
+            .try_for_each(|height| self.wait_for_record(|| results.find_segment(height)))?;
+        results.sync_records().ok()
     }
 
     fn wait_for_record(&self, find_segment: impl Fn() -> Result<Option<u32>>) -> Option<()> {
@@ -102,9 +109,17 @@ impl SegmentRepair<'_> {
     }
 
     fn wait_until(&self, is_repaired: impl Fn() -> bool) -> Option<()> {
+        let mut listed_at = Instant::now();
         while !self.context.supervisor.is_stopping() {
             if is_repaired() {
                 return Some(());
+            }
+            if listed_at.elapsed() >= CHECK_INTERVAL {
+                // No repair moves the records of a restored file.
+                if self.monitor.borrow_mut().list_lost_segments().ok()? != self.lost_numbers {
+                    return None;
+                }
+                listed_at = Instant::now();
             }
             if !self.has_requested_pass.replace(true) {
                 self.context.is_pass_requested.store(true, Relaxed);
