@@ -22,7 +22,6 @@ use crate::{
     epochs::{read_known_genesis, store_changes, store_last_boundary},
     fork::{has_fork_evidence, resolve_fork},
     identity::{read_node_key, read_wal_records},
-    lost_disk::has_lost_wal_mark,
 };
 
 /// The end of a stopped node's own chain.
@@ -212,7 +211,7 @@ fn get_confirmation_path(directory: &NodeDirectory) -> PathBuf {
     directory.get_wal_directory().join("confirmed-block")
 }
 
-/// Returns whether the node is still recovering from a lost write-ahead log, or has confirmed the block with `hash`.
+/// Returns whether the node is still recovering from a lost disk, or has already confirmed the block with `hash`.
 /// Its votes above that block then belong to the continued chain.
 fn has_recovery_mark(directory: &NodeDirectory, hash: Digest) -> Result<bool> {
     let path = get_confirmation_path(directory);
@@ -220,7 +219,7 @@ fn has_recovery_mark(directory: &NodeDirectory, hash: Digest) -> Result<bool> {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    Ok(content == hash.to_string().as_bytes() || has_lost_wal_mark(directory)?)
+    Ok(content == hash.to_string().as_bytes() || directory.get_lost_disk_path().try_exists()?)
 }
 
 fn may_have_voted_above(records: &[WalRecord], height: Height) -> bool {

@@ -1,8 +1,8 @@
 //! The mark by which a validator still counts as faulty after a lost disk and a restart.
 
-use std::{fs, io::ErrorKind, sync::Arc, sync::atomic::Ordering::Relaxed};
+use std::{fs, sync::Arc, sync::atomic::Ordering::Relaxed};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use vatrena_consensus::WalRecord;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{BatchStore, has_segments, write_atomically};
@@ -10,19 +10,6 @@ use vatrena_storage::{BatchStore, has_segments, write_atomically};
 use crate::{
     config::NodeDirectory, identity::read_wal_records, status::Status, transfer::is_first_start,
 };
-
-/// The content of the mark of a validator that has kept its write-ahead log. Any other mark is empty.
-const KEPT_WAL_MARK: &[u8] = b"wal-kept";
-
-/// Returns whether the validator is still recovering from a start without its write-ahead log.
-pub(crate) fn has_lost_wal_mark(directory: &NodeDirectory) -> Result<bool> {
-    let path = directory.get_lost_disk_path();
-    match fs::read(&path) {
-        Ok(content) => Ok(content != KEPT_WAL_MARK),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
-    }
-}
 
 /// Writes the mark if a validator that has run keeps its write-ahead log, but has lost its unordered batches
 /// or all its headers. It must precede the opening of those stores, which creates their segments.
@@ -33,9 +20,8 @@ pub(crate) fn mark_lost_stores(directory: &NodeDirectory) -> Result<()> {
     if !has_stores
         && !is_first_start(directory)?
         && !WalRecord::shows_lost_data(&read_wal_records(directory)?)
-        && !directory.get_lost_disk_path().try_exists()?
     {
-        write_atomically(&directory.get_lost_disk_path(), KEPT_WAL_MARK)?;
+        write_atomically(&directory.get_lost_disk_path(), &[])?;
     }
     Ok(())
 }

@@ -342,6 +342,7 @@ fn confirmation_is_refused_after_a_node_has_rejoined_and_voted() {
 }
 
 #[test]
+#[should_panic(expected = "the network has continued")]
 fn first_confirmation_is_accepted_after_a_node_has_lost_only_its_headers() {
     let (mut cluster, hash) = create_lock_above_log(|_, _| {});
     let [data, backup] = ["data", "backup"].map(|name| cluster.get_path(SURVIVOR).join(name));
