@@ -6,6 +6,7 @@ use std::fs;
 
 use harness::cluster::Cluster;
 use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
+use vatrena_node::control::Phase;
 use vatrena_node::operator::{FindingCode, StatusReport};
 use vatrena_storage::{BlockStore, LogCursor, LogGap, write_checksummed};
 use vatrena_types::Height;
@@ -212,6 +213,10 @@ fn an_id_stays_used_after_a_quorum_has_started_by_transfer() {
         set_backfill_paused(&cluster, name, true);
         cluster.start_node(name);
         assert!(wait_for_execution(&cluster, name).missing_heights.is_some());
+        // A validator counts as a lost disk until its start-up ends, and three tolerate only one.
+        cluster.wait_for_report(name, "the start-up has finished", |report| {
+            (report.control.as_ref()).is_some_and(|control| control.phase != Phase::Starting)
+        });
     }
     for name in names {
         cluster.stop_node(name, Signal::KILL);
