@@ -14,9 +14,10 @@
 |---|---|
 | Small pages | A driver that takes over 16 KiB per packet closes an honest peer's window unnoticed, in a stall below Δ/2. No such driver was measured |
 | Large pages | A Byzantine peer starts recoveries at any time |
-| Either | By the code, fragments during a stall over Δ/2 start a recovery. This was not run. Ignoring that socket would risk a fork to save time |
+| Either | Fragments during a stall over Δ/2 start a recovery. This was run only on a computed socket state. Ignoring that socket would risk a fork to save time |
 
 **Tests.** `oversized_segments_do_not_interrupt_the_input_of_a_host_with_small_pages` in `crates/network/tests/mesh/barrier.rs` fails without the fix.
-There, `window_that_a_driver_with_several_pages_per_packet_closes_is_detected` has the same input, and is expected to fail.
+There, `window_that_a_driver_with_several_pages_per_packet_closes_is_detected` and `oversized_segments_do_not_interrupt_the_input_of_a_host_with_large_pages` have the same input, and are expected to fail.
+So is `fragmented_segments_do_not_put_the_window_at_risk_after_a_stall` in `crates/network/src/window_risk.rs`, for the third risk. No test sends real fragments.
 
 **Cost.** The first risk, which 0.4.0 has too. Hosts with small pages save a system call per read.

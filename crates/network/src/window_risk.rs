@@ -136,4 +136,18 @@ mod tests {
             assert!(!state.is_at_risk(), "{state:?}");
         }
     }
+
+    /// Open bug: see `journal/bug-fragments-force-recovery.md`. The driver and the balance are those of
+    /// the previous test. A reassembled segment counts once, and keeps the memory of all its fragments.
+    #[test]
+    #[should_panic(expected = "IP fragments put the window at risk")]
+    fn fragmented_segments_do_not_put_the_window_at_risk_after_a_stall() {
+        const SEGMENT_BYTES: u64 = 32 << 10;
+        const FRAGMENT_BYTES: u64 = 512;
+        let (mut state, fragment_count) = fill_socket(FRAGMENT_BYTES, 2_304);
+        state.balance_bytes = 10_450_000;
+        assert!(!state.is_at_risk(), "{state:?}");
+        state.period.segment_count = fragment_count.div_ceil(SEGMENT_BYTES / FRAGMENT_BYTES);
+        assert!(!state.is_at_risk(), "IP fragments put the window at risk");
+    }
 }
