@@ -38,7 +38,7 @@ pub(crate) fn record_fork(
         .context(format!("two blocks are finalized at height {height}"))
 }
 
-pub(crate) fn has_fork_evidence(directory: &NodeDirectory) -> Result<bool> {
+fn has_fork_evidence(directory: &NodeDirectory) -> Result<bool> {
     let path = get_path(directory);
     path.try_exists()
         .with_context(|| format!("cannot look for {}", path.display()))

@@ -3,7 +3,7 @@
 //! A node that has met another chain may hold that chain's later blocks, locks and changes. A node with a
 //! new disk cannot know that its log is complete. The operator's confirmation resolves both.
 
-use std::{collections::HashMap, fs, io::ErrorKind, path::PathBuf};
+use std::{collections::HashMap, fmt, str::FromStr, time::UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -11,7 +11,7 @@ use vatrena_consensus::WalRecord;
 use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{
-    BatchStore, BlockStore, HeightStore, LogGap, Recovered, sync_directory, write_atomically,
+    BatchStore, BlockStore, HeightStore, LogGap, Recovered, Wal, sync_directory,
 };
 use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Genesis, Height};
 
@@ -20,9 +20,39 @@ use crate::{
     config::{NodeDirectory, read_genesis},
     control::open_wal,
     epochs::{read_known_genesis, store_changes, store_last_boundary},
-    fork::{has_fork_evidence, resolve_fork},
-    identity::{read_node_key, read_wal_records},
+    fork::resolve_fork,
+    identity::read_node_key,
 };
+
+/// What the members agree on. Its text is `HASH@TIME`, or `HASH`.
+#[derive(Debug, Clone, Copy)]
+pub struct AgreedBlock {
+    pub hash: Digest,
+    /// A Unix time at which every node was stopped, before the chain continued from this block.
+    pub stopped_at_ms: Option<u64>,
+}
+
+impl fmt::Display for AgreedBlock {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self.stopped_at_ms {
+            Some(time_ms) => write!(formatter, "{}@{time_ms}", self.hash),
+            None => write!(formatter, "{}", self.hash),
+        }
+    }
+}
+
+impl FromStr for AgreedBlock {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (hash, time) = text.split_once('@').unzip();
+        Ok(Self {
+            hash: hash.unwrap_or(text).parse()?,
+            stopped_at_ms: (time.map(str::parse).transpose())
+                .context("expected a Unix time in milliseconds after @")?,
+        })
+    }
+}
 
 /// The end of a stopped node's own chain.
 pub struct LogEnd {
@@ -114,10 +144,11 @@ impl LogEnd {
         Ok(member.is_some_and(|member| self.genesis.is_active_member(member)))
     }
 
-    /// Makes the block with `hash` the end of the log, and lets the validator vote on its children
+    /// Makes the `agreed` block the end of the log, and lets the validator vote on its children
     /// without waiting for peers that have their write-ahead logs. Returns its height. It can be repeated
     /// until the validator votes. It deletes a change that the log does not contradict only if `discards_changes`.
-    pub fn confirm_block(self, hash: Digest, discards_changes: bool) -> Result<Height> {
+    pub fn confirm_block(self, agreed: AgreedBlock, discards_changes: bool) -> Result<Height> {
+        let hash = agreed.hash;
         let Self {
             directory, genesis, ..
         } = &self;
@@ -145,22 +176,12 @@ impl LogEnd {
             "{} has a change that block {height} does not follow; use the first genesis file",
             genesis_path.display()
         );
-        // After a fork, the lock may be the other chain's.
-        if may_have_voted_above(&read_wal_records(directory)?, height)
-            && !has_fork_evidence(directory)?
-            && has_recovery_mark(directory, hash)?
-        {
-            bail!(
-                "the network has continued, and this validator may have voted above block {height}; nothing \
-                 was changed. Start it without a confirmation. Only if the members begin a new recovery, \
-                 move {} away first (\"A fork\" in docs/monitoring.md)",
-                directory.get_wal_directory().display()
-            );
-        }
-        let (mut wal, records) = open_wal(directory)?;
+        ensure_no_new_votes(directory, height, agreed.stopped_at_ms)?;
         if self.store.get_heights().get_highest_height() > height {
             self.discard_later_blocks(height)?;
         }
+        // This sets the modification time, so any earlier failure leaves the command repeatable.
+        let (mut wal, records) = open_wal(directory)?;
 
         // Views belong to no chain. The commit certificate takes the place of the lock.
         let is_same_epoch = WalRecord::find_epoch(&records) == epoch;
@@ -175,10 +196,6 @@ impl LogEnd {
         }
         wal.rewrite_records(records.iter().map(WalRecord::encode_record))?;
         wal.sync_records()?;
-        write_atomically(
-            &get_confirmation_path(directory),
-            hash.to_string().as_bytes(),
-        )?;
         store_changes(directory, genesis)?;
         resolve_fork(directory)?;
         Ok(height)
@@ -206,20 +223,38 @@ impl LogEnd {
     }
 }
 
-/// The file has the hash of the last confirmed block.
-fn get_confirmation_path(directory: &NodeDirectory) -> PathBuf {
-    directory.get_wal_directory().join("confirmed-block")
-}
-
-/// Returns whether the node is still recovering from a lost disk, or has already confirmed the block with `hash`.
-/// Its votes above that block then belong to the continued chain.
-fn has_recovery_mark(directory: &NodeDirectory, hash: Digest) -> Result<bool> {
-    let path = get_confirmation_path(directory);
-    let content = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        result => result.with_context(|| format!("cannot read {}", path.display()))?,
+/// Fails if the validator may have voted above `height` after `stopped_at_ms`, and so on the continued
+/// chain. It modifies no file.
+fn ensure_no_new_votes(
+    directory: &NodeDirectory,
+    height: Height,
+    stopped_at_ms: Option<u64>,
+) -> Result<()> {
+    let path = directory.get_wal_directory();
+    let records = (Wal::read_records(&path)?.iter())
+        .map(|record| WalRecord::decode_record(record))
+        .collect::<Result<Vec<_>, _>>()
+        .with_context(|| format!("cannot decode {}", path.display()))?;
+    if !may_have_voted_above(&records, height) {
+        return Ok(());
+    }
+    let modified_at = Wal::read_modification_time(&path)?;
+    let modified_at_ms = modified_at.duration_since(UNIX_EPOCH)?.as_millis() as u64;
+    let reason = match stopped_at_ms {
+        None => "--block-hash lacks the @TIME of step 3".to_owned(),
+        Some(time_ms) if time_ms > get_unix_time_ms() => {
+            format!("the agreed time {time_ms} is ahead of this host's clock")
+        }
+        Some(time_ms) if time_ms < modified_at_ms => format!(
+            "its write-ahead log was modified at {modified_at_ms}, after the agreed time {time_ms}"
+        ),
+        Some(_) => return Ok(()),
     };
-    Ok(content == hash.to_string().as_bytes() || directory.get_lost_disk_path().try_exists()?)
+    bail!(
+        "this validator may have voted above block {height}, and {reason}; nothing was changed. If the \
+         network has continued, start it without a confirmation. Otherwise stop every node, and agree on \
+         HASH@TIME again (\"A fork\" in docs/monitoring.md, step 3)"
+    )
 }
 
 fn may_have_voted_above(records: &[WalRecord], height: Height) -> bool {

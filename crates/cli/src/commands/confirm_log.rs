@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use vatrena_node::{config::NodeDirectory, log_confirmation::LogEnd};
-use vatrena_types::Digest;
+use vatrena_node::{
+    config::NodeDirectory,
+    get_unix_time_ms,
+    log_confirmation::{AgreedBlock, LogEnd},
+};
 
 use crate::{node_user::switch_to_node_user, output::print_line};
 
@@ -13,9 +16,9 @@ pub struct Arguments {
     /// The directory of a stopped node
     #[arg(long)]
     dir: PathBuf,
-    /// The block that the members have agreed on. Without it, the command only prints where the log ends
-    #[arg(long, value_name = "HASH")]
-    block_hash: Option<Digest>,
+    /// The block that the members have agreed on, as printed while every node was stopped. Without it, the command only prints where the log ends
+    #[arg(long, value_name = "HASH@TIME")]
+    block_hash: Option<AgreedBlock>,
     /// Delete the known changes that the agreed block precedes, since the members abandon their chain
     #[arg(long, requires = "block_hash")]
     discard_changes: bool,
@@ -35,12 +38,18 @@ pub fn confirm_log(arguments: Arguments) -> Result<()> {
              validator (\"A fork\" in docs/monitoring.md, step 4)",
         )?;
     }
-    if let Some(hash) = arguments.block_hash {
-        let height = log_end.confirm_block(hash, arguments.discard_changes)?;
+    if let Some(agreed) = arguments.block_hash {
+        let height = log_end.confirm_block(agreed, arguments.discard_changes)?;
         return print_line(format_args!(
-            "the log continues after block {height}, hash {hash}"
+            "the log continues after block {height}, hash {}",
+            agreed.hash
         ));
     }
+    let stopped_at_ms = Some(get_unix_time_ms());
+    let append_time = |hash| AgreedBlock {
+        hash,
+        stopped_at_ms,
+    };
     let [first, last] = [0, log_end.blocks.len() - 1].map(|index| &log_end.blocks[index].header);
     if first != last {
         print_line(format_args!(
@@ -48,12 +57,12 @@ pub fn confirm_log(arguments: Arguments) -> Result<()> {
              end with block {}, hash {}",
             log_end.assembled_height,
             first.height,
-            first.get_hash()
+            append_time(first.get_hash())
         ))?;
     }
     print_line(format_args!(
         "the log ends with block {}, hash {}",
         last.height,
-        last.get_hash()
+        append_time(last.get_hash())
     ))
 }

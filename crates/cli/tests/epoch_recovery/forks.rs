@@ -76,6 +76,7 @@ fn detect_fork(cluster: &mut Cluster) -> String {
     name
 }
 
+/// Returns `HASH@TIME`, as step 3 prints it.
 fn read_last_hash(cluster: &Cluster, name: &str) -> String {
     let output = (cluster.run_command(&format!("member confirm-log --dir {name}"))).assert_exit(0);
     output.stdout.split_whitespace().last().unwrap().to_owned()
@@ -318,15 +319,23 @@ fn create_lock_above_log(prepare_node: impl FnOnce(&mut Cluster, &str)) -> (Clus
     (cluster, hash)
 }
 
+#[track_caller]
+fn assert_confirmation_is_refused(cluster: &Cluster, hash: &str) {
+    (confirm_log(cluster, SURVIVOR, hash).assert_exit(1))
+        .assert_contains("the network has continued");
+}
+
 fn assert_keeps_new_lock(prepare_node: impl FnOnce(&mut Cluster, &str)) {
     let (cluster, hash) = create_lock_above_log(prepare_node);
     let data = cluster.get_path(SURVIVOR).join("data");
     let read_wal = || Wal::read_records(&data.join("wal")).unwrap();
     let expected = read_wal();
-    (confirm_log(&cluster, SURVIVOR, &hash).assert_exit(1))
-        .assert_contains("the network has continued");
+    let (digest, _) = hash.split_once('@').unwrap();
+    for argument in [&hash, digest, &format!("{digest}@{}", u64::MAX)] {
+        assert_confirmation_is_refused(&cluster, argument);
+    }
     assert!(read_wal() == expected, "the write-ahead log was modified");
-    // The procedure for a second recovery from the same block.
+    // Without a write-ahead log, there is no lock to keep.
     fs::remove_dir_all(data.join("wal")).unwrap();
     confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
 }
@@ -342,7 +351,31 @@ fn confirmation_is_refused_after_a_node_has_rejoined_and_voted() {
 }
 
 #[test]
-#[should_panic(expected = "the network has continued")]
+fn confirmation_is_refused_after_an_unconfirmed_node_has_voted() {
+    assert_keeps_new_lock(|_, _| {});
+}
+
+#[test]
+fn evidence_of_a_fork_does_not_permit_dropping_a_new_lock() {
+    let (cluster, hash) = create_lock_above_log(|_, _| {});
+    let path = cluster.get_path(SURVIVOR).join(EVIDENCE);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, []).unwrap();
+    assert_confirmation_is_refused(&cluster, &hash);
+}
+
+/// A commit vote for an old lock appends no record.
+#[test]
+fn confirmation_is_refused_after_a_node_has_run_with_an_old_lock() {
+    let (mut cluster, _) = create_lock_above_log(|_, _| {});
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    cluster.start_node(SURVIVOR);
+    cluster.wait_for_report(SURVIVOR, "consensus", |report| report.control.is_some());
+    cluster.stop_node(SURVIVOR, Signal::TERM);
+    assert_confirmation_is_refused(&cluster, &hash);
+}
+
+#[test]
 fn first_confirmation_is_accepted_after_a_node_has_lost_only_its_headers() {
     let (mut cluster, hash) = create_lock_above_log(|_, _| {});
     let [data, backup] = ["data", "backup"].map(|name| cluster.get_path(SURVIVOR).join(name));
@@ -353,7 +386,10 @@ fn first_confirmation_is_accepted_after_a_node_has_lost_only_its_headers() {
     // The node keeps its mark, and has its headers again, as if it had fetched them.
     fs::copy(data.join("lost-disk"), backup.join("lost-disk")).unwrap();
     copy_directory(&backup, &data);
-    confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
+    let agreed_hash = read_last_hash(&cluster, SURVIVOR);
+    // The time in `hash` precedes the lock. The refusal must not invalidate `agreed_hash`.
+    assert_confirmation_is_refused(&cluster, &hash);
+    confirm_log(&cluster, SURVIVOR, &agreed_hash).assert_exit(0);
 }
 
 #[test]

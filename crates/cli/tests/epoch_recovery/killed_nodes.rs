@@ -35,8 +35,8 @@ fn log_of_a_node_killed_after_storing_a_change_ends_with_the_first_block_of_the_
             store.put_block(&block).unwrap();
         }
         drop(store);
-        let hash = first.get_hash();
-        let command = format!("member confirm-log --dir {KILLED} --block-hash {hash}");
+        let (hash, time_ms) = (first.get_hash(), vatrena_node::get_unix_time_ms());
+        let command = format!("member confirm-log --dir {KILLED} --block-hash {hash}@{time_ms}");
         cluster.run_command(&command).assert_exit(0);
         fs::remove_dir_all(directory.get_blocks_directory()).unwrap();
     }
@@ -54,7 +54,11 @@ fn transactions_after_the_last_checkpoint_count_as_stored() {
     }
     stop_nodes(&mut cluster);
     let command = format!("member confirm-log --dir {KILLED}");
-    let read_output = || cluster.run_command(&command).assert_exit(0).stdout;
+    // Each line ends with the current time, after an `@`.
+    let read_output = || {
+        let output = cluster.run_command(&command).assert_exit(0).stdout;
+        Vec::from_iter(output.lines().filter_map(|line| line.split('@').next())).join("\n")
+    };
     let expected = read_output();
 
     // The checkpoint and the results lag behind the stored batches.
