@@ -8,6 +8,6 @@
 
 **Fix.** They take every row that would be sent or rejected, as do the steps for other members and for forgotten ids. An equal transfer with a repeated id is `ACSC` if version 0.2.0 paid it under its own `EndToEndId`.
 
-**Tests.** `transactions_that_version_0_2_0_paid_with_one_instruction_id_stay_settled` and `a_repeated_id_is_not_rejected_if_version_0_1_0_may_have_paid_it` in `crates/cli/tests/payment_cases`.
+**Tests.** `transactions_that_version_0_2_0_paid_with_one_instruction_id_stay_settled`, `a_repeated_id_is_not_rejected_if_version_0_1_0_may_have_paid_it`, `a_repeated_id_is_not_rejected_if_it_has_settled_at_another_member` and `a_repeated_id_is_not_rejected_if_its_payment_may_be_forgotten` in `crates/cli/tests/payment_cases`.
 
 **Cost.** Such a row is `PDNG` instead of `RJCT` wherever a valid one would be withheld.

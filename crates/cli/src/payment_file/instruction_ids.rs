@@ -26,8 +26,10 @@ use super::identity::derive_reference;
 use super::instruction_holders::{
     Holder, TransferReservation, derive_transfer_reference, has_sole_id,
 };
-use super::lookups::{find_use, look_up_payment, redate_withheld_rows};
-use super::moved_ids::{assign_original_ids, withhold_ids_moved_within_file, withhold_moved_ids};
+use super::lookups::{find_use, has_settled_under_id, look_up_payment, redate_withheld_rows};
+use super::moved_ids::{
+    assign_original_ids, iter_instruction_ids, withhold_ids_moved_within_file, withhold_moved_ids,
+};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::{LOOKUP_PERMITS, MAX_PAYMENTS_IN_FLIGHT};
@@ -132,6 +134,22 @@ async fn assign_original_holder(session: &Session, entry: &mut Entry) -> Result<
     Ok(())
 }
 
+/// Like [`assign_original_holder`], for a row that was withheld before any reservation. It applies only if the
+/// original has settled, and the use of the row's own id would release the reservation.
+async fn assign_settled_holder(session: &Session, entry: &mut Entry) -> Result<()> {
+    if let Some(payment) = &mut entry.payment
+        && let Status::Duplicate(Duplication::PossibleOriginal(added_ids), _) = &entry.status
+        && session.can_read_ids(payment.details.member)
+        && let Some(own_id) = payment.details.iter_ids().next()
+        && (find_use(session, &payment.details, own_id).await?)
+            .is_some_and(|used| !used.is_lapsed && !used.may_be_version(payment.get_instruction()))
+        && has_settled_under_id(session, payment, &added_ids.original_id).await?
+    {
+        payment.original_id = Some(added_ids.original_id.clone().into());
+    }
+    Ok(())
+}
+
 /// Reserves the `InstrId` of each row that will be sent or may have settled, and sets the status of each row
 /// whose `InstrId` is reserved for another one. For a refused row, and in a dry run, it only looks.
 pub async fn reserve_instruction_ids(
@@ -145,6 +163,12 @@ pub async fn reserve_instruction_ids(
     }
     withhold_ids_moved_within_file(session, &mut plan.entries, messages).await?;
     assign_original_ids(&mut plan.entries, messages);
+    let rows = plan.entries.iter_mut().zip(iter_instruction_ids(messages));
+    stream::iter(rows.filter(|(entry, id)| id.is_some() && entry.status.get_added_ids().is_some()))
+        .map(|(entry, _)| assign_settled_holder(session, entry))
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect::<()>()
+        .await?;
     let mut unreserved_rows = UnreservedRows::from_entries(&plan.entries);
     unreserved_rows
         .withhold_moved_rows(session, plan, messages, options)

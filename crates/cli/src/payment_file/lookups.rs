@@ -63,6 +63,18 @@ pub async fn find_use(
     }))
 }
 
+/// Returns whether the transfer of `payment` has settled under `id`, even if that use has lapsed.
+pub async fn has_settled_under_id(
+    session: &Session,
+    payment: &Payment,
+    id: &PaymentId,
+) -> Result<bool, ReadError> {
+    let used = find_use(session, &payment.details, id.clone()).await?;
+    Ok(used.is_some_and(|IdUse { receipt, .. }| {
+        receipt.proof.outcome == Outcome::Settled && payment.has_same_transfer(&receipt.transaction)
+    }))
+}
+
 /// Looks up the ids of `entries`, and sets the status of those that are used.
 pub async fn find_by_id(
     session: &Session,

@@ -15,6 +15,7 @@ mod payment;
 mod plan;
 mod refused_rows;
 mod rejections;
+mod repeated_rows;
 mod report;
 mod scopes;
 mod send;
@@ -65,7 +66,7 @@ pub async fn pay_rows(
     } = options;
     let is_csv = file.messages.is_empty();
     let mut plan = plan::create_plan(session, std::mem::take(&mut file.rows), is_csv).await?;
-    identity::mark_repeated_ids(&mut plan.entries);
+    let first_indexes = identity::mark_repeated_ids(&mut plan.entries);
     let repeats_row = Vec::from_iter(plan.entries.iter().map(|entry| entry.status.may_be_paid()));
     if is_csv {
         refused_rows::defer_id_errors(&mut plan.entries);
@@ -186,6 +187,14 @@ pub async fn pay_rows(
     let phase = uuid_references::UuidPhase::BeforeInstructionIds;
     uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, phase, is_dry_run)
         .await?;
+    repeated_rows::resolve_repeated_rows(
+        session,
+        &mut plan,
+        &file.messages,
+        &first_indexes,
+        options,
+    )
+    .await?;
     let unreserved_rows =
         instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options)
             .await?;

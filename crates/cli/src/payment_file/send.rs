@@ -128,9 +128,10 @@ fn list_reservations(entry: &Entry, instruction_id: Option<Reference>) -> Vec<(A
 }
 
 /// Reserves the unused ids of the settled and the withheld rows. After a failure, the remaining such rows
-/// are reported as unknown, so that the command is repeated.
+/// are reported as unknown, so that the command is repeated. A missing key affects only the rows that need it.
 pub async fn reserve_added_ids(session: &Session, plan: &mut Plan, messages: &[Message]) {
     let (payers, stop_cause) = (&plan.payers, std::sync::OnceLock::new());
+    let missing_key_cause = std::sync::OnceLock::new();
     let reserve_ids = async |(entry, instruction_id): (&mut Entry, _)| {
         let reservations = list_reservations(entry, instruction_id);
         let Some(payment) = entry.payment.as_ref().filter(|_| !reservations.is_empty()) else {
@@ -150,14 +151,23 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan, messages: &[M
                                 .await?;
                         }
                         Err(cause) => {
-                            check_ids_are_used(session, payment, &added_ids, cause).await?;
+                            if let Some(id) =
+                                find_unreserved_id(session, payment, &added_ids).await?
+                            {
+                                let line = entry.line;
+                                _ = missing_key_cause.set(format!(
+                                    "line {line}: its {id} cannot be reserved: {cause:#}"
+                                ));
+                                return Ok(false);
+                            }
                         }
                     }
                 }
-                anyhow::Ok(())
+                anyhow::Ok(true)
             };
             match reserve_row_ids.await {
-                Ok(()) => return,
+                Ok(true) => return,
+                Ok(false) => {}
                 Err(error) => _ = stop_cause.set(format!("line {}: {error:#}", entry.line)),
             }
         }
@@ -165,6 +175,9 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan, messages: &[M
     };
     let rows = plan.entries.iter_mut().zip(iter_instruction_ids(messages));
     (stream::iter(rows).for_each_concurrent(MAX_PAYMENTS_IN_FLIGHT, reserve_ids)).await;
+    if let Some(cause) = missing_key_cause.get() {
+        print_diagnostic(cause);
+    }
     if let Some(cause) = stop_cause.get() {
         print_diagnostic(format_args!("stopped: {cause}"));
     }
@@ -212,14 +225,13 @@ async fn replace_lapsed_ids(
     Ok(())
 }
 
-/// Fails with `cause`, for which this client cannot reserve `added_ids`, if one of them is unused, or is another
-/// transfer's and has no marker. Those of another member are that member's to reserve.
-async fn check_ids_are_used(
+/// Returns the first of `added_ids` that is unused, or is another transfer's and has no marker. Those of another
+/// member are that member's to reserve.
+async fn find_unreserved_id(
     session: &Session,
     payment: &Payment,
     added_ids: &AddedIds,
-    cause: anyhow::Error,
-) -> Result<()> {
+) -> Result<Option<PaymentId>> {
     let _permit = LOOKUP_PERMITS.acquire().await?;
     let instruction = payment.get_instruction();
     for id in (added_ids.ids.iter()).filter(|_| session.can_read_ids(payment.details.member)) {
@@ -237,10 +249,10 @@ async fn check_ids_are_used(
             .await?;
         }
         if used.is_none_or(|used| used.is_lapsed) {
-            return Err(cause.context(format!("its {id} cannot be reserved")));
+            return Ok(Some(id.clone()));
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Returns the status of `payment` by the ledger's answer, or its provisional status and why it has no other.

@@ -92,7 +92,7 @@ async fn mark_reused_ids(session: &Session, payment: &Payment, key: &SigningKey)
 
 /// Returns the use of `alias`, or else of its marker, if it may belong to another version of `payment`. With
 /// `key`, the payment reserves the first of them that is unused, provided that `alias` is a UETR.
-async fn find_other_version(
+pub async fn find_other_version(
     session: &Session,
     payment: &Payment,
     own_ids: &OwnIds,

@@ -11,6 +11,7 @@ mod lapsed_ids;
 mod legacy_claims;
 mod legacy_rows;
 mod other_members;
+mod repeated_rows;
 mod reports;
 mod resending;
 mod reservations;

@@ -260,3 +260,17 @@ fn a_uuid_of_32_digits_in_braces_is_not_paid_again_as_a_uetr() {
     network.assert_message(&[(&uetr, 1)], "", &["PDNG"]);
     network.assert_credits(&[("emma", 1)]);
 }
+
+/// Open bug: see `journal/bug-random-resendings.md`.
+#[test]
+#[should_panic(expected = "the balance of emma")]
+fn pay_does_not_repeat_a_row_that_was_withheld_just_before_its_markers_lapsed() {
+    let mut network = Network::start_with_retention();
+    network.assert_current_message(&[(&format_ids("X-1", 1), 1)], &["ACSC"]);
+    network.devnet.advance_days(RETENTION_DAYS);
+    let ids = format_ids("X-2", 1) + "<EndToEndId>E-2</EndToEndId>";
+    network.assert_current_message(&[(&ids, 1)], &["PDNG"]);
+    network.devnet.advance_days(2);
+    network.pay_today(&format!("--from acme --amount 1 --uetr {}", create_uetr(1)));
+    network.assert_credits(&[("emma", 1)]);
+}

@@ -1,6 +1,10 @@
 //! Equal rows of one file, each with the `InstrId` of the other as its `TxId`.
 
+use vatrena_types::testing::parse_account;
+use vatrena_types::{Operation, encode};
+
 use crate::harness::Process;
+use crate::legacy_claims::{create_details, create_payment, derive_reference};
 use crate::resending::create_message;
 use crate::{Network, read_euros};
 
@@ -75,4 +79,28 @@ fn concurrent_runs_in_opposite_orders_pay_no_transfer_twice() {
         assert!(credit <= 1, "round {round} paid {credit} times");
         network.assert_credits(&[("emma", credit)]);
     }
+}
+
+/// Open bug: see `journal/bug-random-resendings.md`.
+#[test]
+#[should_panic(expected = "no version is paid")]
+fn one_of_two_concurrent_versions_with_swapped_ids_is_paid() {
+    let mut network = Network::start();
+    // The run of the first version has reserved its InstrId A-1, but not yet its TxId A-2.
+    let reference = derive_reference("instrid-transfer", &encode(&("A-1", create_payment(1))));
+    let content = encode(&(reference.clone().unwrap(), parse_account("acme")));
+    for reference in [reference, derive_reference("instrid-next", &content)] {
+        let details = create_details(reference, &[("original_reference", "A-2")]);
+        network.settle_transaction(
+            Operation::ReserveId,
+            &details,
+            "transactions with a UETR or a TxId",
+        );
+    }
+    let statuses = [format_ids(2, 1), format_ids(1, 2), format_ids(2, 1)].map(|ids| {
+        network.pay_text(&create_message(&[(&ids, 1)]), "");
+        network.read_report_fields("TxSts").concat()
+    });
+    assert_ne!(statuses, ["PDNG"; 3], "no version is paid");
+    network.assert_credits(&[("emma", 1)]);
 }

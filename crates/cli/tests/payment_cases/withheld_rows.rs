@@ -1,6 +1,6 @@
 //! The `InstrId` of a withheld row whose UETR another transfer has.
 
-use crate::resending::create_message;
+use crate::resending::{create_message, format_ids};
 use crate::{Network, create_uetr};
 
 pub fn format_instruction_ids(instruction_id: &str, uetr_number: u64) -> String {
@@ -11,7 +11,7 @@ pub fn format_instruction_ids(instruction_id: &str, uetr_number: u64) -> String 
 }
 
 /// Starts a network on which a transfer of 100 has the UETR 1 and `other_ids`.
-fn start_with_used_uetr(other_ids: &str) -> Network {
+pub fn start_with_used_uetr(other_ids: &str) -> Network {
     let network = Network::start();
     let ids = format!("{other_ids}<UETR>{}</UETR>", create_uetr(1));
     network
@@ -60,4 +60,17 @@ fn the_instruction_id_of_a_withheld_row_is_not_paid_in_the_same_file() {
         network.assert_current_message(&[(&withheld_ids, 1), (&other_ids, 1)], &["PDNG"; 2]);
         network.assert_credits(&[("emma", 101)]);
     }
+}
+
+#[test]
+fn the_instruction_id_of_a_row_with_a_settled_transaction_id_is_not_paid_in_the_same_file() {
+    let mut network = start_with_used_uetr("");
+    network.assert_current_message(&[(&format_ids("X-1", 2), 1)], &["ACSC"]);
+    let withheld_ids = format!(
+        "<InstrId>Y-1</InstrId><EndToEndId>E-2</EndToEndId>{}",
+        format_ids("X-1", 1)
+    );
+    let rows = [(&*withheld_ids, 1), (&format_instruction_ids("Y-1", 3), 1)];
+    network.assert_current_message(&rows, &["PDNG"; 2]);
+    network.assert_credits(&[("emma", 101)]);
 }
