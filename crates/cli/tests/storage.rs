@@ -436,6 +436,58 @@ fn rebuild_of_an_index_waits_for_the_archive() {
     cluster.assert_passes_audit(DAMAGED);
 }
 
+/// Archives the log of the damaged validator, stops it, and deletes its batch index and its archived batches.
+/// Returns the path and the contents of each deleted copy.
+fn remove_batch_index_and_copies(cluster: &mut Cluster) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    fs::remove_file(cluster.get_path("validator-0/data/batches/0000000000.index")).unwrap();
+    let mut copies = Vec::new();
+    for path in cluster.list_files("validator-0/data/batches/segments") {
+        if let Ok(target) = path.read_link() {
+            let contents = fs::read(&target).unwrap();
+            fs::remove_file(&target).unwrap();
+            copies.push((target, contents));
+        }
+    }
+    assert!(!copies.is_empty());
+    copies
+}
+
+#[test]
+fn running_node_indexes_copies_that_are_restored_after_a_rebuild() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.send_payments(400);
+    let copies = remove_batch_index_and_copies(&mut cluster);
+    let (first_path, first_contents) = &copies[0];
+    fs::write(first_path, &first_contents[..first_contents.len() / 2]).unwrap();
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "its start", |_| true);
+    for (path, contents) in copies {
+        fs::write(path, contents).unwrap();
+    }
+    harness::wait_until("the index is rebuilt again", || {
+        let output = cluster.processes[DAMAGED].read_output();
+        output.matches("rebuilt the index").count() > 1
+    });
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn peers_repair_a_node_that_lost_its_index_and_its_archived_copies() {
+    let mut cluster = start_loaded_cluster();
+    remove_batch_index_and_copies(&mut cluster);
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "its start", |_| true);
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
 #[test]
 fn validator_that_needs_its_unmounted_archive_fetches_from_peers() {
     let mut cluster = start_loaded_cluster();

@@ -2,6 +2,7 @@
 //!
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
+mod archive_restore;
 mod archive_wait;
 mod bulk;
 mod chain;

@@ -27,7 +27,7 @@ const RESERVE_FILE: &str = "reserve";
 /// For the link's target, and for the growth of its directory.
 const RESERVE_BYTES: u64 = 64 << 10;
 /// Two modifications of a directory within this interval may have the same timestamp.
-const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
+pub(crate) const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
 const COMPARISON_BUFFER_BYTES: u64 = 1 << 20;
 /// Opening all segments in one check could take hours on a network file system.
 const MAX_SAMPLED_SEGMENTS: usize = 256;
@@ -350,7 +350,7 @@ pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Res
     let archive_directory = archive_directory
         .canonicalize()
         .with_path("resolve", archive_directory)?;
-    let checksum = compute_checksum(&segment.path)
+    let checksum = compute_checksum(&segment.path, u64::MAX)
         .map_err(|cause| StorageError::from_failed_read(&segment.path, cause))?;
     let target = archive_directory.join(format!("{:010}-{checksum:016x}.segment", segment.number));
     replace_shared_file(&target, |temporary_path| {
@@ -426,9 +426,19 @@ pub fn remove_abandoned_copies(archive_directory: &Path) {
     }
 }
 
-fn compute_checksum(path: &Path) -> io::Result<u64> {
+/// Returns whether the first `size_bytes` of the copy to which `link_path` links have the checksum in its name.
+pub(crate) fn is_copy_complete(link_path: &Path, size_bytes: u64) -> bool {
+    link_path.read_link().is_ok_and(|target| {
+        let name = target.file_stem().unwrap_or_default().to_string_lossy();
+        compute_checksum(link_path, size_bytes)
+            .is_ok_and(|checksum| name.ends_with(&format!("-{checksum:016x}")))
+    })
+}
+
+fn compute_checksum(path: &Path, max_bytes: u64) -> io::Result<u64> {
     let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-    let mut reader = BufReader::with_capacity(COMPARISON_BUFFER_BYTES as usize, File::open(path)?);
+    let file = File::open(path)?.take(max_bytes);
+    let mut reader = BufReader::with_capacity(COMPARISON_BUFFER_BYTES as usize, file);
     io::copy(&mut reader, &mut digest)?;
     Ok(digest.finalize())
 }

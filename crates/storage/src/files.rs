@@ -29,6 +29,15 @@ pub fn sync_directory(directory: &Path) -> Result<()> {
         .with_path("sync directory", directory)
 }
 
+/// Deletes the file at `path` if it exists, and syncs its directory.
+pub(crate) fn remove_durably(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        result => result.with_path("delete", path)?,
+    }
+    sync_directory(get_parent(path))
+}
+
 /// Syncs `file` and drops its cached pages, so that the next read shows what is on the disk.
 ///
 /// After a failed sync, Linux keeps the unwritten pages cached and marks them clean. A restarted
@@ -170,7 +179,7 @@ pub(crate) fn check_version(path: &Path, found: u32, expected: u32) -> Result<()
     })
 }
 
-fn get_parent(path: &Path) -> &Path {
+pub(crate) fn get_parent(path: &Path) -> &Path {
     path.parent()
         .filter(|parent| !parent.as_os_str().is_empty())
         .unwrap_or(Path::new("."))

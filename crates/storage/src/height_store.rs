@@ -14,6 +14,7 @@ use crate::error::{Result, StorageError};
 use crate::files::{
     DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
 };
+use crate::incomplete_segments::IncompleteSegments;
 use crate::index::{DamagedRange, LocationIndex};
 use crate::record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
@@ -86,7 +87,29 @@ impl HeightStore {
         if has_rebuilt_index {
             store.sync_log(0)?;
         }
+        store.index_restored_records()?;
         Ok(store)
+    }
+
+    /// Indexes the records that have appeared in archived segments since a rebuild read those.
+    fn index_restored_records(&self) -> Result<()> {
+        let mut segments = IncompleteSegments::read_file(&self.directory)?;
+        segments.scan_changed_segments(&|| false, |location, record| {
+            self.is_record_indexed(location, record) || self.replay_record(location, record).is_ok()
+        });
+        if segments.is_modified() {
+            self.sync_log(0)?;
+        }
+        segments.write_file()
+    }
+
+    /// Returns whether the index has `record`, which is at `location`, or a later value of its height.
+    pub(crate) fn is_record_indexed(&self, location: Location, record: &[u8]) -> bool {
+        (record.first_chunk().copied().map(u64::from_le_bytes)).is_some_and(|height| {
+            self.contains_height(Height(height))
+                && (self.index.get_entry(0, height))
+                    .is_ok_and(|entry| entry.position >= location.position)
+        })
     }
 
     /// Opens the store of a stopped node without modifying any file.

@@ -1,5 +1,6 @@
 //! An append-only log of checksummed records in numbered segment files.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -10,11 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::archive_loss::check_segment_skippable;
 use crate::archive_timeout::call_with_timeout;
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
-use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
+use crate::files::{DirectoryLock, discard_cached_pages, evict_file, get_parent, sync_directory};
+use crate::incomplete_segments::{IncompleteSegments, ScanSummary, is_scan_complete};
 use crate::open_syncs::track_sync;
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 
@@ -76,7 +77,7 @@ pub struct Location {
 }
 
 impl Location {
-    fn from_extent(segment: u32, extent: Extent) -> Self {
+    pub(crate) fn from_extent(segment: u32, extent: Extent) -> Self {
         let position = Position {
             segment,
             offset: extent.offset as u32,
@@ -134,6 +135,7 @@ impl RecordLog {
     /// Opens or creates the log in `directory`, and passes the records from `replay_from` on to
     /// `visit`. A torn tail is truncated; other damage is skipped and returned. An unavailable
     /// archive is an error, since the caller's next checkpoint would omit its records for good.
+    /// Archived segments that were read incompletely are listed in a file beside `directory`.
     ///
     /// `replay_from` is [`Position::START`] or a saved result of [`Self::get_end`] that was synced.
     /// Every visited record is durable when this returns.
@@ -157,7 +159,10 @@ impl RecordLog {
         let LogScan {
             damage,
             last_segment,
+            incomplete_segments,
         } = reader.scan_segments(replay_from, visit)?;
+        IncompleteSegments::read_file(get_parent(directory))?
+            .record_scan(replay_from, incomplete_segments)?;
         let last_segment = last_segment.filter(|(number, _)| Some(*number) == writable_number);
         let (segment_number, resumed) = match last_segment {
             Some((number, scan)) => {
@@ -274,6 +279,8 @@ impl PendingSync {
 struct LogScan {
     damage: Vec<Damage>,
     last_segment: Option<(u32, SegmentScan)>,
+    /// The archived segments that may have further records after a restore.
+    incomplete_segments: BTreeMap<u32, ScanSummary>,
 }
 
 /// The reading half of a log. Clones share a bounded cache of descriptors and never modify a file.
@@ -382,6 +389,7 @@ impl RecordReader {
         let mut log_scan = LogScan {
             damage: Vec::new(),
             last_segment: None,
+            incomplete_segments: BTreeMap::new(),
         };
         let mut expected_number = start.segment;
         for (index, &number) in numbers.iter().enumerate() {
@@ -391,22 +399,34 @@ impl RecordReader {
                 (log_scan.damage).push(Damage::report_range(&missing_path, 0..0));
             }
             expected_number = number.saturating_add(1);
-            let file = match self.files.open_file(number) {
-                Err(error) if error.is_corruption() => {
-                    check_segment_skippable(&path)?;
-                    log_scan.damage.push(Damage::report_range(&path, 0..0));
-                    continue;
-                }
-                file => file?,
-            };
             let start_offset = if number == start.segment {
                 start.offset.into()
             } else {
                 0
             };
+            let is_archived = self.is_archived(number);
+            let mut summary = match is_archived && start_offset == 0 {
+                true => ScanSummary::start_scan(&path),
+                false => ScanSummary::default(),
+            };
+            let file = match self.files.open_file(number) {
+                Err(error) if error.is_corruption() => {
+                    log_scan.damage.push(Damage::report_range(&path, 0..0));
+                    if is_archived {
+                        (log_scan.incomplete_segments).insert(number, ScanSummary::default());
+                    }
+                    continue;
+                }
+                file => file?,
+            };
             let mut scan = scan_segment(&file, &path, start_offset, |extent, payload| {
-                visit(Location::from_extent(number, extent), payload)
+                let location = Location::from_extent(number, extent);
+                summary.add_record(location);
+                visit(location, payload)
             })?;
+            if is_archived && !is_scan_complete(&path, &scan) {
+                log_scan.incomplete_segments.insert(number, summary);
+            }
             let is_sealed = index + 1 < numbers.len();
             if is_sealed && scan.end_offset < scan.file_bytes {
                 scan.damaged.push(scan.end_offset..scan.file_bytes);

@@ -195,6 +195,20 @@ fn read_range(
     })?
 }
 
+fn fill_buffer(
+    file: &Arc<CachedFile>,
+    path: &Path,
+    buffer: &mut [u8],
+    offset: u64,
+) -> io::Result<()> {
+    read_range(file, path, offset, buffer.len()).map(|bytes| buffer.copy_from_slice(&bytes))
+}
+
+fn measure_file(file: &Arc<CachedFile>, path: &Path) -> io::Result<u64> {
+    let file = file.clone();
+    Ok(call_with_timeout(path, move || file.metadata())??.len())
+}
+
 /// Returns `None` if the range has a bad sector.
 fn read_range_by_page(
     file: &Arc<CachedFile>,
@@ -202,13 +216,10 @@ fn read_range_by_page(
     offset: u64,
     length: usize,
 ) -> io::Result<Option<Vec<u8>>> {
-    let measured_file = file.clone();
     let pages = PageReader {
-        read_exact_at: &|part, offset| {
-            read_range(file, path, offset, part.len()).map(|bytes| part.copy_from_slice(&bytes))
-        },
+        read_exact_at: &|part, offset| fill_buffer(file, path, part, offset),
         path,
-        file_bytes: call_with_timeout(path, move || measured_file.metadata())??.len(),
+        file_bytes: measure_file(file, path)?,
     };
     let mut bytes = vec![0; length];
     for (part, offset) in iter_page_parts(&mut bytes, offset) {
@@ -245,6 +256,18 @@ pub(crate) fn scan_segment(
     let metadata = metadata.map_err(|cause| StorageError::from_failed_read(path, cause))?;
     let read_exact_at = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
     scan_contents(&read_exact_at, metadata.len(), path, start_offset, visit)
+}
+
+/// Like [`scan_segment`] from offset 0. Each system call has the timeout of [`crate::set_archive_timeout`].
+pub(crate) fn scan_segment_with_timeout(
+    file: &Arc<CachedFile>,
+    path: &Path,
+    visit: impl FnMut(Extent, &[u8]) -> Result<()>,
+) -> Result<SegmentScan> {
+    let file_bytes =
+        measure_file(file, path).map_err(|cause| StorageError::from_failed_read(path, cause))?;
+    let read_exact_at = |buffer: &mut [u8], offset| fill_buffer(file, path, buffer, offset);
+    scan_contents(&read_exact_at, file_bytes, path, 0, visit)
 }
 
 fn scan_contents(

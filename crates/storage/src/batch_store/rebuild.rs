@@ -5,8 +5,7 @@
 //! wait in temporary files, and a block's digests alone select its batches.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -15,9 +14,13 @@ use vatrena_types::{
     BatchId, BlockHeader, Committee, Digest, Height, SignedBatchHeader, Statement, ValidatorIndex,
 };
 
-use super::{BatchStore, Checkpoint, PendingBatch, read_plausible_checkpoint, write_checkpoint};
+use super::{
+    BatchReader, BatchStore, Checkpoint, PendingBatch, read_indexed_checkpoint,
+    read_plausible_checkpoint, write_checkpoint,
+};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{DirectoryLock, sync_directory};
+use crate::files::{DirectoryLock, remove_durably};
+use crate::incomplete_segments::IncompleteSegments;
 use crate::index::LocationIndex;
 use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog};
 use crate::{BlockStore, CHECKPOINT_FILE, LogGap, SEGMENT_DIRECTORY};
@@ -32,6 +35,7 @@ const CANDIDATE_BYTES: usize = 80;
 impl BatchStore {
     /// Rebuilds the index and the checkpoint of the store in `directory` if either is lost, as far as
     /// `blocks` has the headers. [`Self::open`] then finds only the later batches pending.
+    /// An index that lacks batches of a restored archived segment counts as lost.
     pub fn rebuild_lost_index(
         directory: &Path,
         committee: &Committee,
@@ -40,10 +44,16 @@ impl BatchStore {
         let lane_count = committee.get_size();
         let _lock = DirectoryLock::acquire_exclusive(directory)?;
         let gap = LogGap::read_file(directory)?;
-        if gap == LogGap::Undecided
-            || read_plausible_checkpoint(directory, lane_count, &gap)?.is_some()
-        {
+        if gap == LogGap::Undecided {
             return Ok(());
+        }
+        if let Some((index, checkpoint)) = read_plausible_checkpoint(directory, lane_count, &gap)? {
+            let segments = IncompleteSegments::read_file(directory)?;
+            if !is_rebuild_required(segments, &index, &checkpoint.lane_heights, &|| false)? {
+                return Ok(());
+            }
+            tracing::warn!("rebuilding the index, which lacks batches of a restored archived file");
+            remove_durably(&directory.join(CHECKPOINT_FILE))?;
         }
         let highest_height = blocks.get_heights().get_highest_height();
         let Some(last_header) = read_header(blocks, highest_height)? else {
@@ -57,12 +67,7 @@ impl BatchStore {
             |location, record| candidates.insert_batch(committee, location, record),
         )?;
         // It must not describe the new index, whose layout may differ.
-        let path = directory.join(CHECKPOINT_FILE);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => result.with_path("delete", &path)?,
-        }
-        sync_directory(directory)?;
+        remove_durably(&directory.join(CHECKPOINT_FILE))?;
 
         let index = LocationIndex::new(directory, lane_count);
         let mut checkpoint = Checkpoint {
@@ -77,6 +82,46 @@ impl BatchStore {
         tracing::info!(height, "rebuilt the index of the ordered batches");
         Ok(())
     }
+}
+
+impl BatchReader {
+    /// Returns whether [`BatchStore::rebuild_lost_index`] would index restored batches of `segments`.
+    pub(crate) fn is_rebuild_required(
+        &self,
+        segments: IncompleteSegments,
+        is_stopping: &dyn Fn() -> bool,
+    ) -> Result<bool> {
+        if segments.is_empty() {
+            return Ok(false);
+        }
+        // A crash would lose the entries that are only in memory.
+        read_indexed_checkpoint(self.get_directory())?.map_or(Ok(false), |(index, checkpoint)| {
+            is_rebuild_required(segments, &index, &checkpoint.lane_heights, is_stopping)
+        })
+    }
+}
+
+/// Returns whether `segments` have a restored batch that `index` lacks or that is above `lane_heights`, and every
+/// archive is mounted. If they have no such batch, it stores their summaries.
+fn is_rebuild_required(
+    mut segments: IncompleteSegments,
+    index: &LocationIndex,
+    lane_heights: &[u64],
+    is_stopping: &dyn Fn() -> bool,
+) -> Result<bool> {
+    let is_indexed = |_, record: &[u8]| {
+        SignedBatchHeader::decode_prefix(record).is_ok_and(
+            |SignedBatchHeader { header, .. }| {
+                let lane = usize::from(header.lane);
+                lane_heights.get(lane) >= Some(&header.height)
+                    && index.get_entry(lane, header.height).is_ok()
+            },
+        )
+    };
+    if segments.scan_changed_segments(is_stopping, is_indexed) {
+        return Ok(!segments.is_archive_unavailable()?);
+    }
+    segments.write_file().map(|()| false)
 }
 
 /// Indexes the batches of consecutive blocks. Advances `checkpoint` to the last of those blocks after which

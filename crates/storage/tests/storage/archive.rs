@@ -433,9 +433,7 @@ fn assert_rebuild_reads_restored_copies(absent_count: usize) {
         fs::rename(target, target.with_extension("backup")).unwrap();
     }
     fs::remove_file(directory.join("checkpoint")).unwrap();
-    if let Err(error) = HeightStore::open(&directory) {
-        assert!(error.is_archive_unavailable(), "{error}");
-    }
+    HeightStore::open(&directory).unwrap();
     for target in &targets {
         fs::rename(target.with_extension("backup"), target).unwrap();
     }
@@ -444,13 +442,11 @@ fn assert_rebuild_reads_restored_copies(absent_count: usize) {
 }
 
 #[test]
-fn an_index_rebuild_waits_for_an_archive_that_has_only_markers() {
+fn an_archive_that_has_only_markers_neither_stops_a_rebuild_nor_is_forgotten() {
     assert_rebuild_reads_restored_copies(2);
 }
 
-/// An open bug: see `journal/bug-restored-file-ignored-after-rebuild.md`.
 #[test]
-#[should_panic(expected = "the index omits a restored segment")]
 fn a_copy_that_is_restored_after_an_index_rebuild_is_read() {
     assert_rebuild_reads_restored_copies(1);
 }

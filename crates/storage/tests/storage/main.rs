@@ -5,6 +5,7 @@ mod batch_store;
 mod block_store;
 mod rebuild;
 mod record_log;
+mod restored_segments;
 mod wal;
 
 use std::fs::{self, File};

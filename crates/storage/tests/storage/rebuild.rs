@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use vatrena_storage::{
     BatchSearch, BatchStore, BlockStore, FinalizedLog, HeightStore, Location, LogCursor, LogGap,
@@ -317,6 +318,53 @@ fn store_forked_log(directory: &Path, blocks: &BlockStore) -> Vec<(Batch, Locati
         (batch, location)
     });
     stored.collect()
+}
+
+#[test]
+fn the_batch_index_is_rebuilt_again_only_for_restored_batches_and_with_every_archive() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive, other_archive, unmounted] =
+        ["batches", "archive", "other", "unmounted"].map(|name| root.path().join(name));
+    let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
+    let batches = store_forked_log(&directory, &blocks);
+    let (mut writer, ..) = BatchStore::open_with_segment_bytes(&directory, 2, 1).unwrap();
+    (0..2).for_each(|_| _ = writer.append_batch(&batches[0].0).unwrap());
+    drop(writer);
+    let segment = list_sealed_segments(&directory, 0).unwrap().remove(0);
+    archive_segment(&segment, &archive).unwrap();
+    archive_store(&directory, &other_archive);
+    let (target, contents) = (
+        segment.path.read_link().unwrap(),
+        fs::read(&segment.path).unwrap(),
+    );
+    // Returns whether the index was rebuilt, and whether every batch can be read.
+    let open_store = || {
+        let path = directory.join("checkpoint");
+        _ = fs::File::open(&path).map(|file| file.set_modified(UNIX_EPOCH).unwrap());
+        BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks)
+            .unwrap();
+        let (_writer, reader, _) = BatchStore::open(&directory, 2).unwrap();
+        (
+            path.metadata().unwrap().modified().unwrap() != UNIX_EPOCH,
+            (1..=60).all(|height| {
+                matches!(reader.read_ordered(ValidatorIndex(0), height), Ok(Some(_)))
+            }),
+        )
+    };
+    fs::remove_file(&target).unwrap();
+    assert_eq!(
+        [open_store(), open_store()],
+        [(true, false), (false, false)]
+    );
+    for is_rebuild_expected in [true, false] {
+        fs::write(&target, &contents[..contents.len() / 2]).unwrap();
+        assert_eq!(open_store(), (is_rebuild_expected, false));
+    }
+    fs::write(&target, contents).unwrap();
+    fs::rename(&other_archive, &unmounted).unwrap();
+    assert_eq!(open_store(), (false, false));
+    fs::rename(&unmounted, &other_archive).unwrap();
+    assert_eq!([open_store(), open_store()], [(true, true), (false, true)]);
 }
 
 #[test]

@@ -1,0 +1,239 @@
+//! The archived segments that an index rebuild could not read completely.
+//!
+//! A copy that is absent, short or damaged may be restored later. The rebuild therefore lists it in a file before
+//! the store writes a checkpoint, and the segment is scanned again whenever the copy's metadata has changed.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::archive::{TIMESTAMP_GRANULARITY, is_copy_complete};
+use crate::archive_timeout::call_with_timeout;
+use crate::error::Result;
+use crate::files::{read_checksummed, remove_durably, write_checksummed};
+use crate::record_log::{Location, Position, RecordReader};
+use crate::segment::{SegmentScan, scan_segment_with_timeout};
+use crate::{BatchReader, BlockStore, CHECKPOINT_FILE, HeightStore, SEGMENT_DIRECTORY};
+
+const FILE_NAME: &str = "incomplete-segments";
+const FORMAT_VERSION: u32 = 1;
+
+/// The metadata that a write or a replacement changes. Times are seconds and nanoseconds.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct FileVersion {
+    size_bytes: u64,
+    modified_at: (i64, i64),
+    changed_at: (i64, i64),
+}
+
+impl FileVersion {
+    /// Returns `None` if the file is absent, or its archive is unavailable.
+    fn read_metadata(path: &Path) -> Option<Self> {
+        let owned_path = path.to_owned();
+        let metadata = (call_with_timeout(path, move || owned_path.metadata()).ok()?).ok()?;
+        Some(Self {
+            size_bytes: metadata.len(),
+            modified_at: (metadata.mtime(), metadata.mtime_nsec()),
+            changed_at: (metadata.ctime(), metadata.ctime_nsec()),
+        })
+    }
+
+    /// Returns whether a later write could have the same timestamps.
+    fn is_recent(&self) -> bool {
+        let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+        now_s.abs_diff(self.changed_at.0) <= TIMESTAMP_GRANULARITY.as_secs()
+    }
+}
+
+/// What a scan has read of a segment. The default describes an absent file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ScanSummary {
+    /// The version before the scan, or `None` if the file must be scanned again in any version.
+    version: Option<FileVersion>,
+    /// Identifies the set of intact records.
+    record_digest: u64,
+}
+
+impl ScanSummary {
+    /// It must precede the first read of the segment at `path`.
+    pub(crate) fn start_scan(path: &Path) -> Self {
+        Self {
+            version: FileVersion::read_metadata(path).filter(|version| !version.is_recent()),
+            record_digest: 0,
+        }
+    }
+
+    pub(crate) fn add_record(&mut self, location: Location) {
+        let value = u64::from(location.checksum) << 32 | u64::from(location.position.offset);
+        self.record_digest = self.record_digest.wrapping_add(value);
+    }
+}
+
+/// Returns whether `scan` has read every record of the archived segment at `path`. A partial copy may end at a
+/// record boundary, so the absence of damage is no proof.
+pub(crate) fn is_scan_complete(path: &Path, scan: &SegmentScan) -> bool {
+    scan.damaged.is_empty()
+        && scan.end_offset == scan.file_bytes
+        && is_copy_complete(path, scan.file_bytes)
+}
+
+/// The list of one store. Only the process that has locked the store may write it.
+pub(crate) struct IncompleteSegments {
+    path: PathBuf,
+    reader: RecordReader,
+    summaries: BTreeMap<u32, ScanSummary>,
+    /// `None` if the file is corrupt.
+    stored_summaries: Option<BTreeMap<u32, ScanSummary>>,
+}
+
+impl IncompleteSegments {
+    /// If the file is corrupt, every archived segment counts as incomplete.
+    pub(crate) fn read_file(store_directory: &Path) -> Result<Self> {
+        let path = store_directory.join(FILE_NAME);
+        let reader = RecordReader::new(&store_directory.join(SEGMENT_DIRECTORY));
+        let stored_summaries: Option<BTreeMap<_, _>> = match read_checksummed(&path, FORMAT_VERSION)
+        {
+            Err(error) if error.is_corruption() => None,
+            result => Some(result?.unwrap_or_default()),
+        };
+        let summaries = match &stored_summaries {
+            Some(summaries) => summaries.clone(),
+            None if !crate::has_segments(store_directory)? => BTreeMap::new(),
+            None => (reader.files.list_numbers()?.into_iter())
+                .filter(|&number| reader.is_archived(number))
+                .map(|number| (number, ScanSummary::default()))
+                .collect(),
+        };
+        Ok(Self {
+            path,
+            reader,
+            summaries,
+            stored_summaries,
+        })
+    }
+
+    /// Durably adds `summaries`, the incomplete segments of a scan of the log from `start`.
+    pub(crate) fn record_scan(
+        mut self,
+        start: Position,
+        summaries: BTreeMap<u32, ScanSummary>,
+    ) -> Result<()> {
+        if start == Position::START && !self.summaries.is_empty() {
+            // An earlier checkpoint must not be used without the list of what it lacks.
+            remove_durably(&self.path.with_file_name(CHECKPOINT_FILE))?;
+            self.summaries.clear();
+        }
+        self.summaries.extend(summaries);
+        self.write_file()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.summaries.is_empty()
+    }
+
+    /// Scans the segments whose files have changed, and returns whether one has other records than before,
+    /// including one that fails `is_indexed`. A segment that cannot be read keeps its summary.
+    pub(crate) fn scan_changed_segments(
+        &mut self,
+        is_stopping: &dyn Fn() -> bool,
+        mut is_indexed: impl FnMut(Location, &[u8]) -> bool,
+    ) -> bool {
+        let mut has_restored_records = false;
+        for (&number, previous) in (self.summaries.iter_mut()).take_while(|_| !is_stopping()) {
+            let path = self.reader.files.get_path(number);
+            let version = FileVersion::read_metadata(&path);
+            if version.is_none() || version == previous.version {
+                continue;
+            }
+            let (mut summary, mut has_unindexed_record) = (ScanSummary::start_scan(&path), false);
+            let result = self.reader.files.open_file(number).and_then(|file| {
+                scan_segment_with_timeout(&file, &path, |extent, record| {
+                    let location = Location::from_extent(number, extent);
+                    summary.add_record(location);
+                    has_unindexed_record |= !is_indexed(location, record);
+                    Ok(())
+                })
+            });
+            if result.is_ok() {
+                has_restored_records |=
+                    has_unindexed_record && summary.record_digest != previous.record_digest;
+                *previous = summary;
+            }
+        }
+        has_restored_records
+    }
+
+    /// Returns whether a rebuild of the index would wait for an archive.
+    pub(crate) fn is_archive_unavailable(&self) -> Result<bool> {
+        let files = &self.reader.files;
+        Ok(files.list_numbers()?.into_iter().any(|number| {
+            (files.open_file(number)).is_err_and(|error| error.is_archive_unavailable())
+        }))
+    }
+
+    pub(crate) fn is_modified(&self) -> bool {
+        self.stored_summaries.as_ref() != Some(&self.summaries)
+    }
+
+    /// Stores the summaries. The records that they cover are not scanned again.
+    pub(crate) fn write_file(self) -> Result<()> {
+        match self.is_modified() {
+            true => write_checksummed(&self.path, FORMAT_VERSION, &self.summaries),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Detects restored records that the index of an open store lacks. The next start of the node indexes them.
+#[derive(Default)]
+pub struct RestoreMonitor {
+    /// By store directory, the versions of its incomplete segments at the previous check.
+    versions: BTreeMap<PathBuf, Vec<Option<FileVersion>>>,
+}
+
+impl RestoreMonitor {
+    /// Returns whether a store has such records. It skips a store whose files have changed since the previous
+    /// call, since their restore is in progress. It reads no further segment once `is_stopping` returns true.
+    pub fn has_restored_records(
+        &mut self,
+        batches: &BatchReader,
+        blocks: &BlockStore,
+        results: &HeightStore,
+        is_stopping: &dyn Fn() -> bool,
+    ) -> Result<bool> {
+        for store in [blocks.get_height_store(), results] {
+            if let Some(mut segments) = self.read_if_stable(store.get_directory(), is_stopping)? {
+                let is_indexed =
+                    |location, record: &[u8]| store.is_record_indexed(location, record);
+                if segments.scan_changed_segments(is_stopping, is_indexed) {
+                    return Ok(true);
+                }
+                if segments.is_modified() {
+                    // The entries may name repairs that a crash would lose.
+                    store.sync_records()?;
+                }
+                segments.write_file()?;
+            }
+        }
+        match self.read_if_stable(batches.get_directory(), is_stopping)? {
+            Some(segments) => batches.is_rebuild_required(segments, is_stopping),
+            None => Ok(false),
+        }
+    }
+
+    fn read_if_stable(
+        &mut self,
+        store_directory: &Path,
+        is_stopping: &dyn Fn() -> bool,
+    ) -> Result<Option<IncompleteSegments>> {
+        let segments = IncompleteSegments::read_file(store_directory)?;
+        let versions: Vec<_> = (segments.summaries.keys().take_while(|_| !is_stopping()))
+            .map(|&number| FileVersion::read_metadata(&segments.reader.files.get_path(number)))
+            .collect();
+        let previous = (self.versions).insert(store_directory.to_owned(), versions.clone());
+        Ok((previous == Some(versions)).then_some(segments))
+    }
+}
