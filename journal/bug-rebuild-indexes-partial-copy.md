@@ -1,7 +1,13 @@
 # An index rebuild reads an archived file that is still being restored
 
-**Open.** **Found by** a model that wrote none of the code, on real processes. It has no test yet.
+**Found by** a model that wrote none of the code, on real processes.
 
-**Symptom.** All nodes wait to rebuild their header index, and the copies return slowly. The network stays halted until the indexes are deleted again. A restore by renaming works.
+**Symptom.** All nodes waited to rebuild their header index, and the copies returned slowly. The network stayed halted until the indexes were deleted again. A restore by renaming worked.
 
-**Cause.** `archive_wait.rs` resumes as soon as the file can be opened.
+**Cause.** The rebuild resumed as soon as the file could be opened, and took its prefix for all that was left.
+
+**Fix.** A copy counts as completely read only if the scanned bytes have the checksum in its name. Any other is [scanned again when it changes](bug-restored-file-ignored-after-rebuild.md). That covers a preallocated file, and one that ends at a record boundary.
+
+**Test.** `a_copy_is_indexed_at_each_stage_of_its_restore` in `crates/storage/tests/storage/restored_segments.rs`.
+
+**Cost.** A rebuild reads each archived file a second time, normally from the page cache.
