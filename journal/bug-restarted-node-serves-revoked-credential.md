@@ -10,4 +10,4 @@
 
 **Test.** `restarted_follower_with_a_slow_clock_is_not_current_without_an_upstream` in `crates/cli/tests/change_guards/timing.rs`.
 
-**Cost.** A node may become current one block later, up to a second on an idle network. It still cannot tell a block that was dated ahead, and reaches it only after that date, from a new one.
+**Cost.** A node may become current one block later, up to a second on an idle network. A validator still cannot tell a block that was dated ahead, and reaches it only after that date, from a new one.

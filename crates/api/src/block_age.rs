@@ -26,24 +26,50 @@ impl HeadHistory {
         }
     }
 
+    pub fn get_last_head(&self) -> Option<Head> {
+        self.0.back().copied()
+    }
+
     /// Returns the Unix time as of which the state after the block at `height` is current, or `None` if
     /// that is unknown. It is the block's `timestamp_ms`, unless the log was dated ahead when the
     /// node saw it. `height` must not decrease between calls.
     pub fn find_time_ms(
         &mut self,
         (height, timestamp_ms): (Height, u64),
-        (now, unix_time_ms): (Instant, u64),
+        now: (Instant, u64),
         max_skew_ms: u64,
     ) -> Option<u64> {
-        while self.0.get(1).is_some_and(|next| next.height <= height) {
-            self.0.pop_front();
-        }
-        let head = self.0.front()?;
-        let seen_at_ms = unix_time_ms.saturating_sub((now - head.seen_at).as_millis() as u64);
+        let (head, seen_at_ms) = self.find_head(height, now)?;
         if head.timestamp_ms <= seen_at_ms + max_skew_ms {
             return Some(timestamp_ms);
         }
-        (head.height <= height).then_some(timestamp_ms.min(seen_at_ms + max_skew_ms))
+        self.limit_time_ms((height, timestamp_ms), now, max_skew_ms)
+    }
+
+    /// Limits `time_ms` to `max_skew_ms` after the `seen_at` of the last head up to `height`. Returns
+    /// `None` without such a head. `height` must not decrease between calls.
+    pub fn limit_time_ms(
+        &mut self,
+        (height, time_ms): (Height, u64),
+        now: (Instant, u64),
+        max_skew_ms: u64,
+    ) -> Option<u64> {
+        let (head, seen_at_ms) = self.find_head(height, now)?;
+        (head.height <= height).then_some(time_ms.min(seen_at_ms + max_skew_ms))
+    }
+
+    /// Returns the last head up to `height`, or else the first one, with its `seen_at` as a Unix time.
+    fn find_head(
+        &mut self,
+        height: Height,
+        (now, unix_time_ms): (Instant, u64),
+    ) -> Option<(Head, u64)> {
+        while self.0.get(1).is_some_and(|next| next.height <= height) {
+            self.0.pop_front();
+        }
+        let head = *self.0.front()?;
+        let elapsed_ms = (now - head.seen_at).as_millis() as u64;
+        Some((head, unix_time_ms.saturating_sub(elapsed_ms)))
     }
 }
 
@@ -88,5 +114,19 @@ mod tests {
             list_times_ms(600, [5, 10, 999, 1_000]),
             [Some(300), Some(600), Some(59_940), Some(60_000)]
         );
+    }
+
+    #[test]
+    fn block_that_arrives_at_its_timestamp_is_as_old_as_the_last_proven_head() {
+        let (start, mut proven_heads) = (Instant::now(), HeadHistory::default());
+        proven_heads.record_head(Head {
+            height: Height(10),
+            timestamp_ms: START_MS,
+            seen_at: start,
+        });
+        let now = (start + Duration::from_secs(25), START_MS + 25_000);
+        let times_ms =
+            [9, 11].map(|height| proven_heads.limit_time_ms((Height(height), now.1), now, SKEW_MS));
+        assert_eq!(times_ms, [None, Some(START_MS + SKEW_MS)]);
     }
 }

@@ -1,15 +1,20 @@
 //! `GetHead`, with the signatures of q validators that they had finalized no later block.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::sleep;
 use tonic::Status;
 use vatrena_client::proto::{Absence, GetHeadRequest, GetHeadResponse, encode_signatures};
-use vatrena_types::{AbsenceNonce, Assertion, FinalizedBlock, Height, Predicate, encode};
+use vatrena_execution::Settlements;
+use vatrena_types::{
+    AbsenceNonce, Assertion, AssertionCertificate, FinalizedBlock, Height, Predicate,
+    ValidatorIndex, encode,
+};
 
 use crate::{
     absence::{create_quorum_error, parse_nonce, run_with_permit},
+    finality::RecentBlocks,
     monitor::Freshness,
     reads::Read,
 };
@@ -58,6 +63,38 @@ fn get_head(read: &Read<'_>) -> FinalizedBlock {
 
 /// A validator that was ahead when it first saw `nonce` does not sign, so later heads are tried too. It
 /// remembers that height, so the attempts end once this node has reached it.
+pub(crate) async fn request_head_certificate(
+    settlements: Settlements,
+    recent_blocks: Arc<RecentBlocks>,
+    requester: ValidatorIndex,
+    nonce: AbsenceNonce,
+) -> Option<(FinalizedBlock, Arc<AssertionCertificate>)> {
+    let (mut attempts, mut interval) = (FuturesUnordered::new(), INITIAL_ATTEMPT_INTERVAL);
+    let mut heads = Vec::new();
+    let certificate = loop {
+        let head = recent_blocks.get_head()?;
+        let (height, mut heights) = (head.header.height, recent_blocks.subscribe_head_height());
+        let assertion = Assertion {
+            height,
+            timestamp_ms: head.header.timestamp_ms,
+            predicate: Predicate::NoLaterBlock { nonce },
+        };
+        heads.push(head);
+        attempts.push(settlements.certify_assertion(requester, assertion));
+        let wait_for_later_head = async {
+            sleep(interval).await;
+            heights.wait_for(|later| *later > height).await.is_ok()
+        };
+        tokio::select! {
+            Some(certificate) = attempts.next() => break certificate?,
+            true = wait_for_later_head => interval *= 2,
+        }
+    };
+    // The certificate of one attempt also answers the others.
+    let is_certified = |head: &FinalizedBlock| head.header.height == certificate.statement.height;
+    Some((heads.into_iter().find(is_certified)?, certificate))
+}
+
 async fn certify_head(
     read: &Read<'_>,
     nonce: AbsenceNonce,
@@ -70,33 +107,7 @@ async fn certify_head(
         .acquire_permit(read.principal.id)
         .await;
     let (settlements, recent_blocks) = (api.settlements.clone(), api.recent_blocks.clone());
-    let run_attempts = async move {
-        let (mut attempts, mut interval) = (FuturesUnordered::new(), INITIAL_ATTEMPT_INTERVAL);
-        let mut heads = Vec::new();
-        let certificate = loop {
-            let head = recent_blocks.get_head()?;
-            let (height, mut heights) = (head.header.height, recent_blocks.subscribe_head_height());
-            let assertion = Assertion {
-                height,
-                timestamp_ms: head.header.timestamp_ms,
-                predicate: Predicate::NoLaterBlock { nonce },
-            };
-            heads.push(head);
-            attempts.push(settlements.certify_assertion(requester, assertion));
-            let wait_for_later_head = async {
-                sleep(interval).await;
-                heights.wait_for(|later| *later > height).await.is_ok()
-            };
-            tokio::select! {
-                Some(certificate) = attempts.next() => break certificate?,
-                true = wait_for_later_head => interval *= 2,
-            }
-        };
-        // The certificate of one attempt also answers the others.
-        let is_certified =
-            |head: &FinalizedBlock| head.header.height == certificate.statement.height;
-        Some((heads.into_iter().find(is_certified)?, certificate))
-    };
+    let run_attempts = request_head_certificate(settlements, recent_blocks, requester, nonce);
     let result = run_with_permit(permit, run_attempts).await;
     let (head, certificate) =
         result.ok_or_else(|| create_quorum_error(api, api.recent_blocks.get_head_height()))?;

@@ -25,6 +25,7 @@ mod filter;
 mod finality;
 mod handover;
 mod head;
+mod head_prover;
 mod ingress;
 mod listener;
 mod log_stream;
@@ -100,6 +101,8 @@ struct ApiState {
     connections: Arc<FairPool>,
     buffer_budget: Arc<BufferBudget>,
     freshness: Freshness,
+    /// The heads that [`head_prover`] has proven. A validator has none.
+    proven_heads: parking_lot::Mutex<block_age::HeadHistory>,
     volume_quotas: VolumeQuotas,
     disk_shortage: DiskShortage,
     read_pool: ReadPool,
@@ -138,6 +141,7 @@ pub fn start_threads(
         connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
         buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),
         freshness: Freshness::new(&context.genesis.parameters),
+        proven_heads: parking_lot::Mutex::default(),
         volume_quotas: VolumeQuotas::new(context.genesis.clone(), config.member_quota_mib_s << 20),
         disk_shortage: DiskShortage::default(),
         read_pool: ReadPool::new(config.api_threads),
@@ -177,6 +181,8 @@ pub fn start_threads(
     if context.role.is_validator() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;
         spawn_thread("settlements", settlements::run_settlement_thread)?;
+    } else {
+        spawn_thread("head-prover", head_prover::run_prover_thread)?;
     }
     Ok(())
 }

@@ -170,7 +170,11 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
             let now = (Instant::now(), get_unix_time_ms());
             // A revocation does not wait for `min_clock_skew_ms`.
             let max_skew_ms = api.context.genesis.parameters.max_clock_skew_ms;
-            heads.find_time_ms((height, timestamp_ms), now, max_skew_ms)
+            let time_ms = heads.find_time_ms((height, timestamp_ms), now, max_skew_ms)?;
+            if api.context.role.is_validator() {
+                return Some(time_ms);
+            }
+            (api.proven_heads.lock()).limit_time_ms((height, time_ms), now, max_skew_ms)
         });
         if has_caught_up && let Some(time_ms) = time_ms {
             api.freshness.certified_at_ms.store(time_ms, Release);

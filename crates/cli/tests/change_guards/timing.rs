@@ -198,7 +198,6 @@ fn restarted_follower_with_a_slow_clock_is_not_current_without_an_upstream() {
 /// The old blocks that the follower fetches are dated ahead of its clock, so they seem new. An attempt
 /// does not show that if the validator stops before the state of its last block is certified.
 #[test]
-#[should_panic(expected = "the follower is current, although no validator has run since its start")]
 fn follower_with_a_slow_clock_is_not_current_behind_a_detached_upstream() {
     const ATTEMPT_COUNT: usize = 8;
     const OBSERVATION_MS: u64 = 4_000;
@@ -239,5 +238,46 @@ fn follower_with_a_slow_clock_is_not_current_behind_a_detached_upstream() {
         });
         cluster.stop_node("follower", Signal::TERM);
         fs::remove_file(&offset_path).unwrap();
+    }
+}
+
+/// Open bug: see `journal/bug-follower-of-detached-upstream-serves-revoked-credential.md`. Two of four
+/// validators are no quorum. The attempts are repeated as for a follower.
+#[test]
+#[should_panic(expected = "the validator is current, although no quorum has run since its start")]
+fn validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead() {
+    const ATTEMPT_COUNT: usize = 8;
+    const OBSERVATION_MS: u64 = 6_000;
+    let mut cluster = Cluster::create_stopped(4);
+    let offset_path = cluster.get_path("clock-offset");
+    fs::write(&offset_path, "300").unwrap();
+    cluster.start_validators();
+    let mut report = cluster.wait_for_report("validator-3", "that it is current", |report| {
+        report.api.read_refusal.is_none()
+    });
+    for _ in 0..ATTEMPT_COUNT {
+        cluster.stop_node("validator-3", Signal::TERM);
+        let height = report.finalized.height;
+        cluster.wait_for_report("validator-2", "new certified blocks", |report| {
+            report.certified_height > height + 3
+                && report.certified_height == report.finalized.height
+        });
+        let stopped_names = ["validator-0", "validator-1"];
+        for name in stopped_names {
+            cluster.stop_node(name, Signal::TERM);
+        }
+        fs::write(&offset_path, "0").unwrap();
+        cluster.start_node("validator-3");
+        report = cluster.wait_for_report("validator-3", "the end of the observation", |report| {
+            assert!(
+                report.api.read_refusal.is_some(),
+                "the validator is current, although no quorum has run since its start"
+            );
+            report.uptime_ms > OBSERVATION_MS
+        });
+        fs::write(&offset_path, "300").unwrap();
+        stopped_names
+            .iter()
+            .for_each(|name| cluster.start_node(name));
     }
 }
