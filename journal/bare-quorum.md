@@ -44,3 +44,5 @@ Not built:
 
 On hosts, Δ, one interval, and the sealing and dissemination at their medians add up to about 260 ms. The other four hops, the sync and the client's two hops each wait for the slowest host.
 A p99 of 400 needs those seven to take 140 ms in all, so it takes quieter hosts or a smaller Δ, not another rule.
+
+`finality_takes_under_a_second_on_loaded_hosts_with_exactly_a_quorum` is an expected failure: with 15 of 32 validators silent on the noisy profile, a commit takes up to 1.08 s, against 0.44 s with none.

@@ -13,6 +13,7 @@ The flag is a byte of the last page that was zero, so the format version stays. 
 
 **Still open.** What a version up to 0.4.0 has already dropped returns only when `sequence-index/` is deleted and rebuilt. Until then, that node reports no retired sequence as absent.
 A rebuild at the upgrade would run on all nodes at once, need their archives, and pause every payment with an id.
+The expected failure is `retired_sequence_is_absent_after_an_earlier_version_has_dropped_entries`.
 
 **Tests.** `test_forgotten_sequence_has_a_final_outcome`, `paid_sequence_below_a_retired_gap_is_never_absent`, `retired_sequence_is_absent_on_a_network_that_forgets_ids`,
 and `sequences_of_an_earlier_version_are_kept_and_complete_unless_it_has_dropped_entries`.

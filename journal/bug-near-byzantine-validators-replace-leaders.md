@@ -23,5 +23,5 @@ Any one slow or Byzantine peer adds up to 252 ms to C at Δ = 100 ms. A correct 
 |---|---|---|
 | Byzantine validators keep the blame of a validator that lost its link to the leader, and add theirs later | A blame names only its view, and a certificate must convince a validator that was down. An expiry would put clocks into the view change. Each stray blame ends one term at most | `byzantine_validators_cannot_use_the_blame_of_a_validator_that_has_reconnected` |
 | A quorum's execution lags at a change of the committee | A validator may accept the boundary block only after executing the approval (E2), and the leader cannot see who has. A leader that waited could not be told from one that refuses the change | `execution_that_lags_at_a_change_replaces_no_leader` |
-| A validator that was faulty during a view change holds a lock that the leader never learned | It must reject round 0 (Lemma 3), and a second round 0 would be an equivocation | None |
+| A validator that was faulty during a view change holds a lock that the leader never learned | It must reject round 0 (Lemma 3), and a second round 0 would be an equivocation | `lock_that_a_recovered_validator_reports_late_replaces_no_leader` |
 | Floods saturate the leader's CPU | Seen only with measured CPU time, which is not reproducible | None |

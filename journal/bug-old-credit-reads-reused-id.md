@@ -11,3 +11,4 @@
 **Test.** `old_credit_does_not_disclose_a_later_payment_with_its_reference` in `crates/cli/tests/credentials.rs`.
 
 **Cost.** A submitter that repeats a lapsed payment after a reuse of its id gets a denial. The holder of an old credit can still tell that the id is used again, which the proof of an id's newest use requires.
+The expected failure is `old_credit_does_not_disclose_that_its_reference_is_reused`: the lookup is denied only after the reuse.

@@ -12,3 +12,5 @@ Two gaps remain by reading, and have no test. A file that is killed between a pa
 **Tests.** `a_command_finds_a_paid_instruction_id_whose_first_reservation_is_forgotten` in `crates/cli/tests/payment_cases`. `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed` in `clients/python/tests/test_instruction_ids.py`.
 
 **Cost.** With retention, one more read for each id of a single payment.
+
+**Expected failure.** `a_command_does_not_repeat_a_row_whose_run_was_killed_before_its_markers` replays a run up to its payment, after which `vatrena pay` pays again.

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 use harness::{Devnet, clock::DAY_S, cluster::Cluster, wait_until};
 use vatrena_client::proto::{SubmitRequest, submit_response::Event};
 use vatrena_client::transport::Endpoint;
-use vatrena_client::{ClientGroup, ClientOptions, Credential, ReadError, get_revocation_delay};
+use vatrena_client::{
+    Client, ClientGroup, ClientOptions, Credential, ReadError, get_revocation_delay,
+};
 use vatrena_node::config::read_genesis;
-use vatrena_types::{Claim, Outcome, PaymentId, ValidatorIndex};
+use vatrena_types::{Claim, Outcome, PaymentId, Transaction, ValidatorIndex};
 
 #[test]
 fn a_submitter_learns_only_that_another_payer_has_used_its_reference() {
@@ -109,39 +111,74 @@ fn a_new_administrative_key_is_reported_once_no_node_accepts_the_old_credentials
     cluster.run_command("balance alice").assert_exit(0);
 }
 
-#[test]
-fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
+fn send_rent_payment(devnet: &Devnet, payee: &str) {
+    let options = format!("--reference RENT --business-date {}", devnet.get_today());
+    let payment = format!("pay --from alice --to {payee} --amount 1 {options}");
+    devnet.run_command(&payment).assert_exit(0);
+}
+
+fn create_payee_client(devnet: &Devnet) -> Client {
+    let genesis = read_genesis(&devnet.get_directory().join("genesis.toml")).unwrap();
+    let credential = Credential::parse_pem(&devnet.read_file("payee.pem")).unwrap();
+    (ClientGroup::new(&genesis).with_credential(credential)).create_client(ClientOptions {
+        max_answer_age: Some(Duration::from_secs(6 * DAY_S.unsigned_abs())),
+        ..ClientOptions::default()
+    })
+}
+
+/// Returns a network on which the reference of a credit to member-1 has lapsed, its claim, and that credit.
+fn start_with_lapsed_credit(runtime: &tokio::runtime::Runtime) -> (Devnet, Claim, Transaction) {
     // After `advance_days`, the nodes have the clock of this process.
     let mut devnet = Devnet::start_with_offset(3, 1, -5 * DAY_S);
     devnet.require_credentials();
     (devnet.run_command("credential issue payee --member member-1 --scope submit,read-own"))
         .assert_exit(0);
-    let send_payment = |devnet: &Devnet, payee: &str| {
-        let options = format!("--reference RENT --business-date {}", devnet.get_today());
-        let payment = format!("pay --from alice --to {payee} --amount 1 {options}");
-        devnet.run_command(&payment).assert_exit(0);
-    };
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _guard = runtime.enter();
-    let create_client = |devnet: &Devnet| {
-        let genesis = read_genesis(&devnet.get_directory().join("genesis.toml")).unwrap();
-        let credential = Credential::parse_pem(&devnet.read_file("payee.pem")).unwrap();
-        (ClientGroup::new(&genesis).with_credential(credential)).create_client(ClientOptions {
-            max_answer_age: Some(Duration::from_secs(6 * DAY_S.unsigned_abs())),
-            ..ClientOptions::default()
-        })
-    };
     let claim = Claim::Payment {
         member: ValidatorIndex(0),
         id: PaymentId::Reference("RENT".parse().unwrap()),
     };
-    send_payment(&devnet, "bob");
-    let credit = runtime.block_on(create_client(&devnet).get_settlement_by_claim(claim.clone()));
+    send_rent_payment(&devnet, "bob");
+    let credit =
+        runtime.block_on(create_payee_client(&devnet).get_settlement_by_claim(claim.clone()));
     let credit = credit.unwrap().unwrap().receipt.transaction;
     devnet.advance_days(5);
-    send_payment(&devnet, "member-2.EUR");
+    (devnet, claim, credit)
+}
 
-    let client = create_client(&devnet);
+/// Open bug: see `journal/bug-old-credit-reads-reused-id.md`.
+#[test]
+#[should_panic(expected = "the denial shows the reuse of the reference")]
+fn old_credit_does_not_disclose_that_its_reference_is_reused() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let (devnet, claim, credit) = start_with_lapsed_credit(&runtime);
+    let is_lookup_denied = || {
+        let client = create_payee_client(&devnet);
+        match runtime.block_on(client.get_settlement_as_payer(claim.clone(), None, &credit)) {
+            Ok(_) => false,
+            Err(error) if error.is_access_denied() => true,
+            Err(error) => panic!("the lookup has failed: {error:?}"),
+        }
+    };
+    // This waits for a settlement after the restart.
+    (devnet.run_command("pay --from alice --to bob --amount 1")).assert_exit(0);
+    let was_denied = is_lookup_denied();
+    send_rent_payment(&devnet, "member-2.EUR");
+    assert_eq!(
+        is_lookup_denied(),
+        was_denied,
+        "the denial shows the reuse of the reference"
+    );
+}
+
+#[test]
+fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let (devnet, claim, credit) = start_with_lapsed_credit(&runtime);
+    send_rent_payment(&devnet, "member-2.EUR");
+
+    let client = create_payee_client(&devnet);
     let lookup = runtime.block_on(client.get_settlement_as_payer(claim, None, &credit));
     assert!(
         lookup.as_ref().is_err_and(ReadError::is_access_denied),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use common::{assert_seeds_pass, run_passing_scenario};
 use vatrena_simulator::simulation::{
-    DelaySearch, LeaderStrategy, Mark, Objective, Scenario, measure_outage,
+    Behavior, DelaySearch, LeaderStrategy, Mark, Objective, Scenario, measure_outage,
 };
 
 const fn milliseconds(count: u64) -> Duration {
@@ -93,5 +93,22 @@ fn noisy_links_and_starved_hosts_depose_no_honest_leader() {
     for (seed, byzantine_count) in [(0, 0), (1, 0), (2, 7)] {
         let scenario = Scenario::create_noisy(seed, 16, byzantine_count, Duration::from_secs(10));
         assert_eq!(run_passing_scenario(&scenario).term_starts, []);
+    }
+}
+
+/// Open bug: see `journal/bare-quorum.md`.
+#[test]
+#[should_panic(expected = "finality with exactly a quorum took")]
+fn finality_takes_under_a_second_on_loaded_hosts_with_exactly_a_quorum() {
+    for seed in 0..8 {
+        let mut scenario = Scenario::create_noisy(seed, 32, 15, Duration::from_secs(8));
+        scenario.behaviors = vec![Behavior::Silent];
+        for commit in run_passing_scenario(&scenario).commits {
+            assert!(
+                commit.sealed_at < SETTLED_AT || commit.delay < milliseconds(1_000),
+                "finality with exactly a quorum took {:?} in seed {seed}",
+                commit.delay
+            );
+        }
     }
 }

@@ -7,6 +7,7 @@ mod harness;
 mod id_model;
 mod identity;
 mod instruction_ids;
+mod killed_runs;
 mod lapsed_ids;
 mod legacy_claims;
 mod legacy_rows;

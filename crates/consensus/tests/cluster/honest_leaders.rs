@@ -9,7 +9,7 @@ use vatrena_types::{BlockRef, Certificate, Parameters, Statement, ValidatorIndex
 
 use crate::harness::{Cluster, get_batch_id, milliseconds};
 
-fn sign_certificate<T: Statement>(cluster: &Cluster, statement: T) -> Certificate<T> {
+pub fn sign_certificate<T: Statement>(cluster: &Cluster, statement: T) -> Certificate<T> {
     let signers = &cluster.signers[..cluster.committee.get_quorum()];
     let signatures = signers
         .iter()

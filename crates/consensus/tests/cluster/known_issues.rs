@@ -1,13 +1,19 @@
 //! Each test asserts the right behavior, and is expected to fail. The journal has the reasons.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{
+    cell::Cell,
+    rc::Rc,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
-use vatrena_consensus::{Blame, Input, Message};
-use vatrena_types::Digest;
+use vatrena_consensus::{Blame, Input, Message, VoteCertificate};
+use vatrena_types::{Digest, Vote};
 
 use crate::{
     faulty_leaders::replace_leader,
     harness::{Cluster, milliseconds},
+    honest_leaders::sign_certificate,
     time_bounds::{
         measure_first_commit_after_clock_correction, silence_validators, start_settled_cluster,
     },
@@ -102,6 +108,91 @@ fn byzantine_validators_cannot_use_the_blame_of_a_validator_that_has_reconnected
         cluster.apply_input(victim, Input::Message { peer, message });
     }
     assert_leader_stays(&mut cluster, view);
+}
+
+/// Returns whether a new leader stays in office if f validators crash at its first proposal. Until that
+/// proposal, the messages of one other validator are delayed, and with them its lock if `has_hidden_lock`.
+fn keeps_leader_after_delayed_status(has_hidden_lock: bool) -> bool {
+    let mut cluster = start_settled_cluster(5);
+    let (first_view, validators) = (cluster.get_view(), cluster.list_validators());
+    let [first_leader, leader, delayed, crashed] =
+        [0, 1, 3, 4].map(|offset| cluster.get_leader(offset));
+    let voted_block = Rc::new(Cell::new(None));
+    let last_voted_block = voted_block.clone();
+    // The last votes of the first view arrive after its end.
+    cluster.filter = Box::new(move |_, _, message| {
+        match message {
+            Message::Echo { fast_vote, .. } => *fast_vote = None,
+            Message::Vote { block, .. } => {
+                last_voted_block.set(Some(*block));
+                return None;
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.wait_until(milliseconds(1_000), |_| voted_block.get().is_some());
+    cluster.run_for(milliseconds(10));
+
+    let has_proposed = Rc::new(Cell::new(false));
+    let (is_released, (delay_queue, delayed_messages)) = (has_proposed.clone(), mpsc::channel());
+    cluster.filter = Box::new(move |sender, recipient, message| {
+        if sender == leader && matches!(message, Message::Proposal { .. }) {
+            is_released.set(true);
+        }
+        if matches!(message, Message::Vote { block, .. } if block.view == first_view) {
+            return None;
+        }
+        if sender == delayed && !is_released.get() {
+            delay_queue.send((recipient, message.clone())).unwrap();
+            return None;
+        }
+        Some(Duration::ZERO)
+    });
+    if has_hidden_lock {
+        let votes = Arc::new(sign_certificate(&cluster, Vote(voted_block.get().unwrap())));
+        let (peer, message) = (
+            first_leader,
+            Message::Lock(VoteCertificate::Ordinary(votes)),
+        );
+        cluster.apply_input(delayed, Input::Message { peer, message });
+    }
+    let view = cluster.committee.get_last_view(first_view);
+    let blames = Arc::new(sign_certificate(&cluster, Blame { view }));
+    for recipient in validators {
+        let peer = if recipient == crashed {
+            first_leader
+        } else {
+            crashed
+        };
+        let message = Message::BlameCertificate(blames.clone());
+        cluster.apply_input(recipient, Input::Message { peer, message });
+    }
+    cluster.wait_until(milliseconds(3_000), |_| has_proposed.get());
+    assert_eq!(cluster.get_leader(0), leader);
+    for (recipient, message) in delayed_messages.try_iter() {
+        cluster.apply_input(
+            recipient,
+            Input::Message {
+                peer: delayed,
+                message,
+            },
+        );
+    }
+    cluster.kill_validators(&[first_leader, crashed]);
+    let term = cluster.get_term();
+    cluster.wait_for_new_block(milliseconds(20_000));
+    cluster.get_term() == term
+}
+
+#[test]
+#[should_panic(expected = "a correct leader was replaced")]
+fn lock_that_a_recovered_validator_reports_late_replaces_no_leader() {
+    assert!(keeps_leader_after_delayed_status(false));
+    assert!(
+        keeps_leader_after_delayed_status(true),
+        "a correct leader was replaced"
+    );
 }
 
 /// E2: only the leader has executed the approval, so no one else accepts its boundary block.

@@ -2,12 +2,13 @@
 
 use std::{fs, num::NonZeroUsize};
 
+use vatrena_storage::sequence_index::{PAGE_BYTES, RunHeader, RunWriter};
 use vatrena_types::{
     Assertion, Day, Height, IdRetention, MAX_SEQUENCE_RANGES, Outcome, PaymentDetails, Predicate,
     SettlementReceipt, Transaction,
 };
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, list_files};
 use crate::{LookupError, audit::audit_log};
 
 const RETENTION_DAYS: u16 = 2;
@@ -240,8 +241,8 @@ fn consumed_sequence_is_used_for_every_business_date() {
     }
 }
 
-/// Returns the lookup of `sequence` nine days after the sequences 1, 11, 21... have retired their first gap.
-fn look_up_after_retirement(sequence: u64) -> Result<Option<SettlementReceipt>, LookupError> {
+/// Returns a stopped cluster, nine days after the sequences 1, 11, 21... have retired their first gap.
+fn create_cluster_with_retired_gap() -> Cluster {
     let mut cluster = Cluster::with_retention(1, IdRetention(Some(RETENTION_DAYS)));
     cluster.time_ms = Day(1).get_start_ms();
     let sequences =
@@ -253,6 +254,11 @@ fn look_up_after_retirement(sequence: u64) -> Result<Option<SettlementReceipt>, 
     }
     cluster.time_ms = Day(10).get_start_ms();
     cluster.append_block(Vec::new());
+    cluster
+}
+
+fn look_up_after_retirement(sequence: u64) -> Result<Option<SettlementReceipt>, LookupError> {
+    let mut cluster = create_cluster_with_retired_gap();
     cluster.start_nodes([0]);
     cluster.run_until(|cluster| {
         *(cluster.get_node(0).settlements.subscribe_state_height()).borrow() == cluster.get_height()
@@ -273,6 +279,55 @@ fn paid_sequence_below_a_retired_gap_is_never_absent() {
 #[test]
 fn retired_sequence_is_absent_on_a_network_that_forgets_ids() {
     let result = look_up_after_retirement(2);
+    assert!(
+        matches!(result, Ok(None)),
+        "the retired sequence has no final outcome: {result:?}"
+    );
+}
+
+/// Replaces the index by the run that version 0.4.0 leaves once it has dropped every entry, on day 10.
+fn write_emptied_legacy_run(cluster: &Cluster) {
+    /// The checksum, the format version and the length of the metadata, without `has_all_sequences`.
+    const LEGACY_TRAILER: [u8; 11] = [227, 65, 10, 120, 3, 0, 51, 0, 0, 0, 0];
+    let directory = cluster.get_directory(0).get_sequence_index_directory();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::create_dir(&directory).unwrap();
+    let header = RunHeader {
+        heights: Height(1)..=cluster.get_height(),
+        tier: 0,
+        id_count: 0,
+        first_complete_day: Day(10),
+    };
+    (RunWriter::create(&directory, header).unwrap().finish_run()).unwrap();
+    let path = &list_files(&directory)[0];
+    let mut bytes = fs::read(path).unwrap();
+    // The parity of a single page equals that page.
+    for page in bytes.rchunks_mut(PAGE_BYTES).take(2) {
+        page[..LEGACY_TRAILER.len()].copy_from_slice(&LEGACY_TRAILER);
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+/// Open bug: see `journal/bug-forgotten-sequence-never-final.md`.
+#[test]
+#[should_panic(expected = "the retired sequence has no final outcome: Err(ForgottenOrRetired(")]
+fn retired_sequence_is_absent_after_an_earlier_version_has_dropped_entries() {
+    let mut cluster = create_cluster_with_retired_gap();
+    cluster.snapshot_interval_blocks = cluster.get_height().0;
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| cluster.get_node(0).snapshot_height.get() == cluster.get_height());
+    cluster.stop_nodes().unwrap();
+    write_emptied_legacy_run(&cluster);
+    cluster.time_ms = Day(11).get_start_ms();
+    cluster.append_block(Vec::new());
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| {
+        let settlements = &cluster.get_node(0).settlements;
+        *settlements.subscribe_state_height().borrow() == cluster.get_height()
+            && settlements.get_stores().1.get_report().missing_block_count == 0
+    });
+    let claim = (cluster.network.sign_payment("alice", 2, "bob", 1)).get_claim();
+    let result = cluster.get_node(0).settlements.find_settlement(&claim);
     assert!(
         matches!(result, Ok(None)),
         "the retired sequence has no final outcome: {result:?}"
