@@ -17,7 +17,7 @@ The earlier conditions still apply, so the proof can only make it refuse. Its re
 **Tests.** `follower_with_a_slow_clock_is_not_current_behind_a_detached_upstream` in `crates/cli/tests/change_guards/timing.rs`, and `block_that_arrives_at_its_timestamp_is_as_old_as_the_last_proven_head` in `crates/api`.
 
 **Cost.** A follower refuses reads while a proof takes longer than about the age limit, or than half of it if the delay is sudden.
-Validators' work now grows with the number of followers, by one proof per follower in half of the age limit.
+Validators' work now grows with the number of followers, by one proof per follower in half of the age limit. In one run of `validator_traffic_does_not_grow_with_200_followers`, they sent 3% more with 200 followers than with 4.
 
 **Open.** A validator proves nothing, so it has the same fault if the log is dated ahead of its clock and it catches up from a peer that is cut off.
 A validator that is not current also refuses payments, so the same rule would stop them wherever a bulk round trip exceeds the age limit. Requiring the proof only while the head is dated ahead was not tried.
