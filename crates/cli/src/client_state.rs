@@ -3,13 +3,13 @@
 //! Losing it lets one read be older than an earlier one, and starts new runs of sequences.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_types::{AccountId, Digest};
 
@@ -25,6 +25,7 @@ const TOKEN_DIRECTORY: &str = "/dev/shm";
 const MAX_TOKEN_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A sequence is taken to belong to a run if it is at most this far below the run's next one.
 const MAX_SEQUENCES_IN_FLIGHT: u64 = 1 << 20;
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
@@ -48,21 +49,35 @@ struct State {
 pub struct StateFile {
     path: PathBuf,
     chain_id: Digest,
+    lock_timeout: Duration,
 }
 
 /// Locks the files beside a `client.toml`, one of which is at `path`, until the result is dropped.
-pub fn lock_client_files(path: &Path) -> Result<File> {
-    let lock_path = path.with_extension("lock");
-    File::create(&lock_path)
-        .and_then(|file| file.lock().map(|()| file))
-        .with_context(|| format!("cannot lock {}", lock_path.display()))
+/// Fails after `timeout`, since the holder may be stopped.
+pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
+    let (lock_path, start) = (path.with_extension("lock"), Instant::now());
+    let acquire_lock = || -> Result<File> {
+        let file = File::create(&lock_path)?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                Err(TryLockError::WouldBlock) if start.elapsed() >= timeout => bail!(
+                    "other commands have held it for {timeout:?}; resume or end any that is stopped"
+                ),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+            }
+        }
+    };
+    acquire_lock().with_context(|| format!("cannot lock {}", lock_path.display()))
 }
 
 impl StateFile {
-    pub fn new(config_path: &Path, chain_id: Digest) -> Self {
+    pub fn new(config_path: &Path, chain_id: Digest, lock_timeout: Duration) -> Self {
         Self {
             path: config_path.with_added_extension("state"),
             chain_id,
+            lock_timeout,
         }
     }
 
@@ -148,7 +163,7 @@ impl StateFile {
     }
 
     fn update_state<T>(&self, apply_change: impl FnOnce(&mut State) -> T) -> Result<T> {
-        let _lock = lock_client_files(&self.path)?;
+        let _lock = lock_client_files(&self.path, self.lock_timeout)?;
         let previous_state = self.read_state()?;
         let mut state = previous_state.clone();
         let result = apply_change(&mut state);
@@ -222,7 +237,7 @@ mod tests {
     fn concurrent_updates_lose_nothing() {
         let directory = tempfile::tempdir().unwrap();
         let config_path = directory.path().join("client.toml");
-        let state_file = &StateFile::new(&config_path, Digest::ZERO);
+        let state_file = &StateFile::new(&config_path, Digest::ZERO, Duration::MAX);
         let sequences: BTreeSet<u64> = std::thread::scope(|scope| {
             let update_state = |height| {
                 scope.spawn(move || {
@@ -240,7 +255,7 @@ mod tests {
         assert_eq!(sequences.last().unwrap() - sequences.first().unwrap(), 15);
         assert_eq!(state_file.read_high_water_mark().unwrap(), 16);
 
-        let other_network = StateFile::new(&config_path, Digest([1; 32]));
+        let other_network = StateFile::new(&config_path, Digest([1; 32]), Duration::MAX);
         assert_eq!(other_network.read_high_water_mark().unwrap(), 0);
     }
 }

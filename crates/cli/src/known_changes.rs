@@ -6,6 +6,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::task::AbortHandle;
@@ -52,6 +53,7 @@ pub struct CurrentGenesis {
 struct ChangesFile {
     group: ClientGroup,
     path: PathBuf,
+    lock_timeout: Duration,
     /// The latest epoch that this command has read or has tried to write.
     stored_epoch: AtomicU64,
 }
@@ -67,7 +69,7 @@ impl ChangesFile {
 
     /// Writes `genesis`, unless a concurrent command has stored the same epoch or a later one.
     fn write_genesis(&self, genesis: &Genesis) -> Result<()> {
-        let _lock = lock_client_files(&self.path)?;
+        let _lock = lock_client_files(&self.path, self.lock_timeout)?;
         match read_stored_genesis(&self.path, genesis)? {
             Some(stored) if stored.get_epoch() >= genesis.get_epoch() => Ok(()),
             _ => write_file(&self.path, genesis.format_toml().as_bytes()),
@@ -77,10 +79,11 @@ impl ChangesFile {
 
 impl CurrentGenesis {
     /// Needs a Tokio runtime.
-    pub fn new(group: ClientGroup, config_path: &Path) -> Self {
+    pub fn new(group: ClientGroup, config_path: &Path, lock_timeout: Duration) -> Self {
         let file = Arc::new(ChangesFile {
             stored_epoch: group.get_genesis().get_epoch().into(),
             path: locate_file(config_path),
+            lock_timeout,
             group,
         });
         let task = tokio::spawn({

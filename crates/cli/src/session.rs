@@ -217,7 +217,7 @@ impl Session {
             timeout,
             ..ClientOptions::default()
         };
-        let current_genesis = CurrentGenesis::new(group.clone(), &arguments.config);
+        let current_genesis = CurrentGenesis::new(group.clone(), &arguments.config, timeout);
         if let Some(name) = config.preferred_validator {
             let client = group.create_client(options);
             // This connects only if the name is not among the known members.
@@ -232,7 +232,7 @@ impl Session {
         }
         let client = group.create_client(options);
         let chain_id = genesis.compute_chain_id();
-        let state_file = StateFile::new(&arguments.config, chain_id);
+        let state_file = StateFile::new(&arguments.config, chain_id, timeout);
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
             keys: KeyDirectory(config.key_directory),

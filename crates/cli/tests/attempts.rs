@@ -236,6 +236,32 @@ fn expiry_of_any_operation_is_final_although_the_state_is_unwritable() {
 }
 
 #[test]
+fn commands_end_while_a_stopped_command_holds_the_lock() {
+    let devnet = Devnet::start(1);
+    let lock = fs::File::create(devnet.get_directory().join("client.toml.lock")).unwrap();
+    lock.lock().unwrap();
+    let payment = "pay --from alice --to bob --amount 1";
+    let processes = [
+        (format!("{payment} --sequence 1"), 0),
+        (payment.to_owned(), 1),
+        ("balance alice".to_owned(), 0),
+    ]
+    .map(|(command, exit_code)| {
+        let command = format!("{command} --timeout 15");
+        let process = Process::spawn_command(devnet.get_directory(), &command);
+        (process, exit_code)
+    });
+    for (mut process, exit_code) in processes {
+        let status = process.wait_for_exit();
+        let output = process.read_output();
+        assert_eq!(status.code(), Some(exit_code), "{output}");
+        assert!(output.contains("client.toml.lock"), "{output}");
+    }
+    lock.unlock().unwrap();
+    assert_eq!(devnet.read_balance("bob"), "1000001.00");
+}
+
+#[test]
 fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
     let mut devnet = Devnet::start_with_retention(1, 5);
     devnet.require_credentials();
