@@ -3,7 +3,8 @@
 //! HTTP/2 flow control does not bound them. tonic moves a partial request into a buffer of its
 //! stream, which reopens the window, and hyper's send buffer is per stream too. So every stream is
 //! charged for its buffers, and above the limit the member with the highest charges loses
-//! its largest connections. [`crate::retention`] charges what the libraries retain besides.
+//! the largest connections of its credential with the highest charges.
+//! [`crate::retention`] charges what the libraries retain besides.
 
 use std::{
     collections::HashMap,
@@ -64,10 +65,15 @@ impl BufferBudget {
         })
     }
 
-    pub fn register_connection(self: &Arc<Self>, member: u64) -> Arc<ConnectionBuffers> {
+    pub fn register_connection(
+        self: &Arc<Self>,
+        member: u64,
+        credential: u64,
+    ) -> Arc<ConnectionBuffers> {
         let connection = Arc::new(ConnectionBuffers {
             budget: self.clone(),
             member,
+            credential,
             table_entry_count: AtomicUsize::new(0),
             peak_table_entry_count: AtomicUsize::new(0),
             charged_bytes: AtomicUsize::new(0),
@@ -96,8 +102,18 @@ impl BufferBudget {
                 .map(|connection| (connection.charged_bytes.load(Relaxed), connection))
                 .collect();
             connections.sort_unstable_by_key(|(charged_bytes, _)| *charged_bytes);
-            let mut members: HashMap<_, (usize, Vec<_>)> = HashMap::new();
+            // A connection ranks by what its credential still holds once its larger ones are evicted.
+            let mut credentials: HashMap<_, usize> = HashMap::new();
+            let mut ranked_connections = Vec::with_capacity(connections.len());
             for (charged_bytes, connection) in connections {
+                let key = (connection.member, connection.credential);
+                let credential_bytes = credentials.entry(key).or_default();
+                *credential_bytes += charged_bytes;
+                ranked_connections.push((*credential_bytes, charged_bytes, connection));
+            }
+            ranked_connections.sort_unstable_by_key(|(credential_bytes, ..)| *credential_bytes);
+            let mut members: HashMap<_, (usize, Vec<_>)> = HashMap::new();
+            for (_, charged_bytes, connection) in ranked_connections {
                 let (total_bytes, connections) = members.entry(connection.member).or_default();
                 *total_bytes += charged_bytes;
                 connections.push((charged_bytes, connection));
@@ -121,6 +137,7 @@ impl BufferBudget {
 pub(crate) struct ConnectionBuffers {
     budget: Arc<BufferBudget>,
     member: u64,
+    credential: u64,
     /// The open streams and unsent frames.
     table_entry_count: AtomicUsize,
     peak_table_entry_count: AtomicUsize,
@@ -403,7 +420,30 @@ impl MessageFraming {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn eviction_selects_the_member_and_then_the_credential_that_holds_the_most() {
+        let budget = BufferBudget::new(1_600);
+        let charge_connection = |member, credential, size_bytes| {
+            Charge::new(&budget.register_connection(member, credential), size_bytes)
+        };
+        let small_charges: Vec<_> = (0..70).map(|_| charge_connection(0, 1, 10)).collect();
+        let other_credential = charge_connection(0, 2, 300);
+        let other_member = charge_connection(1, 3, 650);
+        assert!(budget.clone().enforce_limit().now_or_never().is_none());
+        let is_evicted = |charge: &Charge| {
+            charge
+                .connection
+                .wait_for_eviction()
+                .now_or_never()
+                .is_some()
+        };
+        assert!(!is_evicted(&other_credential) && !is_evicted(&other_member));
+        assert_eq!(small_charges.into_iter().filter(is_evicted).count(), 25);
+    }
 
     #[test]
     fn truncated_message_stays_valid_text() {
@@ -414,7 +454,7 @@ mod tests {
                 .headers()
                 .clone();
             let budget = BufferBudget::new(usize::MAX);
-            let stream_charge = Arc::new(Charge::new(&budget.register_connection(0), 0));
+            let stream_charge = Arc::new(Charge::new(&budget.register_connection(0, 0), 0));
             charge_status_message(&mut headers, &stream_charge);
             let status = Status::from_header_map(&headers).unwrap();
             assert!(message.starts_with(status.message().strip_suffix("€...").unwrap()));

@@ -130,7 +130,7 @@ pub(crate) async fn serve_connection(
         principal,
         holder,
         lease,
-        buffers: api.buffer_budget.register_connection(member),
+        buffers: api.buffer_budget.register_connection(member, credential),
         closure: SetOnce::new(),
     });
     serve_calls(api, &connection, stream)
@@ -219,7 +219,7 @@ async fn authenticate_client(
     });
     let buffers = api
         .buffer_budget
-        .register_connection(UNAUTHENTICATED_MEMBER);
+        .register_connection(UNAUTHENTICATED_MEMBER, source);
     let unread_input = UnreadInput::new(&buffers);
     let stream = MeteredStream::new(stream, &buffers, unread_input.clone());
     let call_service = |request: Request<Incoming>| {

@@ -368,7 +368,7 @@ mod tests {
             ..Settlement::default()
         });
         let fill_session = |member, response_count| {
-            let buffers = budget.register_connection(member);
+            let buffers = budget.register_connection(member, 0);
             let session = Session::new(0, principal.clone(), Arc::default(), totals.clone());
             session.charge_outbox(&buffers);
             (0..response_count).for_each(|tag| session.push_response(tag, event.clone()));
