@@ -1,7 +1,7 @@
 //! Read access to the finalized log: block headers, and the batches that they order.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
@@ -51,6 +51,7 @@ pub struct FinalizedLog {
     batches: BatchReader,
     cache: Mutex<BatchCache>,
     corrupt_batches: Mutex<BTreeMap<LanePosition, RepairPriority>>,
+    failed_reads: Mutex<BTreeSet<LanePosition>>,
     assembled_height: Mutex<Height>,
     assembled_condition: Condvar,
     assembled_watch: watch::Sender<Height>,
@@ -72,6 +73,7 @@ impl FinalizedLog {
                 ..BatchCache::default()
             }),
             corrupt_batches: Mutex::default(),
+            failed_reads: Mutex::default(),
             assembled_height: Mutex::new(assembled_height),
             assembled_condition: Condvar::new(),
             assembled_watch: watch::Sender::new(assembled_height),
@@ -231,7 +233,14 @@ impl FinalizedLog {
     fn read_stored_bytes(&self, lane: ValidatorIndex, height: u64) -> Result<Bytes, LogError> {
         match self.batches.read_ordered(lane, height) {
             Ok(bytes) => bytes.ok_or(LogError::Unavailable { lane, height }),
-            Err(error) if error.is_corruption() => Err(self.request_repair(lane, height)),
+            Err(error) if error.is_corruption() => {
+                let mut failed_reads = self.failed_reads.lock();
+                if failed_reads.len() < MAX_PENDING_REPAIRS {
+                    failed_reads.insert((lane, height));
+                }
+                drop(failed_reads);
+                Err(self.request_repair(lane, height))
+            }
             Err(error) => Err(error.into()),
         }
     }
@@ -249,6 +258,12 @@ impl FinalizedLog {
     /// priority among its readers.
     pub fn take_corrupt_batches(&self) -> BTreeMap<LanePosition, RepairPriority> {
         std::mem::take(&mut self.corrupt_batches.lock())
+    }
+
+    /// Returns the batches whose stored copies reads found corrupt since the last call. The scan tracks
+    /// their repair, whereas [`Self::take_corrupt_batches`] is for the thread that fetches them.
+    pub fn take_failed_reads(&self) -> BTreeSet<LanePosition> {
+        std::mem::take(&mut self.failed_reads.lock())
     }
 
     pub fn get_batch_reader(&self) -> &BatchReader {

@@ -5,6 +5,7 @@ mod harness;
 
 mod backfill;
 mod first_start;
+mod known_damage;
 mod names;
 mod readiness;
 mod submit;

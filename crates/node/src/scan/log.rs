@@ -1,12 +1,13 @@
 //! The scan of the log: for each height the header, the results and the batches, each through its index.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{DirectReader, LanePosition};
 use vatrena_types::{BlockHeader, Height};
@@ -22,30 +23,56 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A round of checks ends after this many records that are still damaged.
 const RECHECK_COUNT: usize = 128;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Record {
-    Header,
-    Results,
+    Header(Height),
+    Results(Height),
     Batch(LanePosition),
 }
 
 impl Record {
     fn get_kind(self) -> DataKind {
         match self {
-            Self::Header => DataKind::Header,
-            Self::Results => DataKind::Results,
+            Self::Header(_) => DataKind::Header,
+            Self::Results(_) => DataKind::Results,
             Self::Batch(_) => DataKind::Batch,
         }
     }
 }
 
+/// Each record with the height of its block, which is unknown if only a read has found it.
+type UnrepairedRecords = BTreeMap<Record, Option<Height>>;
+
+/// The records that were unrepaired when the process or the epoch ended.
+pub(super) struct SavedDamage {
+    file: PositionFile,
+    records: UnrepairedRecords,
+}
+
+/// Counts the saved records as unrepaired, until [`run_scan`] has read them successfully.
+pub(super) fn load_damage(context: &ScanContext) -> SavedDamage {
+    let (file, mut records) = PositionFile::open::<UnrepairedRecords>(context, "unrepaired");
+    // A header that the store does not list is missing, not damaged, and the ledger may not have its height.
+    let heights = context.log.get_block_store().get_heights();
+    records.retain(|record, _| match record {
+        Record::Header(height) => heights.contains_height(*height),
+        Record::Results(_) | Record::Batch(_) => true,
+    });
+    for record in records.keys() {
+        context.record_damage(record.get_kind(), 1);
+    }
+    SavedDamage { file, records }
+}
+
 struct LogScan<'a> {
     context: &'a ScanContext,
     reader: DirectReader,
-    /// By block height.
-    unrepaired: BTreeSet<(Height, Record)>,
+    unrepaired: UnrepairedRecords,
+    unrepaired_file: PositionFile,
+    /// Whether a member of `unrepaired` was added or removed since the last save.
+    has_unsaved_changes: bool,
     /// The members of `unrepaired`, in the order in which they are checked again.
-    rechecks: VecDeque<(Height, Record)>,
+    rechecks: VecDeque<Record>,
     rechecked_at: Instant,
     /// When a member of `unrepaired` was last added or removed.
     progressed_at: Instant,
@@ -53,7 +80,11 @@ struct LogScan<'a> {
     has_new_damage: bool,
 }
 
-pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
+pub(super) fn run_scan(
+    context: &ScanContext,
+    reader: DirectReader,
+    saved_damage: SavedDamage,
+) -> Result<()> {
     let (mut file, mut height) = PositionFile::open::<Height>(context, "log");
     if height > 0 {
         tracing::info!("the scan of the log resumes after height {height}");
@@ -61,8 +92,10 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
     let mut scan = LogScan {
         context,
         reader,
-        unrepaired: BTreeSet::new(),
-        rechecks: VecDeque::new(),
+        rechecks: saved_damage.records.keys().copied().collect(),
+        unrepaired: saved_damage.records,
+        unrepaired_file: saved_damage.file,
+        has_unsaved_changes: false,
         rechecked_at: Instant::now(),
         progressed_at: Instant::now(),
         has_new_damage: false,
@@ -102,6 +135,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
         let is_requested = || context.is_pass_requested.swap(false, Relaxed);
         context.wait_for_next_pass(is_requested, || scan.recheck_records());
     }
+    scan.save_damage();
     Ok(())
 }
 
@@ -128,9 +162,19 @@ impl LogScan<'_> {
         self.has_new_damage
     }
 
-    /// A restart forgets the unrepaired records, so the pass resumes below them.
+    /// Untracked damage may follow the unrepaired records, so the pass resumes below them.
     fn get_resume_height(&self, height: Height) -> Height {
-        (self.unrepaired.first()).map_or(height, |(lowest, _)| height.min(*lowest - 1))
+        let lowest_height = self.unrepaired.values().flatten().min();
+        lowest_height.map_or(height, |lowest| height.min(*lowest - 1))
+    }
+
+    /// The periodic save retries one that has failed.
+    fn save_damage(&mut self) {
+        if std::mem::take(&mut self.has_unsaved_changes)
+            || (!self.unrepaired.is_empty() && self.unrepaired_file.is_save_due())
+        {
+            self.unrepaired_file.save_position(&self.unrepaired);
+        }
     }
 
     fn verify_height(&mut self, height: Height) {
@@ -139,7 +183,7 @@ impl LogScan<'_> {
             .get_height_store()
             .verify_record(&mut self.reader, height)
         {
-            self.report_damage(height, Record::Results);
+            self.report_damage(height, Record::Results(height));
             report_search_failure(results.get_height_store().restore_entries(height));
         }
         let blocks = self.context.log.get_block_store();
@@ -148,7 +192,7 @@ impl LogScan<'_> {
                 .iter()
                 .for_each(|block| self.verify_batches(&block.header)),
             Err(error) if error.is_corruption() => {
-                self.report_damage(height, Record::Header);
+                self.report_damage(height, Record::Header(height));
                 report_search_failure(blocks.restore_entries(height));
             }
             // It says nothing about the record, which the next pass verifies.
@@ -161,29 +205,29 @@ impl LogScan<'_> {
         for (lane, lane_height) in header.iter_batches() {
             if !self.context.supervisor.is_stopping()
                 && !batches.verify_ordered(&mut self.reader, lane, lane_height)
-                && self.confirm_batch((lane, lane_height)) == Some(false)
             {
-                self.report_damage(header.height, Record::Batch((lane, lane_height)));
+                match self.confirm_batch((lane, lane_height)) {
+                    Err(error) if error.is_archive_unavailable() => {
+                        self.context.status.scan.lock().unavailable_batch_count += 1;
+                    }
+                    Err(error) if error.is_corruption() => {
+                        self.report_damage(header.height, Record::Batch((lane, lane_height)));
+                    }
+                    // Any other failure says nothing about the batch.
+                    _ => {}
+                }
             }
         }
     }
 
-    /// Returns false, and requests the repair, if an ordinary read finds the batch damaged. Returns
-    /// `None` after a failure that says nothing about the batch.
-    fn confirm_batch(&self, (lane, lane_height): LanePosition) -> Option<bool> {
+    /// Performs an ordinary read of the batch, and requests the repair if it is damaged.
+    fn confirm_batch(&self, (lane, lane_height): LanePosition) -> vatrena_storage::Result<()> {
         let log = &self.context.log;
-        match log.get_batch_reader().read_ordered(lane, lane_height) {
-            Ok(_) => Some(true),
-            Err(error) if error.is_archive_unavailable() => {
-                self.context.status.scan.lock().unavailable_batch_count += 1;
-                Some(true)
-            }
-            Err(error) if error.is_corruption() => {
-                log.request_repair(lane, lane_height);
-                Some(false)
-            }
-            Err(_) => None,
+        let result = log.get_batch_reader().read_ordered(lane, lane_height);
+        if result.as_ref().is_err_and(|error| error.is_corruption()) {
+            log.request_repair(lane, lane_height);
         }
+        result.map(drop)
     }
 
     fn report_damage(&mut self, height: Height, record: Record) {
@@ -195,45 +239,83 @@ impl LogScan<'_> {
                 "the scan found damage, and has it repaired"
             );
         }
-        if !self.is_stalled() && self.unrepaired.insert((height, record)) {
+        if !self.is_stalled() {
+            self.track_record(record, Some(height));
+        }
+    }
+
+    fn track_record(&mut self, record: Record, height: Option<Height>) {
+        if self.unrepaired.insert(record, height).is_none() {
+            self.has_unsaved_changes = true;
             self.progressed_at = Instant::now();
-            self.rechecks.push_back((height, record));
+            self.rechecks.push_back(record);
             self.context.record_damage(record.get_kind(), 1);
+        }
+    }
+
+    /// Tracks the headers and batches that other readers have found corrupt, if they still are.
+    fn track_failed_reads(&mut self) {
+        let log = &self.context.log;
+        let blocks = log.get_block_store();
+        for height in blocks.get_corrupt_heights() {
+            self.track_if_corrupt(Record::Header(height), |_| {
+                blocks.get_block(height).map(drop)
+            });
+        }
+        for position in log.take_failed_reads() {
+            self.track_if_corrupt(Record::Batch(position), |scan| scan.confirm_batch(position));
+        }
+    }
+
+    fn track_if_corrupt(
+        &mut self,
+        record: Record,
+        read_record: impl Fn(&Self) -> vatrena_storage::Result<()>,
+    ) {
+        if self.unrepaired.len() < MAX_UNREPAIRED_COUNT
+            && !self.unrepaired.contains_key(&record)
+            && !self.context.supervisor.is_stopping()
+            && read_record(self).is_err_and(|error| error.is_corruption())
+        {
+            self.track_record(record, None);
         }
     }
 
     /// Reads some of the unrepaired records as any other reader would, which renews their requests.
     fn recheck_records(&mut self) {
-        if self.rechecks.is_empty() || self.rechecked_at.elapsed() < RECHECK_INTERVAL {
+        if self.rechecked_at.elapsed() < RECHECK_INTERVAL {
             return;
         }
         let context = self.context;
         let mut damaged = Vec::new();
         while damaged.len() < RECHECK_COUNT
-            && let Some((height, record)) = self.rechecks.pop_front()
+            && let Some(record) = self.rechecks.pop_front()
         {
             let is_repaired = match record {
-                Record::Header => {
+                Record::Header(height) => {
                     let block = context.log.get_block(height).ok().flatten();
                     block
                         .inspect(|block| self.verify_batches(&block.header))
                         .is_some()
                 }
-                Record::Results => {
+                Record::Results(height) => {
                     let (results, _) = context.settlements.get_stores();
                     results.get_height_store().get_record(height).is_ok()
                 }
-                Record::Batch(position) => self.confirm_batch(position) == Some(true),
+                Record::Batch(position) => self.confirm_batch(position).is_ok(),
             };
             if is_repaired {
-                self.unrepaired.remove(&(height, record));
+                self.unrepaired.remove(&record);
+                self.has_unsaved_changes = true;
                 self.progressed_at = Instant::now();
                 context.record_repair(record.get_kind(), 1);
             } else {
-                damaged.push((height, record));
+                damaged.push(record);
             }
         }
         self.rechecks.extend(damaged);
+        self.track_failed_reads();
+        self.save_damage();
         self.rechecked_at = Instant::now();
     }
 }

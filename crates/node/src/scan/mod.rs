@@ -128,6 +128,8 @@ pub(crate) struct ScanContext {
     pub is_pass_requested: AtomicBool,
 }
 
+type ScanFunction = Box<dyn FnOnce(&ScanContext, DirectReader) -> Result<()> + Send>;
+
 pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
     let context = Arc::new(context);
     // Without a burst, the reads are evenly spaced.
@@ -136,7 +138,7 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
         Arc::new(Mutex::new(RateLimiter::new(limit))),
         Instant::now(),
     );
-    let spawn_thread = |name, run_scan: fn(&ScanContext, DirectReader) -> Result<()>| {
+    let spawn_thread = |name, run_scan: ScanFunction| {
         let (pacer_context, limiter) = (context.clone(), limiter.clone());
         let reader = DirectReader::new(move |size_bytes| {
             pacer_context.status.scan.lock().read_bytes += size_bytes;
@@ -162,16 +164,27 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
         index_repair::run_repairs(&repair_context);
         Ok(())
     })?;
-    spawn_thread("scan-segments", |context, _| {
-        lost_segments::run_checks(context);
-        Ok(())
-    })?;
-    spawn_thread("scan-links", |context, _| {
-        lost_links::run_checks(context);
-        Ok(())
-    })?;
-    spawn_thread("scan-log", log::run_scan)?;
-    spawn_thread("scan-state", state::run_scan)
+    spawn_thread(
+        "scan-segments",
+        Box::new(|context, _| {
+            lost_segments::run_checks(context);
+            Ok(())
+        }),
+    )?;
+    spawn_thread(
+        "scan-links",
+        Box::new(|context, _| {
+            lost_links::run_checks(context);
+            Ok(())
+        }),
+    )?;
+    // The API starts after this function, and so never reports readiness without the saved damage.
+    let saved_damage = log::load_damage(&context);
+    spawn_thread(
+        "scan-log",
+        Box::new(|context, reader| log::run_scan(context, reader, saved_damage)),
+    )?;
+    spawn_thread("scan-state", Box::new(state::run_scan))
 }
 
 impl ScanContext {
@@ -197,7 +210,7 @@ impl ScanContext {
     }
 }
 
-/// The file from which a pass resumes. Its loss costs only a repeated pass, so no failure is fatal.
+/// A file from which the scan resumes. Its loss costs only a repeated pass, so no failure is fatal.
 struct PositionFile {
     directory: PathBuf,
     name: &'static str,
