@@ -285,9 +285,14 @@ def test_the_reservation_of_its_uetr_does_not_hide_a_settled_reference(
 
 
 @pytest.mark.parametrize(
-    ("retention_days", "payment_day", "repetition_day", "has_own_attempt"),
-    [(2, 3, 4, False), (2, 3, 4, True), (5, 9, 13, False)],
-    ids=["lapsed", "own-holder", "forgotten"],
+    ("retention_days", "payment_day", "repetition_day", "has_own_attempt", "reference"),
+    [
+        (2, 3, 4, False, "X-1"),
+        (2, 3, 4, True, "X-1"),
+        (5, 9, 13, False, "X-1"),
+        (5, 9, 13, False, "\uff77\uff9e-1"),
+    ],
+    ids=["lapsed", "own-holder", "forgotten", "non-ascii"],
 )
 def test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed(
     binary: str,
@@ -297,6 +302,7 @@ def test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed(
     payment_day: int,
     repetition_day: int,
     has_own_attempt: bool,
+    reference: str,
 ) -> None:
     amount, get_time = "50000000", time.time
 
@@ -310,21 +316,21 @@ def test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed(
 
     with run_devnet(binary, tmp_path, 2, (f"--id-retention-days={retention_days}",)):
         if has_own_attempt:
-            arguments = f"pay --from alice --to bob --amount {amount} --reference X-1"
+            arguments = f"pay --from alice --to bob --amount {amount} --reference {reference}"
             arguments += f" --business-date {datetime.now(UTC).date()}"
             assert subprocess.call([binary, *arguments.split()], cwd=tmp_path) == 3
         with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
-            pay_message(binary, tmp_path, "alice", "X-1", amount, age_days=0)
+            pay_message(binary, tmp_path, "alice", reference, amount, age_days=0)
         subprocess.run([binary, "issue", "alice", "--amount=100000000"], cwd=tmp_path, check=True)
     shift_clocks(payment_day)
     with run_devnet(binary, tmp_path, 2):
         age_days = payment_day - retention_days - 1
-        pay_message(binary, tmp_path, "alice", "X-1", amount, age_days)
+        pay_message(binary, tmp_path, "alice", reference, amount, age_days)
     shift_clocks(repetition_day)
     with run_devnet(binary, tmp_path, 2), Client(tmp_path / "genesis.toml") as client:
         # The ledger forgets a reservation when it executes a block.
         subprocess.run([binary, "issue", "alice", "--amount=1"], cwd=tmp_path, check=True)
-        details = PaymentDetails(0, reference="X-1")
+        details = PaymentDetails(0, reference=reference)
         today = datetime.fromtimestamp(time.time(), UTC).date()
         with pytest.raises(OutcomeUnknownError, match="its reference is the InstrId"):
             pay_bob(client, tmp_path, amount=amount, details=details, business_date=today)

@@ -1,12 +1,14 @@
 """The test vectors that the Rust implementation generates and checks."""
 
+import json
+import uuid
 from collections.abc import Callable
 from dataclasses import replace
 from decimal import Decimal
 from typing import Any
 
 import pytest
-from conftest import ASSERTION_VECTORS, VECTORS, VECTORS_2, VECTORS_3
+from conftest import ASSERTION_VECTORS, REPOSITORY, VECTORS, VECTORS_2, VECTORS_3
 
 from vatrena import (
     AccountProof,
@@ -19,12 +21,15 @@ from vatrena import (
     encode_receipt_file,
     verify_receipt_file,
 )
+from vatrena._added_ids import derive_transfer_marker
 from vatrena._borsh import decode_value, encode_value
+from vatrena._uuid_aliases import _parse_uuid
 from vatrena._zip215 import check_cofactored_equation, is_valid_signature
 from vatrena.assertion import FeedRange
 from vatrena.certificate import AssertionCertificate, verify_certificate
 from vatrena.feed import verify_page
 from vatrena.merkle import compute_root, hash_leaf
+from vatrena.transaction import Pay
 from vatrena.v1 import ledger_pb2
 
 GENESIS = Genesis.parse_toml(VECTORS["genesis"]["toml"])
@@ -202,3 +207,11 @@ def test_empty_page_must_reach_a_later_block(name: str, *, is_valid: bool) -> No
     else:
         with pytest.raises(VerificationError, match="an empty page"):
             verify_page(predicate.subject, predicate.start, response, GENESIS)
+
+
+def test_transfer_markers() -> None:
+    for vector in json.loads((REPOSITORY / "test-vectors/transfer-markers.json").read_text()):
+        payment_id = vector.get("reference") or uuid.UUID(vector["uetr"])
+        payment_id = _parse_uuid(payment_id) or payment_id
+        operation = Pay(vector["payee"], vector["currency"], vector["amount"])
+        assert derive_transfer_marker(vector["payer"], operation, payment_id) == vector["marker"]

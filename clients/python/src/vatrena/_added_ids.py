@@ -4,7 +4,6 @@ The ledger does not execute such a repetition, so a later one with only the adde
 """
 
 import contextlib
-import unicodedata
 import uuid
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -232,18 +231,15 @@ def follow_lapsed_reservations(
     return None
 
 
-def _escape_character(character: str) -> str:
-    """Approximate Rust's `Debug`, which also escapes the property Other_Grapheme_Extend."""
-    if not character.isprintable() or unicodedata.category(character) in ("Mn", "Me"):
-        return f"\\u{{{ord(character):x}}}"
-    return f"\\{character}" if character in '"\\' else character
-
-
-def _format_id(payment_id: uuid.UUID | str) -> str:
-    """Return the text from which the command line derives the transfer marker of `payment_id`."""
+def derive_transfer_marker(payer: str, operation: Operation, payment_id: uuid.UUID | str) -> str:
+    """Return the marker of the normalized `payment_id` within a transfer; see docs/formats.md."""
     if isinstance(payment_id, uuid.UUID):
-        return f"UETR {payment_id}"
-    return 'reference "' + "".join(map(_escape_character, payment_id)) + '"'
+        id_text = f"UETR {payment_id}"
+    else:
+        escaped = payment_id.replace("\\", "\\\\").replace('"', '\\"')
+        id_text = f'reference "{escaped}"'
+    transfer = encode_value(payer, AccountName) + encode_value(operation, _OPERATION_TYPE)
+    return _derive_reference("id-transfer", encode_value(id_text, String) + transfer)
 
 
 def find_marked_transfer(
@@ -253,11 +249,9 @@ def find_marked_transfer(
 
     On a network that forgets ids, `vatrena pay-file` marks each id of a paid or a withheld row.
     """
-    operation = encode_value(submitted.body.operation, _OPERATION_TYPE)
-    transfer = encode_value(submitted.body.payer, AccountName) + operation
     for payment_id in ids:
-        content = encode_value(_format_id(payment_id), String) + transfer
-        if receipt := find_state(_derive_reference("id-transfer", content)).receipt:
+        marker = derive_transfer_marker(submitted.body.payer, submitted.body.operation, payment_id)
+        if receipt := find_state(marker).receipt:
             original_ids = _list_named_ids(receipt.transaction)
             is_pending = receipt.transaction.remittance == _PENDING_KIND
             if original_ids and not (is_pending and original_ids[0] in list_ids(submitted)):

@@ -31,9 +31,17 @@ pub const PAID_KIND: &[u8] = b"an id of a transfer that may be paid";
 const PENDING_KIND: &[u8] = b"an id of a row that is withheld for an unsent one";
 
 /// Returns the marker of `id` within `transfer`. A UUID has one marker in every field and spelling.
+///
+/// `docs/formats.md` specifies the encoding. `Display` of an id would depend on the compiler's Unicode tables.
 pub fn derive_transfer_marker(transfer: Instruction, id: PaymentId) -> Reference {
-    let id = parse_uuid(&id).map_or(id, PaymentId::Uetr);
-    let content = (id.to_string(), transfer.payer, transfer.operation);
+    let id_text = match parse_uuid(&id).map_or(id, PaymentId::Uetr) {
+        PaymentId::Uetr(uetr) => format!("UETR {uetr}"),
+        PaymentId::Reference(reference) => {
+            let escaped = reference.as_str().replace('\\', "\\\\");
+            format!("reference \"{}\"", escaped.replace('"', "\\\""))
+        }
+    };
+    let content = (id_text, transfer.payer, transfer.operation);
     derive_reference("id-transfer", &encode(&content))
 }
 
@@ -238,5 +246,34 @@ pub async fn mark_paid_rows(session: &Session, plan: &mut Plan, messages: &[Mess
     (stream::iter(rows).for_each_concurrent(MAX_PAYMENTS_IN_FLIGHT, mark_entry)).await;
     if let Some(cause) = stop_cause.get() {
         print_diagnostic(format_args!("stopped: {cause}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfer_markers_match_the_test_vectors() {
+        let text = include_str!("../../../../test-vectors/transfer-markers.json");
+        for vector in serde_json::from_str::<Vec<serde_json::Value>>(text).unwrap() {
+            let get_field = |name: &str| vector[name].as_str().unwrap();
+            let transfer = Instruction {
+                payer: get_field("payer").parse().unwrap(),
+                operation: Operation::Pay {
+                    payee: get_field("payee").parse().unwrap(),
+                    currency: get_field("currency").parse().unwrap(),
+                    amount: vector["amount"].as_u64().unwrap(),
+                },
+                details: None,
+                remittance: &[],
+            };
+            let id = match vector["uetr"].as_str() {
+                Some(uetr) => PaymentId::Uetr(uetr.parse().unwrap()),
+                None => PaymentId::Reference(get_field("reference").parse().unwrap()),
+            };
+            let marker = derive_transfer_marker(transfer, id);
+            assert_eq!(marker.as_str(), get_field("marker"), "{vector}");
+        }
     }
 }
