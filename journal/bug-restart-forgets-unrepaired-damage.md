@@ -2,7 +2,7 @@
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** Two of three validators had the same damaged batch, and `change submit` refused to remove the third. After their restart, `damaged_data` was gone and the removal succeeded. The settled payment could then not be looked up.
+**Symptom.** Two of three validators had the same damaged batch, and `change submit` refused to remove the third. After their restart, `damaged_data` was gone and the removal succeeded. The settled payment could then not be looked up. The same happened without a restart if only a lookup, not the scan, had met the damage.
 
 **Cause.** An empty set in memory was taken to mean that no damage is known. A restart or a change emptied the scan's set of unrepaired records until the next pass reached them, and damage that a read found never entered it.
 
