@@ -1,6 +1,9 @@
 //! Reports that real processes cannot be made to send reliably.
 
-use vatrena_types::{Change, testing::TestNetwork};
+use vatrena_types::{
+    Change,
+    testing::{TestNetwork, derive_key},
+};
 
 use super::*;
 
@@ -258,4 +261,38 @@ fn unproven_listener_counts_only_for_a_validator_that_cannot_prove_its_key() {
     assert!(!lacks_control(true, true));
     assert!(lacks_control(true, false));
     assert!(lacks_control(false, true));
+}
+
+#[test]
+fn change_must_keep_an_endpoint_that_clients_know() {
+    let mut fixture = Fixture::new(3);
+    let founder = &mut fixture.network.genesis.validators[0];
+    founder.transport_key = Some(derive_key("transport").get_public_key());
+    founder.api_address = "127.0.0.8:3".to_owned();
+    let create_status_actions =
+        |status| [1, 2].map(|member| fixture.create_status_action(member, status));
+    let suspensions = create_status_actions(MemberStatus::Suspended);
+    let current = propose_change(&fixture.network.genesis, 1, &suspensions).next;
+    let check_growth = |action| {
+        let actions = [&create_status_actions(MemberStatus::Active)[..], &[action]].concat();
+        check_statuses(
+            &propose_change(&current, 2, &actions),
+            fixture.statuses.clone(),
+            false,
+        )
+    };
+    let founder = &current.validators[0];
+    let (member, key) = (founder.name, derive_key("replacement").get_public_key());
+    let create_address_action = |api_address: &str| ChangeAction::SetAddresses {
+        member,
+        addresses: ["127.0.0.9:1", "127.0.0.9:2", api_address].map(str::to_owned),
+    };
+    check_growth(ChangeAction::SetValidatorKey { member, key }).unwrap();
+    check_growth(create_address_action(&founder.api_address)).unwrap();
+    for action in [
+        ChangeAction::SetTransportKey { member, key },
+        create_address_action("127.0.0.9:3"),
+    ] {
+        assert_refused(check_growth(action), "no client could learn it");
+    }
 }
