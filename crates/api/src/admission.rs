@@ -219,8 +219,7 @@ impl Admission {
             return Err(refusal.clone());
         }
         let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
-        // That queue is short, so its fair sharing begins at half.
-        let mut fill = (0.75 + ingress_fill / 2.0).min(MAX_FILL);
+        let mut window_fill = 0.0_f32;
         for (stage, waiting_bytes, window_bytes) in [
             (
                 "commit",
@@ -233,13 +232,15 @@ impl Admission {
                 limits.windows.max_unsettled_bytes,
             ),
         ] {
-            fill = fill.max(waiting_bytes as f32 / window_bytes as f32);
-            if fill > MAX_FILL {
+            window_fill = window_fill.max(waiting_bytes as f32 / window_bytes as f32);
+            if window_fill > MAX_FILL {
                 return Err(refuse_as_overloaded(format!(
                     "{waiting_bytes} bytes of transactions wait for their {stage}, and the window is {window_bytes}"
                 )));
             }
         }
+        // The ingress queue is short, so its fair sharing begins at half.
+        let fill = (0.75 + ingress_fill / 2.0).min(MAX_FILL).max(window_fill);
         if fill > 1.0 {
             let (principal, member) = (&session.principal, &session.principal.member);
             let member_bytes = member.in_flight_bytes.load(Relaxed);
@@ -261,6 +262,12 @@ impl Admission {
                     &member.active_count,
                 )
             })?;
+            // Some member is always within a share of `total_bytes`, so that check alone leaves no reserve.
+            if window_fill > MEMBER_FAIRNESS_FILL {
+                let active_count = self.totals.active_count.load(Relaxed).cast_signed().max(1);
+                let share_bytes = (total_bytes as f32 / window_fill / active_count as f32) as usize;
+                check_held_bytes("member", member_bytes, share_bytes)?;
+            }
         }
         Ok(Ticket::new(
             session.clone(),
@@ -280,6 +287,14 @@ fn check_share(
     // count can be -1 for an instant, when one thread's decrement overtakes another's increment.
     let divisor = active_count.load(Relaxed).wrapping_add(FAIR_SHARE_MULTIPLE);
     let fair_share_bytes = FAIR_SHARE_MULTIPLE * total_bytes / divisor.max(FAIR_SHARE_MULTIPLE);
+    check_held_bytes(holder, held_bytes, fair_share_bytes)
+}
+
+fn check_held_bytes(
+    holder: &str,
+    held_bytes: usize,
+    fair_share_bytes: usize,
+) -> Result<(), Refusal> {
     if held_bytes > fair_share_bytes {
         return Err(refuse_as_overloaded(format!(
             "the {holder} has {held_bytes} bytes in flight, and its fair share is {fair_share_bytes}"
@@ -383,24 +398,74 @@ mod tests {
         assert_eq!(find_refusal_with(apply_slow_links), None);
     }
 
+    fn create_session(
+        admission: &Admission,
+        network: &TestNetwork,
+        principals: &Principals,
+        member: &str,
+    ) -> Arc<Session> {
+        let grant =
+            Grant::create_unrestricted(network.committee.get_chain_id(), parse_account(member));
+        let text = Credential::issue_pem(grant, &[derive_key(member)]);
+        let certificate = CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
+        let principal = principals.authenticate_certificate(&certificate).unwrap();
+        Arc::new(Session::new(
+            0,
+            principal,
+            Arc::default(),
+            admission.totals.clone(),
+        ))
+    }
+
+    #[test]
+    fn overloading_members_leave_a_reserve_for_an_idle_member() {
+        assert_reserve_after_bursts(1);
+    }
+
+    /// Open: journal/bug-two-members-take-admission-reserve.md.
+    #[test]
+    #[should_panic(expected = "heavy_count is 2")]
+    fn consecutive_bursts_leave_a_reserve_for_an_idle_member() {
+        assert_reserve_after_bursts(1_000);
+    }
+
+    /// Overloads the window with members that submit `burst_length` transactions in turn.
+    fn assert_reserve_after_bursts(burst_length: usize) {
+        const WINDOW_BYTES: usize = 100_000;
+        let (admission, network) = (Admission::new(true), TestNetwork::new(9));
+        let transaction = network.sign_payment("alice", 1, "bob", 1);
+        let principals = Principals::new(network.genesis.clone().into());
+        let sessions =
+            Vec::from_iter((network.genesis.validators.iter()).map(|entry| {
+                create_session(&admission, &network, &principals, entry.name.as_str())
+            }));
+        let admit_on = |session| admission.admit_transaction(session, 0, &transaction, 0.0);
+        *admission.limits.write() = Limits {
+            refusal: None,
+            windows: AdmissionLimits {
+                max_uncommitted_bytes: WINDOW_BYTES,
+                max_unsettled_bytes: 3 * WINDOW_BYTES,
+            },
+        };
+        for heavy_count in 1..sessions.len() {
+            let heavy_sessions =
+                (0..2_000).map(|index| &sessions[index / burst_length % heavy_count]);
+            let _tickets = Vec::from_iter(heavy_sessions.flat_map(admit_on));
+            assert!(admission.totals.in_flight_bytes.load(Relaxed) >= WINDOW_BYTES);
+            assert_eq!(
+                admit_on(&sessions[heavy_count]).err(),
+                None,
+                "heavy_count is {heavy_count}"
+            );
+        }
+    }
+
     #[test]
     fn refuses_the_heavy_credential_and_member_first() {
         let (admission, network) = (Admission::new(true), TestNetwork::new(2));
         let transaction = network.sign_payment("alice", 1, "bob", 1);
         let principals = Principals::new(network.genesis.clone().into());
-        let open_session = |member: &str| {
-            let grant =
-                Grant::create_unrestricted(network.committee.get_chain_id(), parse_account(member));
-            let text = Credential::issue_pem(grant, &[derive_key(member)]);
-            let certificate = CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
-            let principal = principals.authenticate_certificate(&certificate).unwrap();
-            Arc::new(Session::new(
-                0,
-                principal,
-                Arc::default(),
-                admission.totals.clone(),
-            ))
-        };
+        let open_session = |member| create_session(&admission, &network, &principals, member);
         let [heavy, sibling, other_member] = ["member-0", "member-0", "member-1"].map(open_session);
         let admit_on =
             |session: &Arc<Session>| admission.admit_transaction(session, 0, &transaction, 0.0);
