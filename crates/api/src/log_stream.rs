@@ -24,6 +24,7 @@ use vatrena_types::{Batch, FinalizedBlock, Height, Outcome, encode};
 use crate::{
     ApiState,
     access::Principal,
+    buffers::Charge,
     connection::Connection,
     fair_pool::{FairPool, Lease},
     reads::to_unavailable,
@@ -255,8 +256,10 @@ fn add_settlements(
     });
     for index in indexes {
         if let Some(proof) = prover.prove_outcome(index) {
+            let proof = encode(&proof);
+            chunk.proof_bytes += proof.capacity() + size_of::<Item>();
             chunk.add_item(Item::Settlement(Settlement {
-                proof: encode(&proof).into(),
+                proof: proof.into(),
                 certificate: Default::default(),
                 transaction: transactions[index].get_bytes().clone(),
             }));
@@ -271,6 +274,8 @@ fn add_settlements(
 struct Chunk {
     items: VecDeque<Item>,
     size_bytes: usize,
+    /// The memory of the settlement proofs. Those of one batch take several times its size.
+    proof_bytes: usize,
     large_permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -295,6 +300,8 @@ struct LogStream {
     connection: Arc<Connection>,
     cursor: Cursor,
     chunk: Chunk,
+    /// The `proof_bytes` of `chunk`.
+    proof_charge: Charge,
     lease: Arc<Lease>,
     /// Dropping it ends the task that watches for an eviction.
     _end_signal: oneshot::Sender<()>,
@@ -312,7 +319,8 @@ impl LogStream {
 
     async fn read_response(&mut self) -> Result<ReadLogResponse, Status> {
         while self.chunk.items.is_empty() {
-            self.chunk.large_permit = None;
+            self.chunk = Chunk::default();
+            self.proof_charge.set_bytes(0);
             self.check_stream()?;
             let (mut cursor, principal) = (self.cursor, &self.connection.principal);
             tokio::select! {
@@ -327,6 +335,7 @@ impl LogStream {
                 Ok((chunk, cursor))
             };
             let (chunk, cursor) = self.api.read_pool.run_read(principal, read_chunk).await?;
+            self.proof_charge.set_bytes(chunk.proof_bytes);
             self.chunk = chunk;
             if std::mem::replace(&mut self.cursor, cursor) == cursor {
                 // The node is fetching or repairing the item.
@@ -419,6 +428,7 @@ pub(crate) fn open_stream(
         api,
         cursor,
         chunk: Chunk::default(),
+        proof_charge: Charge::new(&connection.buffers, 0),
         connection,
         lease,
         _end_signal: end_sender,

@@ -2,17 +2,22 @@
 
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tonic::Code;
-use vatrena_client::{proto::GetSettlementRequest, transport::HTTP2_PROTOCOL};
+use vatrena_client::{
+    LogContent,
+    proto::{GetSettlementRequest, ReadLogRequest, read_log_response::Item},
+    transport::HTTP2_PROTOCOL,
+};
 use vatrena_network::tls;
 use vatrena_node::config::NodeConfig;
 
-use crate::cluster::{Cluster, VALIDATOR_COUNT};
+use crate::cluster::{Cluster, VALIDATOR_COUNT, wait_for_value};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -33,6 +38,16 @@ fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> 
         &[kind, flags],
         &stream_id.to_be_bytes(),
         payload,
+    ]
+    .concat()
+}
+
+fn encode_call_headers(path: &[u8]) -> Vec<u8> {
+    [
+        b"\x83\x87\x04",
+        &[path.len() as u8][..],
+        path,
+        b"\x0f\x10\x10application/grpc",
     ]
     .concat()
 }
@@ -114,14 +129,7 @@ impl RawConnection {
 #[tokio::test]
 async fn unread_frames_are_charged_for_their_read_buffers() {
     let cluster = start_cluster(true).await;
-    let path = b"/vatrena.v1.Ledger/Submit";
-    let headers = [
-        b"\x83\x87\x04",
-        &[path.len() as u8][..],
-        path,
-        b"\x0f\x10\x10application/grpc",
-    ]
-    .concat();
+    let headers = encode_call_headers(b"/vatrena.v1.Ledger/Submit");
     // With a window of 0, the stream cannot send its first response, and reads no request.
     for (window_bytes, stays_open) in [(1 << 20, true), (0, false)] {
         let mut connection = RawConnection::connect(&cluster, window_bytes).await;
@@ -150,6 +158,55 @@ async fn indexed_pseudo_headers_are_charged_with_and_without_access() {
                 "anonymous_access is {anonymous_access}"
             );
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_settlement_proofs_are_charged() {
+    const PAYMENT_COUNT: u64 = 2_000;
+    // Together they hold about 32 MiB of proofs.
+    const STREAM_COUNT: u32 = 16;
+    let cluster = Cluster::start_with_config(NodeConfig {
+        api_buffer_mib: 8,
+        anonymous_access: true,
+        ..NodeConfig::default()
+    })
+    .await;
+    for sequences in Vec::from_iter(1..=PAYMENT_COUNT).chunks(250) {
+        join_all(sequences.iter().map(|&sequence| {
+            cluster.settle_transaction(cluster.network.sign_payment("alice", sequence, "bob", 1))
+        }))
+        .await;
+    }
+    let mut rpc_client = cluster.connect_directly(VALIDATOR_COUNT as u16 - 1).await;
+    let request = ReadLogRequest {
+        content: LogContent::Settlements.into(),
+        ..ReadLogRequest::default()
+    };
+    let mut slow_reader = rpc_client.read_log(request).await.unwrap().into_inner();
+
+    let headers = encode_call_headers(b"/vatrena.v1.Ledger/ReadLog");
+    // The gRPC encoding of `request`.
+    let message = [0, 0, 0, 0, 2, 0x10, LogContent::Settlements as u8];
+    let mut frames = Vec::new();
+    for stream_id in (0..STREAM_COUNT).map(|index| 2 * index + 1) {
+        frames.extend(encode_frame(HEADERS, END_HEADERS, stream_id, &headers));
+        frames.extend(encode_frame(DATA, END_STREAM, stream_id, &message));
+    }
+    let mut stalled_connection = RawConnection::connect(&cluster, 0).await;
+    wait_for_value("the stalled connection is closed", async || {
+        let unsent_frames = std::mem::take(&mut frames);
+        stalled_connection
+            .exchange_frames(&unsent_frames)
+            .await
+            .err()
+    })
+    .await;
+
+    let mut settlement_count = 0;
+    while settlement_count < PAYMENT_COUNT {
+        let item = slow_reader.message().await.unwrap().unwrap().item;
+        settlement_count += u64::from(matches!(item, Some(Item::Settlement(_))));
     }
 }
 
