@@ -3,7 +3,9 @@
 //! A node that has met another chain may hold that chain's later blocks, locks and changes. A node with a
 //! new disk cannot know that its log is complete. The operator's confirmation resolves both.
 
-use std::{collections::HashMap, fmt, str::FromStr, time::UNIX_EPOCH};
+use std::{
+    collections::HashMap, fmt, fs, io::ErrorKind, path::PathBuf, str::FromStr, time::UNIX_EPOCH,
+};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -11,7 +13,7 @@ use vatrena_consensus::WalRecord;
 use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{
-    BatchStore, BlockStore, HeightStore, LogGap, Recovered, Wal, sync_directory,
+    BatchStore, BlockStore, HeightStore, LogGap, Recovered, Wal, sync_directory, write_atomically,
 };
 use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Genesis, Height};
 
@@ -176,7 +178,7 @@ impl LogEnd {
             "{} has a change that block {height} does not follow; use the first genesis file",
             genesis_path.display()
         );
-        ensure_no_new_votes(directory, height, agreed.stopped_at_ms)?;
+        ensure_no_new_votes(directory, height, agreed)?;
         if self.store.get_heights().get_highest_height() > height {
             self.discard_later_blocks(height)?;
         }
@@ -196,6 +198,10 @@ impl LogEnd {
         }
         wal.rewrite_records(records.iter().map(WalRecord::encode_record))?;
         wal.sync_records()?;
+        write_atomically(
+            &get_confirmation_path(directory),
+            hash.to_string().as_bytes(),
+        )?;
         store_changes(directory, genesis)?;
         resolve_fork(directory)?;
         Ok(height)
@@ -223,12 +229,17 @@ impl LogEnd {
     }
 }
 
-/// Fails if the validator may have voted above `height` after `stopped_at_ms`, and so on the continued
-/// chain. It modifies no file.
+/// The file has the hash of the last confirmed block.
+fn get_confirmation_path(directory: &NodeDirectory) -> PathBuf {
+    directory.get_wal_directory().join("confirmed-block")
+}
+
+/// Fails if the validator may have voted above `height` after the `agreed` time, or after it has confirmed
+/// that block, and so on the continued chain. It modifies no file.
 fn ensure_no_new_votes(
     directory: &NodeDirectory,
     height: Height,
-    stopped_at_ms: Option<u64>,
+    agreed: AgreedBlock,
 ) -> Result<()> {
     let path = directory.get_wal_directory();
     let records = (Wal::read_records(&path)?.iter())
@@ -238,9 +249,21 @@ fn ensure_no_new_votes(
     if !may_have_voted_above(&records, height) {
         return Ok(());
     }
+    let confirmation_path = get_confirmation_path(directory);
+    let confirmed_hash = match fs::read(&confirmation_path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result.with_context(|| format!("cannot read {}", confirmation_path.display()))?,
+    };
+    ensure!(
+        confirmed_hash != agreed.hash.to_string().as_bytes(),
+        "this validator has confirmed block {height}, and may have voted above it since; nothing was changed. \
+         If the network has continued, start it without a confirmation. Only if every node is stopped for a \
+         second recovery from that block, delete {} (\"A fork\" in docs/monitoring.md)",
+        confirmation_path.display()
+    );
     let modified_at = Wal::read_modification_time(&path)?;
     let modified_at_ms = modified_at.duration_since(UNIX_EPOCH)?.as_millis() as u64;
-    let reason = match stopped_at_ms {
+    let reason = match agreed.stopped_at_ms {
         None => "--block-hash lacks the @TIME of step 3".to_owned(),
         Some(time_ms) if time_ms > get_unix_time_ms() => {
             format!("the agreed time {time_ms} is ahead of this host's clock")

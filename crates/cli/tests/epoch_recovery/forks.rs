@@ -400,6 +400,18 @@ fn repeated_confirmation_is_refused_after_a_node_has_voted() {
 }
 
 #[test]
+fn repeated_confirmation_with_a_later_time_is_refused_after_a_node_has_voted() {
+    let (cluster, _) = create_lock_above_log(|cluster, hash| {
+        confirm_log(cluster, SURVIVOR, hash).assert_exit(0);
+    });
+    let later_hash = read_last_hash(&cluster, SURVIVOR);
+    assert_confirmation_is_refused(&cluster, &later_hash);
+    // A second recovery from the same block.
+    fs::remove_file(cluster.get_path(SURVIVOR).join("data/wal/confirmed-block")).unwrap();
+    confirm_log(&cluster, SURVIVOR, &later_hash).assert_exit(0);
+}
+
+#[test]
 fn log_that_only_a_follower_has_continues_after_a_majority_has_lost_its_disks() {
     const FOLLOWER: &str = "follower";
     let mut cluster = start_cluster(3);
