@@ -6,7 +6,7 @@
 
 **Cause.** The rebuild resumed as soon as the file could be opened, and took its prefix for all that was left.
 
-**Fix.** A copy counts as completely read only if the scanned bytes have the checksum in its name. Any other is [scanned again when it changes](bug-restored-file-ignored-after-rebuild.md). That covers a preallocated file, and one that ends at a record boundary.
+**Fix.** A copy counts as completely read only if the scanned bytes have the checksum in its name. Any other is [scanned again at the next start if it has changed](bug-restored-file-ignored-after-rebuild.md). That covers a preallocated file, and one that ends at a record boundary.
 
 **Test.** `a_copy_is_indexed_at_each_stage_of_its_restore` in `crates/storage/tests/storage/restored_segments.rs`.
 

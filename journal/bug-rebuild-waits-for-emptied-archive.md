@@ -1,13 +1,9 @@
 # A node that peers can repair does not start
 
-**Found by** a model that wrote none of the code, on real processes.
+**Open.** **Found by** a model that wrote none of the code, on real processes.
 
-**Symptom.** It had lost an index, and the only copy in one of two mounted archives. It waited until the dangling link was deleted. No release has this bug.
+**Symptom.** It has lost an index, and every copy in one mounted archive. It waits until a copy is restored or the dangling links are deleted.
 
-**Cause.** The rebuild took an archive with markers and no copies for one that is being restored.
+**Cause.** `check_segment_skippable` takes an archive with markers and no copies for one that is being restored. The wait stays, because a node that skips the archive [can fill its disk](bug-rebuild-refetch-fills-disk.md). That must be fixed first.
 
-**Fix.** That inference is deleted, since [a restored file is now indexed](bug-restored-file-ignored-after-rebuild.md). A rebuild still waits for an archive that is not mounted.
-
-**Test.** `peers_repair_a_node_that_lost_its_index_and_its_archived_copies` in `crates/cli/tests/storage.rs`, and `an_archive_that_has_only_markers_neither_stops_a_rebuild_nor_is_forgotten` in `crates/storage/tests/storage/archive.rs`.
-
-**Cost.** A node that rebuilds during a restore fetches records from peers that the restore would have supplied.
+**Test.** `an_archive_that_has_only_markers_neither_stops_a_rebuild_nor_is_forgotten` in `crates/storage/tests/storage/archive.rs` is expected to fail.

@@ -456,7 +456,7 @@ fn remove_batch_index_and_copies(cluster: &mut Cluster) -> Vec<(std::path::PathB
 }
 
 #[test]
-fn running_node_indexes_copies_that_are_restored_after_a_rebuild() {
+fn restarted_node_indexes_copies_that_are_restored_after_a_rebuild() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.send_payments(400);
@@ -468,19 +468,25 @@ fn running_node_indexes_copies_that_are_restored_after_a_rebuild() {
     for (path, contents) in copies {
         fs::write(path, contents).unwrap();
     }
-    harness::wait_until("the index is rebuilt again", || {
-        let output = cluster.processes[DAMAGED].read_output();
-        output.matches("rebuilt the index").count() > 1
-    });
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "its restart", |_| true);
+    let output = cluster.processes[DAMAGED].read_output();
+    assert!(
+        output.contains("rebuilding the index, which lacks batches"),
+        "{output}"
+    );
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
     cluster.assert_passes_audit(DAMAGED);
 }
 
 #[test]
-fn peers_repair_a_node_that_lost_its_index_and_its_archived_copies() {
+fn peers_repair_a_node_that_lost_its_index_and_its_archived_batches() {
     let mut cluster = start_loaded_cluster();
-    remove_batch_index_and_copies(&mut cluster);
+    let copies = remove_batch_index_and_copies(&mut cluster);
+    // A rebuild waits for an archive that has only markers.
+    fs::write(&copies[0].0, []).unwrap();
     cluster.start_node(DAMAGED);
     cluster.wait_for_report(DAMAGED, "its start", |_| true);
     cluster.send_payments(10);

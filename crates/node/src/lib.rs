@@ -2,7 +2,6 @@
 //!
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
-mod archive_restore;
 mod archive_wait;
 mod bulk;
 mod chain;

@@ -13,7 +13,6 @@ use vatrena_types::Signer;
 
 use crate::{
     Hooks,
-    archive_restore::start_restore_monitor,
     bulk::{self, BulkContext, BulkQueues, BulkWatches},
     chain::{self, ChainContext, ChainQueues},
     change_poller,
@@ -285,7 +284,6 @@ pub(crate) fn start_subsystems(
         .transpose()?;
     let scan_directory = directory.clone();
     let handover = identity.awaits_handover.then(|| restart.clone());
-    let restore_restart = restart.clone();
     let start_execution = move || {
         let settlements =
             vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
@@ -303,13 +301,6 @@ pub(crate) fn start_subsystems(
             status: scan_status,
             is_pass_requested: false.into(),
         })?;
-        start_restore_monitor(
-            &api_context.supervisor,
-            restore_restart,
-            api_context.genesis.clone(),
-            api_context.log.clone(),
-            settlements.clone(),
-        )?;
         drop(offer_listener);
         vatrena_api::start_threads(&api_context, settlements.clone(), hooks.api_filter)?;
         Ok(settlements)

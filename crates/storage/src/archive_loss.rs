@@ -4,9 +4,11 @@
 //! cannot detect a missing mount, so its files may be below the mount point.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, StorageError};
 use crate::record_log::RecordReader;
 use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 
@@ -22,6 +24,21 @@ pub(crate) fn is_target_lost(link_path: &Path, target: &Path) -> bool {
         .filter(|marker| marker.exists())
         .or_else(|| find_linked_sibling(link_path, target))
         .is_some_and(|sibling| matches!(target.try_exists(), Ok(false)) && sibling.exists())
+}
+
+/// Fails if `link_path` links to an archive that has no copy of this node, even if it has the markers, as
+/// during a restore. A node that skipped the whole archive would fetch it from peers, which can fill its disk.
+pub(crate) fn check_segment_skippable(link_path: &Path) -> Result<()> {
+    match link_path.read_link() {
+        Ok(target) if find_linked_sibling(link_path, &target).is_none() || target.exists() => {
+            Err(StorageError::ArchiveUnavailable {
+                path: link_path.to_owned(),
+                target,
+                cause: Arc::new(ErrorKind::NotFound.into()),
+            })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Returns a file beside `target` to which the node of `link_path` links. It lists the archive and not the

@@ -131,7 +131,7 @@ impl BatchStore {
     }
 
     /// Opens or creates the store. Segments are sealed once they reach `segment_bytes`. A rebuild of the
-    /// index fails with [`StorageError::ArchiveUnavailable`] while an archive is not mounted.
+    /// index fails with [`StorageError::ArchiveUnavailable`] while an archive is not mounted, or has only markers.
     pub fn open_with_segment_bytes(
         directory: &Path,
         lane_count: usize,
@@ -575,10 +575,6 @@ impl BatchReader {
     /// Returns the first damage that the opening of a read-only store met. It may be why a batch is not pending.
     pub fn get_first_damage(&self) -> Option<&StorageError> {
         self.shared.first_damage.as_ref()
-    }
-
-    pub(crate) fn get_directory(&self) -> &Path {
-        &self.shared.directory
     }
 
     pub(crate) fn get_gap(&self) -> LogGap {

@@ -49,10 +49,6 @@ impl BlockStore {
         HeightStore::open_unlocked(directory).map(Self::wrap_store)
     }
 
-    pub(crate) fn get_height_store(&self) -> &HeightStore {
-        &self.0.store
-    }
-
     /// Stores `block` if its height is empty or corrupt, or if it adds a certificate, and returns
     /// whether it did. The block is readable at once, and durable after the next [`Self::sync_blocks`].
     ///

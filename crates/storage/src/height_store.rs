@@ -94,7 +94,7 @@ impl HeightStore {
     /// Indexes the records that have appeared in archived segments since a rebuild read those.
     fn index_restored_records(&self) -> Result<()> {
         let mut segments = IncompleteSegments::read_file(&self.directory)?;
-        segments.scan_changed_segments(&|| false, |location, record| {
+        segments.scan_changed_segments(|location, record| {
             self.is_record_indexed(location, record) || self.replay_record(location, record).is_ok()
         });
         if segments.is_modified() {
@@ -104,7 +104,7 @@ impl HeightStore {
     }
 
     /// Returns whether the index has `record`, which is at `location`, or a later value of its height.
-    pub(crate) fn is_record_indexed(&self, location: Location, record: &[u8]) -> bool {
+    fn is_record_indexed(&self, location: Location, record: &[u8]) -> bool {
         (record.first_chunk().copied().map(u64::from_le_bytes)).is_some_and(|height| {
             self.contains_height(Height(height))
                 && (self.index.get_entry(0, height))

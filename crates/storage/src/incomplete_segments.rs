@@ -1,7 +1,7 @@
 //! The archived segments that an index rebuild could not read completely.
 //!
 //! A copy that is absent, short or damaged may be restored later. The rebuild therefore lists it in a file before
-//! the store writes a checkpoint, and the segment is scanned again whenever the copy's metadata has changed.
+//! the store writes a checkpoint, and the segment is scanned again at start-up if the copy's metadata has changed.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -16,7 +16,7 @@ use crate::error::Result;
 use crate::files::{read_checksummed, remove_durably, write_checksummed};
 use crate::record_log::{Location, Position, RecordReader};
 use crate::segment::{SegmentScan, scan_segment_with_timeout};
-use crate::{BatchReader, BlockStore, CHECKPOINT_FILE, HeightStore, SEGMENT_DIRECTORY};
+use crate::{CHECKPOINT_FILE, SEGMENT_DIRECTORY};
 
 const FILE_NAME: &str = "incomplete-segments";
 const FORMAT_VERSION: u32 = 1;
@@ -130,19 +130,14 @@ impl IncompleteSegments {
         self.write_file()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.summaries.is_empty()
-    }
-
     /// Scans the segments whose files have changed, and returns whether one has other records than before,
     /// including one that fails `is_indexed`. A segment that cannot be read keeps its summary.
     pub(crate) fn scan_changed_segments(
         &mut self,
-        is_stopping: &dyn Fn() -> bool,
         mut is_indexed: impl FnMut(Location, &[u8]) -> bool,
     ) -> bool {
         let mut has_restored_records = false;
-        for (&number, previous) in (self.summaries.iter_mut()).take_while(|_| !is_stopping()) {
+        for (&number, previous) in &mut self.summaries {
             let path = self.reader.files.get_path(number);
             let version = FileVersion::read_metadata(&path);
             if version.is_none() || version == previous.version {
@@ -184,56 +179,5 @@ impl IncompleteSegments {
             true => write_checksummed(&self.path, FORMAT_VERSION, &self.summaries),
             false => Ok(()),
         }
-    }
-}
-
-/// Detects restored records that the index of an open store lacks. The next start of the node indexes them.
-#[derive(Default)]
-pub struct RestoreMonitor {
-    /// By store directory, the versions of its incomplete segments at the previous check.
-    versions: BTreeMap<PathBuf, Vec<Option<FileVersion>>>,
-}
-
-impl RestoreMonitor {
-    /// Returns whether a store has such records. It skips a store whose files have changed since the previous
-    /// call, since their restore is in progress. It reads no further segment once `is_stopping` returns true.
-    pub fn has_restored_records(
-        &mut self,
-        batches: &BatchReader,
-        blocks: &BlockStore,
-        results: &HeightStore,
-        is_stopping: &dyn Fn() -> bool,
-    ) -> Result<bool> {
-        for store in [blocks.get_height_store(), results] {
-            if let Some(mut segments) = self.read_if_stable(store.get_directory(), is_stopping)? {
-                let is_indexed =
-                    |location, record: &[u8]| store.is_record_indexed(location, record);
-                if segments.scan_changed_segments(is_stopping, is_indexed) {
-                    return Ok(true);
-                }
-                if segments.is_modified() {
-                    // The entries may name repairs that a crash would lose.
-                    store.sync_records()?;
-                }
-                segments.write_file()?;
-            }
-        }
-        match self.read_if_stable(batches.get_directory(), is_stopping)? {
-            Some(segments) => batches.is_rebuild_required(segments, is_stopping),
-            None => Ok(false),
-        }
-    }
-
-    fn read_if_stable(
-        &mut self,
-        store_directory: &Path,
-        is_stopping: &dyn Fn() -> bool,
-    ) -> Result<Option<IncompleteSegments>> {
-        let segments = IncompleteSegments::read_file(store_directory)?;
-        let versions: Vec<_> = (segments.summaries.keys().take_while(|_| !is_stopping()))
-            .map(|&number| FileVersion::read_metadata(&segments.reader.files.get_path(number)))
-            .collect();
-        let previous = (self.versions).insert(store_directory.to_owned(), versions.clone());
-        Ok((previous == Some(versions)).then_some(segments))
     }
 }

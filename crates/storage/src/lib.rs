@@ -70,7 +70,6 @@ pub use files::{
 };
 pub use finalized_log::{FinalizedLog, LanePosition, LogError, RepairPriority};
 pub use height_store::HeightStore;
-pub use incomplete_segments::RestoreMonitor;
 pub use log_gap::{LogCursor, LogGap, count_missing_segments, has_segments};
 pub use node_directory::NodeDirectory;
 pub use open_syncs::find_oldest_sync;

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::archive_loss::check_segment_skippable;
 use crate::archive_timeout::call_with_timeout;
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
@@ -411,6 +412,7 @@ impl RecordReader {
             };
             let file = match self.files.open_file(number) {
                 Err(error) if error.is_corruption() => {
+                    check_segment_skippable(&path)?;
                     log_scan.damage.push(Damage::report_range(&path, 0..0));
                     if is_archived {
                         (log_scan.incomplete_segments).insert(number, ScanSummary::default());

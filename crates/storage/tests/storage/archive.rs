@@ -419,7 +419,8 @@ fn the_loss_of_the_only_archived_file_differs_from_an_unmounted_archive() {
 }
 
 /// Opens a store without its index while `absent_count` of two archived copies are absent, and restores them.
-fn assert_rebuild_reads_restored_copies(absent_count: usize) {
+/// Asserts that they are read then, and returns whether the rebuild waited for them.
+fn rebuild_and_restore_copies(absent_count: usize) -> bool {
     let root = tempfile::tempdir().unwrap();
     let [directory, archive] = ["blocks", "archive"].map(|name| root.path().join(name));
     let segments = create_sealed_segments(&directory);
@@ -433,22 +434,36 @@ fn assert_rebuild_reads_restored_copies(absent_count: usize) {
         fs::rename(target, target.with_extension("backup")).unwrap();
     }
     fs::remove_file(directory.join("checkpoint")).unwrap();
-    HeightStore::open(&directory).unwrap();
+    let error = HeightStore::open(&directory).err();
+    if let Some(error) = &error {
+        assert!(error.is_archive_unavailable(), "{error}");
+    }
     for target in &targets {
         fs::rename(target.with_extension("backup"), target).unwrap();
     }
     let heights = HeightStore::open(&directory).unwrap().get_heights();
     assert_eq!(heights, expected, "the index omits a restored segment");
+    error.is_some()
 }
 
 #[test]
+fn an_index_rebuild_waits_for_an_archive_that_has_only_markers() {
+    assert!(rebuild_and_restore_copies(2));
+}
+
+/// An open bug: see `journal/bug-rebuild-waits-for-emptied-archive.md`. Its fix replaces the previous test.
+#[test]
+#[should_panic(expected = "the rebuild waits for a mounted archive")]
 fn an_archive_that_has_only_markers_neither_stops_a_rebuild_nor_is_forgotten() {
-    assert_rebuild_reads_restored_copies(2);
+    assert!(
+        !rebuild_and_restore_copies(2),
+        "the rebuild waits for a mounted archive"
+    );
 }
 
 #[test]
 fn a_copy_that_is_restored_after_an_index_rebuild_is_read() {
-    assert_rebuild_reads_restored_copies(1);
+    assert!(!rebuild_and_restore_copies(1));
 }
 
 /// An open bug: see `journal/bug-first-archive-defeats-mount-check.md`.

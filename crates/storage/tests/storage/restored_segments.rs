@@ -3,10 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use vatrena_storage::{
-    BatchStore, BlockStore, HeightStore, NodeDirectory, RestoreMonitor, archive_segment,
-    list_sealed_segments,
-};
+use vatrena_storage::{HeightStore, archive_segment, list_sealed_segments};
 use vatrena_types::Height;
 
 const HEIGHT_COUNT: u64 = 100;
@@ -77,31 +74,19 @@ fn a_restored_copy_is_indexed_after_an_unmount_and_damage_to_the_list() {
 }
 
 #[test]
-fn only_unrepaired_records_need_a_restart_and_no_repair_is_replaced() {
+fn a_restored_copy_replaces_no_repair() {
     for last_repaired_height in [19, 20] {
         let root = tempfile::tempdir().unwrap();
-        let [batches, blocks, results] =
-            NodeDirectory(root.path().to_owned()).list_log_directories();
-        let (_writer, batches, _) = BatchStore::open(&batches, 1).unwrap();
-        let blocks = BlockStore::open(&blocks).unwrap();
-        let mut monitor = RestoreMonitor::default();
-        let mut check_twice = |store: &HeightStore| {
-            [(); 2].map(|()| {
-                (monitor.has_restored_records(&batches, &blocks, store, &|| false)).unwrap()
-            })
-        };
+        let results = root.path().join("results");
         let (path, contents) = create_archived_store(&results);
         fs::write(&path, &contents[..550]).unwrap();
         let store = HeightStore::open(&results).unwrap();
-        assert_eq!(check_twice(&store), [false, false]);
         (11..=last_repaired_height)
             .for_each(|height| store.put_record(Height(height), &[8]).unwrap());
         fs::write(&path, contents).unwrap();
-        assert_eq!(check_twice(&store), [false, last_repaired_height < 20]);
 
         drop(store);
         let store = HeightStore::open(&results).unwrap();
-        assert_eq!(check_twice(&store), [false, false]);
         assert_eq!(store.get_contiguous_height(), HEIGHT_COUNT);
         assert_eq!(*store.get_record(Height(19)).unwrap().unwrap(), [8]);
     }
