@@ -62,6 +62,33 @@ fn finality_takes_under_a_second_after_a_stall_at_whose_end_f_peers_hang_up() {
     assert_subsecond_finality(cluster.wait_for_new_block(milliseconds(70_000)));
 }
 
+/// Returns whether a block is finalized while one of three validators is interrupted every 30 s for 180 s.
+/// Another has been disconnected, without closing its connections, for `silence` at the first interruption.
+fn finalizes_between_interruptions(silence: Duration) -> bool {
+    let mut cluster = start_settled_cluster(3);
+    let [stalled, silent] = [1, 2].map(|offset| cluster.get_leader(offset));
+    cluster.active_lanes.clear();
+    cluster.kill_validators(&[silent]);
+    cluster.run_for(silence);
+    let block_counts = [(); 6].map(|()| {
+        cluster.apply_input(stalled, Input::InputInterrupted);
+        cluster.run_for(milliseconds(30_000));
+        cluster.get_validator(stalled).stored_blocks.len()
+    });
+    block_counts.last() > block_counts.first()
+}
+
+/// S4: each interruption restarts the timeout for a peer that was not yet absent at the first one.
+#[test]
+#[should_panic(expected = "no block was finalized between the interruptions")]
+fn repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer() {
+    assert!(finalizes_between_interruptions(milliseconds(100_000)));
+    assert!(
+        finalizes_between_interruptions(milliseconds(20_000)),
+        "no block was finalized between the interruptions"
+    );
+}
+
 /// With an odd n, only f peers can echo.
 #[test]
 #[should_panic(expected = "finality took")]
