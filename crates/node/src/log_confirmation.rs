@@ -169,7 +169,8 @@ impl LogEnd {
             bail!(
                 "this node knows a change after block {boundary}, but its log ends with block {height}, so \
                  it is behind; nothing was changed. Let it fetch the agreed block (\"A fork\" in \
-                 docs/monitoring.md). Only if the members abandon that change, pass --discard-changes"
+                 docs/monitoring.md, steps 5 to 7). Only if the members abandon that change, pass \
+                 --discard-changes, and apply step 5 to every node without the agreed block"
             );
         }
         let genesis_path = directory.get_genesis_path();

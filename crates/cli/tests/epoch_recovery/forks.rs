@@ -102,6 +102,29 @@ fn wait_for_whole_log(cluster: &Cluster, name: &str, height: u64) {
     });
 }
 
+/// Step 5 for a node of the survivor's chain.
+fn reset_lagging_node(cluster: &Cluster, name: &str) {
+    let arguments = format!("{} --discard-changes", read_last_hash(cluster, name));
+    confirm_log(cluster, name, &arguments).assert_exit(0);
+    fs::remove_dir_all(cluster.get_path(name).join("data/wal")).unwrap();
+    replace_known_changes(cluster, name);
+}
+
+/// Step 5 for any other node.
+fn reset_data_directory(cluster: &Cluster, name: &str) {
+    fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
+    replace_known_changes(cluster, name);
+}
+
+fn replace_known_changes(cluster: &Cluster, name: &str) {
+    let source = cluster.get_path(SURVIVOR).join("data/changes");
+    let destination = cluster.get_path(name).join("known-changes");
+    _ = fs::remove_file(&destination);
+    if source.exists() {
+        fs::copy(source, destination).unwrap();
+    }
+}
+
 /// Continues the survivor's chain, which is in `epoch`.
 fn recover_network(cluster: &mut Cluster, epoch: u64, expected_balance: &str) {
     let hash = read_last_hash(cluster, SURVIVOR);
@@ -109,8 +132,7 @@ fn recover_network(cluster: &mut Cluster, epoch: u64, expected_balance: &str) {
         .assert_contains("nothing was changed");
     let height = parse_height(&confirm_log(cluster, SURVIVOR, &hash).assert_exit(0));
     for name in RESTORED {
-        fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
-        _ = fs::remove_file(cluster.get_path(name).join("known-changes"));
+        reset_data_directory(cluster, name);
     }
     cluster.start_validators();
     for name in RESTORED {
@@ -244,7 +266,6 @@ fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() 
         (confirm_log(&cluster, name, &read_last_hash(&cluster, name)).assert_exit(1))
             .assert_contains("it is behind; nothing was changed");
         assert_eq!(fs::read(&path).unwrap(), changes);
-        fs::remove_dir_all(data.join("wal")).unwrap();
     }
 
     // The option deletes the change, here of a copy.
@@ -257,6 +278,14 @@ fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() 
     let output = confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
     let mut words = output.stdout.split([' ', ',']);
     let height: u64 = words.find_map(|word| word.parse().ok()).unwrap();
+    for name in RESTORED {
+        reset_lagging_node(&cluster, name);
+        // No peer runs, so only the node's own files can show that epoch 0 has ended.
+        cluster.start_node(name);
+        let report = cluster.wait_for_report(name, "its epoch", |_| true);
+        assert_eq!(report.epoch, 1);
+        cluster.stop_node(name, Signal::TERM);
+    }
     cluster.start_validators();
     for name in RESTORED {
         cluster.wait_for_report(name, "the whole log", |report| {
@@ -269,6 +298,97 @@ fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() 
     wait_for_voter(&cluster, RESTORED[0], 1);
     assert_eq!(read_balance(&cluster), balance);
     cluster.run_command(PAY).assert_exit(0);
+}
+
+/// Runs every validator until each has at least 3 more blocks, and returns the balance of bob.
+fn extend_stopped_chain(cluster: &mut Cluster) -> String {
+    cluster.start_validators();
+    cluster.run_command(PAY).assert_exit(0);
+    let balance = read_balance(cluster);
+    let reports = (cluster.list_validators().into_iter())
+        .map(|name| cluster.wait_for_report(&name, "its height", |_| true));
+    let height = reports.map(|report| report.finalized.height).max().unwrap();
+    for name in cluster.list_validators() {
+        cluster.wait_for_report(&name, "later blocks", |report| {
+            report.certified_height >= height + 3
+        });
+    }
+    stop_nodes(cluster);
+    balance
+}
+
+/// Continues the survivor's chain with `RESTORED[0]`. `RESTORED[1]` starts only after `abandoned_height`.
+fn recover_with_late_node(cluster: &mut Cluster, abandoned_height: Height, expected_balance: &str) {
+    let [wiped, late] = RESTORED;
+    let hash = read_last_hash(cluster, SURVIVOR);
+    let height = parse_height(&confirm_log(cluster, SURVIVOR, &hash).assert_exit(0));
+    assert!(height < abandoned_height.0);
+    reset_data_directory(cluster, wiped);
+    for name in ["client.toml.state", "client.toml.changes"] {
+        _ = fs::remove_file(cluster.get_path(name));
+    }
+    cluster.start_node(SURVIVOR);
+    cluster.start_node(wiped);
+    wait_for_whole_log(cluster, wiped, height);
+    cluster.stop_node(wiped, Signal::TERM);
+    confirm_log(cluster, wiped, &hash).assert_exit(0);
+    cluster.start_node(wiped);
+    wait_for_whole_log(cluster, wiped, abandoned_height.0 + 1);
+    assert_eq!(read_balance(cluster), expected_balance);
+
+    reset_lagging_node(cluster, late);
+    cluster.start_node(late);
+    wait_for_whole_log(cluster, late, abandoned_height.0 + 1);
+    cluster.run_command(PAY).assert_exit(0);
+    for (name, process) in &mut cluster.processes {
+        assert!(process.is_running(), "{name} has exited");
+    }
+    cluster.assert_passes_audit(SURVIVOR);
+}
+
+#[test]
+fn recovery_discards_a_block_above_a_gap_in_the_log_of_a_lagging_node() {
+    let mut cluster = start_cluster(3);
+    stop_nodes(&mut cluster);
+    let mut balance = String::new();
+    let backups = [RESTORED[1], SURVIVOR].map(|name| {
+        balance = extend_stopped_chain(&mut cluster);
+        let [data, backup] = ["data", "backup"].map(|path| cluster.get_path(name).join(path));
+        copy_directory(&data, &backup);
+        (backup, data)
+    });
+    extend_stopped_chain(&mut cluster);
+    for (backup, data) in backups {
+        copy_directory(&backup, &data);
+    }
+    // A catch-up stores the newest block first, so a node that is killed in it has such a gap.
+    let [source, lagging] =
+        RESTORED.map(|name| BlockStore::open(&cluster.get_path(name).join("data/blocks")).unwrap());
+    let height = source.get_heights().get_highest_height();
+    let block = source.get_block(height).unwrap().unwrap();
+    lagging.put_block(&block).unwrap();
+    drop((source, lagging));
+    recover_with_late_node(&mut cluster, height, &balance);
+}
+
+#[test]
+fn recovery_discards_a_change_above_the_agreed_block() {
+    let mut cluster = start_cluster(3);
+    stop_nodes(&mut cluster);
+    extend_stopped_chain(&mut cluster);
+    let [data, backup] = ["data", "backup"].map(|path| cluster.get_path(RESTORED[1]).join(path));
+    copy_directory(&data, &backup);
+    let balance = extend_stopped_chain(&mut cluster);
+    RESTORED.iter().for_each(|name| cluster.start_node(name));
+    cluster.run_command(PAY).assert_exit(0);
+    apply_change(&cluster, "--quota member-0=32");
+    for name in RESTORED {
+        wait_for_voter(&cluster, name, 1);
+    }
+    let report = cluster.wait_for_report(RESTORED[0], "its height", |_| true);
+    stop_nodes(&mut cluster);
+    copy_directory(&backup, &data);
+    recover_with_late_node(&mut cluster, report.finalized.height, &balance);
 }
 
 #[test]
@@ -284,7 +404,7 @@ fn half_of_an_even_committee_continues_from_the_agreed_block() {
     let height = parse_height(&confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0));
     let wiped = ["validator-0", "validator-1", "validator-3"];
     for name in wiped {
-        fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
+        reset_data_directory(&cluster, name);
     }
     cluster.start_validators();
     wait_for_whole_log(&cluster, wiped[0], height);
