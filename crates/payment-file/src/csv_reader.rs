@@ -17,6 +17,7 @@ use crate::csv_columns::{
 };
 use crate::csv_ids::{check_id_notation, check_sequence_digits};
 use crate::csv_title::Title;
+use crate::csv_words::is_currency_code;
 use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
 use crate::row::{Row, RowList, Transfer, normalize_text, parse_account, parse_currency};
@@ -600,11 +601,12 @@ fn split_number_prefix(text: &str) -> (&str, &str) {
     text.split_at(digit_index.unwrap_or(text.len()))
 }
 
-/// Returns whether the first digit of `text` follows a symbol outside a word, as in `EUR -1`, but not in `INV-1` or `#1`.
+/// Returns whether the first digit of `text` follows a currency code, or a symbol outside a word, as in `EUR -1`, but not in `INV-1` or `#1`.
 fn has_symbol_prefix(text: &str) -> bool {
     let (prefix, _) = split_number_prefix(text);
-    (prefix.split_whitespace().next_back())
-        .is_some_and(|token| token != "#" && !token.contains(char::is_alphabetic))
+    (prefix.split_whitespace().next_back()).is_some_and(|token| {
+        is_currency_code(token) || token != "#" && !token.contains(char::is_alphabetic)
+    })
 }
 
 /// Returns whether `number` is an amount with at most the three decimals that currencies have.

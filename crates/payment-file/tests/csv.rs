@@ -581,9 +581,7 @@ fn an_unquoted_amount_is_refused_with_any_sign_and_group_count() {
     }
 }
 
-/// Open bug: see `journal/bug-omitted-field-splits-amount.md`.
 #[test]
-#[should_panic(expected = "a part of the amount is read as a payment")]
 fn an_unquoted_amount_with_a_currency_code_is_refused_after_an_omitted_invoice() {
     let describe_row = |heading: &str| {
         describe_rows(&format!("from,to,{heading},amount\na,b,EUR 17,234.50")).remove(0)
@@ -594,6 +592,10 @@ fn an_unquoted_amount_with_a_currency_code_is_refused_after_an_omitted_invoice()
         !row.contains("a b 23450"),
         "a part of the amount is read as a payment: {row}"
     );
+    for fields in ["INV 17,234.50", "EUR-17,234.50", "EUR 17,\"234.50\""] {
+        let row = describe_rows(&format!("from,to,invoice,amount\na,b,{fields}")).remove(0);
+        assert!(row.contains("a b 23450"), "{row}");
+    }
 }
 
 fn parse_empty_column(heading: &str) -> PaymentFile {
