@@ -7,8 +7,10 @@
 **Cause.** Lookups return only the newest use of an id. Files of this version leave a marker within the transfer; single payments and version 0.4.0 leave none.
 
 **Fix.** Before a row claims a lapsed id, it reserves that id's marker for the earlier transfer, unless that one has a marker of its own.
-**Open:** `vatrena pay` and Python's `send_payment` do not, so they still hide such a payment. The same step would fix that where their credential can read the earlier receipt.
+`vatrena pay` and Python's `send_payment` do the same. Python now authorizes an undated lookup with an undated proof: with a dated one, the scope `submit` was denied its payer's lapsed receipts.
 
-**Tests.** `a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment`, and the expected failure `a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment`, in `crates/cli/tests/payment_cases`.
+**Open.** A credential with only the scope `submit` cannot read another payer's receipt, so it cannot derive that transfer's marker. This case has no test yet.
 
-**Cost.** With retention, one more read for each UETR and reference of a row that is sent, and more reads and at most one transaction for a lapsed one. The earlier transfer stays withheld for as long as the new marker lasts.
+**Tests.** `a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment` and `a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment` in `crates/cli/tests/payment_cases`, and `test_the_reuse_of_a_lapsed_id_with_the_scope_submit_does_not_hide_its_payment` in Python.
+
+**Cost.** With retention, one more read for each UETR and reference of a single payment or a row that is sent, and more reads and at most one transaction for a lapsed one. The earlier transfer stays withheld for as long as the new marker lasts.

@@ -127,3 +127,41 @@ def test_a_use_with_a_later_date_proves_no_rejection(binary: str, tmp_path: Path
         assert send_payment("2", today).outcome is Outcome.ID_USED
         with pytest.raises(OutcomeUnknownError):
             send_payment("2", today - timedelta(days=1))
+
+
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_the_reuse_of_a_lapsed_id_with_the_scope_submit_does_not_hide_its_payment(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, uses_command: bool
+) -> None:
+    def get_today() -> date:
+        return datetime.fromtimestamp(time.time(), UTC).date()
+
+    def run_command(arguments: str) -> None:
+        subprocess.run([binary, *arguments.split()], cwd=tmp_path, check=True)
+
+    def send_payment(amount: str) -> Settlement:
+        details, today = PaymentDetails(0, reference="REF-1"), get_today()
+        with Client(tmp_path / "genesis.toml", credential=tmp_path / "gateway.pem") as client:
+            return pay_bob(client, tmp_path, amount=amount, details=details, business_date=today)
+
+    with run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)):
+        run_command("credential issue gateway --scope submit --member member-0")
+        assert send_payment("1").is_settled
+    require_credentials(tmp_path)
+    offset_s, get_time = int(timedelta(days=4).total_seconds()), time.time
+    shift_child_clocks(monkeypatch, offset_s)
+    monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
+    for index in range(2):
+        run_command(f"member confirm-clock --dir=validator-{index}")
+    with run_devnet(binary, tmp_path, 2):
+        if uses_command:
+            config = tmp_path / "client.toml"
+            lines = [line for line in config.read_text().splitlines() if "credential" not in line]
+            config.write_text("\n".join(['credential = "gateway.pem"', *lines]))
+            options = f"--reference REF-1 --business-date {get_today()}"
+            run_command(f"pay --from alice --to bob --amount 2 {options}")
+        reuse = send_payment("2")
+        assert (reuse.is_settled, reuse.is_repeated) == (True, uses_command)
+        with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+            send_payment("1")
+        assert send_payment("3").outcome is Outcome.ID_USED

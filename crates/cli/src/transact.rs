@@ -273,14 +273,20 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
-    let precheck_payment = async || session.precheck_payment(instruction, key).await;
-    let precheck = match retry_read(deadline, precheck_payment).await {
+    let precheck_payment = async || {
+        tokio::try_join!(
+            Box::pin(session.precheck_payment(instruction, key)),
+            Box::pin(session.list_missing_markers(instruction, key))
+        )
+    };
+    let (precheck, markers) = match retry_read(deadline, precheck_payment).await {
         Ok(precheck) => precheck,
         Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
     };
     // The reference precedes the UETR, as in a file, or each of two versions could obtain one reservation.
     let reserve_ids = async {
         let deadline_ms = deadline.map(Deadline::get_unix_ms);
+        (session.reserve_missing_markers(instruction, &markers, key, deadline_ms)).await?;
         let is_withheld = match precheck {
             Precheck::ReserveReference => {
                 (session.reserve_payment_reference(instruction, key, deadline_ms)).await?

@@ -19,6 +19,8 @@ from .transaction import Operation, ReserveId, Transaction
 ADDED_ID_KIND = b"an id that was added to a settled payment"
 # The same for a row of a file that is not known to be the original. Readers do not follow it.
 UNCONFIRMED_ID_KIND = b"an id of a row that may repeat a settled payment"
+# The remittance of a transfer marker.
+PAID_KIND = b"an id of a transfer that may be paid"
 # The remittance of a transfer marker that does not withhold the original that it names.
 _PENDING_KIND = b"an id of a row that is withheld for an unsent one"
 # The remittance of the reservation of a reference within a payee and an amount.

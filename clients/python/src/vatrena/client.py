@@ -23,6 +23,7 @@ import grpc
 from ._added_ids import (
     ADDED_ID_KIND,
     HOLDER_KIND,
+    PAID_KIND,
     UNCONFIRMED_ID_KIND,
     IdState,
     create_attributes,
@@ -67,6 +68,7 @@ from ._retention import (
     is_future_date,
     is_receipt_final,
 )
+from ._reused_ids import find_missing_markers
 from ._uuid_aliases import (
     find_alias_version,
     find_uncommon_uuid,
@@ -449,7 +451,8 @@ class Client:
         if deadline is not None:
             settle = functools.partial(self._settle_or_cancel, key)
         transaction = sign_payment()
-        precheck = self._repeat_precheck(key, transaction, deadline)
+        precheck, markers = self._repeat_precheck(key, transaction, deadline)
+        self._reserve_markers(key, transaction, markers, deadline)
         is_withheld = precheck is _Precheck.WITHHOLD
         if precheck is _Precheck.RESERVE_REFERENCE:
             is_withheld = self._reserve_reference(key, transaction, deadline)
@@ -665,40 +668,78 @@ class Client:
         Return whether an equal transfer holds that reservation, and `submitted` must be withheld.
         """
         attributes = create_holder_attributes(submitted)
-        settle = self._settle_transaction if deadline is None else self.submit_until_final
-
-        def consume_id(reference: str) -> IdState:
-            sign_reservation = functools.partial(
-                self._sign_reservation, key, submitted, reference, HOLDER_KIND, attributes, deadline
-            )
-            reservation = sign_reservation()
-            try:
-                try:
-                    return IdState(settle(reservation).receipt, is_readable=True)
-                except _NoEffectError:
-                    if deadline or not self._has_log_passed(reservation.body.expires_at_ms):
-                        raise
-                    return IdState(settle(sign_reservation()).receipt, is_readable=True)
-            except IdUsedError:
-                return IdState(None, is_readable=False)
-            except ExpiredError:
-                # The log has passed `deadline`, so `submitted` cannot take effect either.
-                return IdState(None, is_readable=True)
-
+        consume_id = functools.partial(
+            self._consume_id, key, submitted, HOLDER_KIND, attributes, deadline
+        )
         try:
             holder_ids = find_successor_holder(submitted, consume_id)
             return bool(holder_ids) and not self._has_used_id(key, submitted)
         except (OutcomeUnknownError, UnavailableError) as error:
             raise NotSentError(f"the reference cannot be reserved: {error}") from error
 
+    def _consume_id(
+        self,
+        key: SigningKey,
+        submitted: Transaction,
+        kind: bytes,
+        attributes: tuple[Attribute, ...],
+        deadline: datetime | None,
+        reference: str,
+    ) -> IdState:
+        """Reserve `reference` from the payer of `submitted`, and return its state afterwards."""
+        settle = self._settle_transaction if deadline is None else self.submit_until_final
+        sign_reservation = functools.partial(
+            self._sign_reservation, key, submitted, reference, kind, attributes, deadline
+        )
+        reservation = sign_reservation()
+        try:
+            try:
+                return IdState(settle(reservation).receipt, is_readable=True)
+            except _NoEffectError:
+                if deadline or not self._has_log_passed(reservation.body.expires_at_ms):
+                    raise
+                return IdState(settle(sign_reservation()).receipt, is_readable=True)
+        except IdUsedError:
+            return IdState(None, is_readable=False)
+        except ExpiredError:
+            # The log has passed `deadline`, so `submitted` cannot take effect either.
+            return IdState(None, is_readable=True)
+
+    def _find_missing_markers(
+        self, key: SigningKey, submitted: Transaction
+    ) -> dict[str, Attribute]:
+        if self.genesis.id_retention_days is None:
+            return {}
+        find_state = functools.partial(self._find_id_state, key, submitted)
+        find_newest_state = functools.partial(find_state, is_dated=False)
+        return find_missing_markers(submitted, find_state, find_newest_state)
+
+    def _reserve_markers(
+        self,
+        key: SigningKey,
+        submitted: Transaction,
+        markers: dict[str, Attribute],
+        deadline: datetime | None,
+    ) -> None:
+        consume_id = functools.partial(self._consume_id, key, submitted, PAID_KIND)
+        try:
+            for marker, attribute in markers.items():
+                receipt, is_readable = consume_id((attribute,), deadline, marker)
+                # The cancellation that follows `deadline` also claims the lapsed id.
+                if receipt is None and is_readable:
+                    consume_id((attribute,), None, marker)
+        except (OutcomeUnknownError, UnavailableError) as error:
+            raise NotSentError(f"the marker of a lapsed id cannot be reserved: {error}") from error
+
     def _repeat_precheck(
         self, key: SigningKey, submitted: Transaction, deadline: datetime | None
-    ) -> _Precheck:
-        """Return `_precheck_payment`, whose reads are repeated until `deadline`."""
+    ) -> tuple[_Precheck, dict[str, Attribute]]:
+        """Return `_precheck_payment` and the missing markers. Reads repeat until `deadline`."""
         while True:
             retry_at_s = time.time() + self.timeout_s
             try:
-                return self._precheck_payment(key, submitted)
+                precheck = self._precheck_payment(key, submitted)
+                return precheck, self._find_missing_markers(key, submitted)
             except OutcomeUnknownError as error:
                 # The reads precede the submission, so this call has sent no payment.
                 if isinstance(error.__cause__, AccessDeniedError):
@@ -791,6 +832,9 @@ class Client:
         def find_receipt(payment_id: uuid.UUID | str) -> SettlementReceipt | None:
             # It proves the payer's key, and has expired, so it cannot take effect.
             proof = self._sign_reservation(key, submitted, payment_id, deadline=_PAST_DEADLINE)
+            if not is_dated:
+                # A dated proof authorizes only a receipt that covers its business date.
+                proof = Transaction.sign_body(proof.body, b"", key, proof.details, None)
             receipt = self._find_claim(proof.list_claims()[0], None, proof, is_dated=is_dated)
             return receipt and self._find_original(receipt)
 

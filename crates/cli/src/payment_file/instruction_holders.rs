@@ -302,7 +302,7 @@ impl Session {
 
     /// Submits `reservation`, and returns the state of its id afterwards. The id stays unused only if the log
     /// has passed `deadline_ms`, so that no payment with that deadline can take effect either.
-    async fn consume_id(
+    pub(super) async fn consume_id(
         &self,
         reservation: Instruction<'_>,
         key: &SigningKey,

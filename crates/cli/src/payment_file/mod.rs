@@ -17,6 +17,7 @@ mod refused_rows;
 mod rejections;
 mod repeated_rows;
 mod report;
+mod reused_ids;
 mod scopes;
 mod send;
 mod shared_receipts;

@@ -244,7 +244,6 @@ fn a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
 }
 
 #[test]
-#[should_panic(expected = "the status of a paid transfer is RJCT")]
 fn a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
     let status = resend_after_uetr_reuse(|network, uetr| {
         network.assert_current_payment(100, &format!("--uetr {uetr}"), 0);
