@@ -7,7 +7,9 @@
 **Cause.** The ledger had forgotten the first reservation of the chain that leads to the payment.
 
 **Fix.** A single payment also reads the marker of each of its ids within the payer, the payee and the amount, and is withheld while that is in force.
-Two gaps remain by reading, and have no test. A file that is killed between a payment and its markers leaves none until it is rerun. The marker is derived from Rust's `Debug` text of a reference, which Python does not reproduce for a character with the property Other_Grapheme_Extend, or one that only one of their Unicode versions assigns.
+
+**Open.** A file that is killed between a payment and its markers leaves none until it is rerun. Once the first reservation is forgotten, no claim that is derived from the `InstrId` leads to that payment.
+So a fix must write before the payment. The existing marker cannot be moved there, since it would withhold the correction of a rejected row, and cannot be replaced while it is in force. A new kind of claim was not attempted.
 
 **Tests.** `a_command_finds_a_paid_instruction_id_whose_first_reservation_is_forgotten` in `crates/cli/tests/payment_cases`. `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed` in `clients/python/tests/test_instruction_ids.py`.
 
