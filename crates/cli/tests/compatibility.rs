@@ -93,7 +93,7 @@ fn old_data_directories_pass_the_audit() {
         ("0.2.0", "11 transactions (10 settled)"),
         ("0.3.0", "12 transactions (10 settled)"),
         ("0.4.0", "(11 settled)"),
-        ("0.5.0", "(11 settled)"),
+        ("0.5.0", "(12 settled)"),
     ] {
         let directory = extract_network(version);
         for index in 0..VALIDATOR_COUNT {
