@@ -114,7 +114,6 @@ fn check_statuses(
         }
         statuses.retain(|_, status| status.readiness.is_some());
     }
-    check_known_endpoint(proposal)?;
     discard_unanswerable_probes(current, &mut statuses);
     check_next_quorum(proposal, &statuses)?;
     // Only a validator with the whole log signs the boundary (E4). The present bounds are not
@@ -127,6 +126,7 @@ fn check_statuses(
         None,
         &statuses,
     )?;
+    check_known_endpoint(proposal, &statuses)?;
     check_timing(proposal, &statuses)?;
     if !allows_unreadable_blocks && may_lose_log_copy(proposal) {
         check_log_retention(proposal, statuses)?;
@@ -134,18 +134,20 @@ fn check_statuses(
     Ok(())
 }
 
-/// Fails if the change replaces the transport key or the API address of every active member. Clients
-/// connect only to those, whereas the unchanged quorum may consist of resumed members.
-fn check_known_endpoint(proposal: &Proposal) -> Result<()> {
+/// Fails if the change replaces the transport key or the API address of every active member that answers.
+/// Clients connect only to those, whereas the unchanged quorum may consist of resumed members.
+fn check_known_endpoint(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     let keeps_endpoint = |(member, validator): (ValidatorIndex, &Validator)| {
         let next = &proposal.next.validators[member];
         next.get_transport_key() == validator.get_transport_key()
             && next.api_address == validator.api_address
+            && statuses.contains_key(&validator.name)
     };
     ensure!(
         proposal.current.iter_active_members().any(keeps_endpoint),
-        "the change replaces the transport key or the API address of every active member, so no \
-         client could learn it; keep both for one of them until a later change; nothing was sent"
+        "the change replaces the transport key or the API address of every active member that \
+         answers, so no client could learn it; keep both for one of them until a later change; \
+         nothing was sent"
     );
     Ok(())
 }

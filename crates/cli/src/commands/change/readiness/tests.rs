@@ -296,3 +296,22 @@ fn change_must_keep_an_endpoint_that_clients_know() {
         assert_refused(check_growth(action), "no client could learn it");
     }
 }
+
+#[test]
+fn kept_endpoint_counts_only_if_its_node_answers() {
+    let mut fixture = Fixture::new(7);
+    let create_status_actions =
+        |status| [3, 4, 5, 6].map(|member| fixture.create_status_action(member, status));
+    let suspensions = create_status_actions(MemberStatus::Suspended);
+    let current = propose_change(&fixture.network.genesis, 1, &suspensions).next;
+    let mut actions = create_status_actions(MemberStatus::Active).to_vec();
+    for &Validator { name: member, .. } in &current.validators[..2] {
+        let key = derive_key(&format!("{member}-transport")).get_public_key();
+        actions.push(ChangeAction::SetTransportKey { member, key });
+    }
+    let proposal = propose_change(&current, 2, &actions);
+    check_statuses(&proposal, fixture.statuses.clone(), false).unwrap();
+    fixture.statuses.remove(&current.validators[2].name);
+    let result = check_statuses(&proposal, fixture.statuses, false);
+    assert_refused(result, "no client could learn it");
+}
