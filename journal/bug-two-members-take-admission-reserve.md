@@ -6,7 +6,7 @@
 
 **Cause.** The fair share was computed from the bytes in flight. With two or more active members it is at least their mean, so one was always admitted, up to the fill at which every member is refused.
 
-**Fix.** Above 1.125 windows, a member must also be within an equal share of the window. In five complete runs, 0 to 8 of 20 were then refused, and 3 with a single overloading member.
+**Fix.** Above 1.125 windows, a member must also be within an equal share of the window. In five complete runs, 0 to 8 of 20 were then refused, and 3 with a single overloading member. In an independent run, 9 of 20 were refused.
 
 **Test.** `overloading_members_leave_a_reserve_for_an_idle_member` in `crates/api/src/admission.rs`.
 

@@ -429,6 +429,28 @@ mod tests {
         assert_reserve_after_bursts(1_000);
     }
 
+    /// Open: journal/bug-idle-credential-refused.md.
+    #[test]
+    #[should_panic(expected = "the idle credential is refused")]
+    fn overloading_members_leave_a_reserve_for_their_idle_credentials() {
+        let (admission, network) = (Admission::new(true), TestNetwork::new(2));
+        let transaction = network.sign_payment("alice", 1, "bob", 1);
+        let principals = Principals::new(network.genesis.clone().into());
+        let [idle_session, heavy_sessions @ ..] = ["member-0", "member-0", "member-1"]
+            .map(|member| create_session(&admission, &network, &principals, member));
+        let admit_on = |session| admission.admit_transaction(session, 0, &transaction, 0.0);
+        *admission.limits.write() = Limits {
+            refusal: None,
+            windows: AdmissionLimits {
+                max_uncommitted_bytes: 100_000,
+                max_unsettled_bytes: 300_000,
+            },
+        };
+        let _tickets = Vec::from_iter(heavy_sessions.iter().cycle().take(2_000).flat_map(admit_on));
+        let refusal = admit_on(&idle_session).err();
+        assert_eq!(refusal, None, "the idle credential is refused");
+    }
+
     /// Overloads the window with members that submit `burst_length` transactions in turn.
     fn assert_reserve_after_bursts(burst_length: usize) {
         const WINDOW_BYTES: usize = 100_000;
