@@ -146,6 +146,11 @@ pub(crate) struct ConnectionBuffers {
 }
 
 impl ConnectionBuffers {
+    /// Returns the limit on the charges of all connections.
+    pub fn get_limit_bytes(&self) -> usize {
+        self.budget.limit_bytes
+    }
+
     /// Returns when the connection must be closed.
     pub async fn wait_for_eviction(&self) {
         self.evicted.notified().await;

@@ -24,7 +24,7 @@ use vatrena_types::{Batch, FinalizedBlock, Height, Outcome, encode};
 use crate::{
     ApiState,
     access::Principal,
-    buffers::Charge,
+    buffers::{Charge, ConnectionBuffers},
     connection::Connection,
     fair_pool::{FairPool, Lease},
     reads::to_unavailable,
@@ -45,6 +45,8 @@ const LARGE_CHUNK_BYTES: usize = 2 << 20;
 /// What reading a block counts toward the size of a chunk.
 const BLOCK_OVERHEAD_BYTES: usize = 1 << 10;
 const MAX_LARGE_CHUNKS: usize = 32;
+/// A chunk also ends when its proofs reach `api_buffer_mib` divided by this, so that a sole reader is not evicted.
+const PROOF_LIMIT_DIVISOR: usize = 4;
 const MISSING_ITEM_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct LogPermits {
@@ -77,6 +79,8 @@ struct Cursor {
     next_content_height: Height,
     /// The number of batches of `next_content_height` that were sent.
     sent_batch_count: usize,
+    /// The index in the next batch at which its settlements resume.
+    next_transaction_index: usize,
     /// Whether the certificate that precedes the settlements of that height was sent.
     is_certificate_sent: bool,
 }
@@ -106,8 +110,14 @@ impl Cursor {
     }
 
     /// Reads items until the chunk is full or the node lacks the next one.
-    fn read_chunk(&mut self, api: &ApiState, principal: &Principal) -> Result<Chunk, Status> {
+    fn read_chunk(
+        &mut self,
+        api: &ApiState,
+        principal: &Principal,
+        buffers: &Arc<ConnectionBuffers>,
+    ) -> Result<Chunk, Status> {
         let mut chunk = Chunk {
+            max_proof_bytes: buffers.get_limit_bytes() / PROOF_LIMIT_DIVISOR,
             large_permit: api
                 .log_permits
                 .large_chunks
@@ -155,6 +165,8 @@ impl Cursor {
                 break;
             }
         }
+        // A stream that has stalled during this read is not polled, and so could not charge the result.
+        chunk.proof_charge = Some(Charge::new(buffers, chunk.proof_bytes));
         Ok(chunk)
     }
 
@@ -202,9 +214,10 @@ impl Cursor {
             let stripe_index = self.request.get_batch_stripe(height, self.sent_batch_count);
             let result = match filtered_results {
                 _ if stripe_index != self.request.stripe_index => Ok(Ok(())),
-                Some(results) => log
-                    .read_batch(lane, lane_height)
-                    .map(|batch| add_settlements(api, principal, results, &batch, chunk)),
+                Some(results) => log.read_batch(lane, lane_height).map(|batch| {
+                    let next_index = &mut self.next_transaction_index;
+                    add_settlements(api, principal, results, &batch, next_index, chunk)
+                }),
                 None => log.read_batch_bytes(lane, lane_height).map(|bytes| {
                     chunk.add_item(Item::Batch(bytes));
                     Ok(())
@@ -213,6 +226,9 @@ impl Cursor {
             match result {
                 Err(LogError::Unavailable { .. }) => return Ok(false),
                 result => result.map_err(to_unavailable)??,
+            }
+            if self.next_transaction_index > 0 {
+                return Ok(false);
             }
             self.sent_batch_count += 1;
         }
@@ -235,26 +251,36 @@ fn encode_outcomes(results: &SettledBlock, outcomes: Bytes) -> Item {
     })
 }
 
-/// Adds the settlements of `batch` that the principal may read.
+/// Adds the settlements of `batch` that the principal may read, starting at `next_index`. Sets
+/// `next_index` to the first one that did not fit, or to 0 if the batch is complete. `chunk` must not be full.
 fn add_settlements(
     api: &ApiState,
     principal: &Principal,
     results: &SettledBlock,
     batch: &Batch,
+    next_index: &mut usize,
     chunk: &mut Chunk,
 ) -> Result<(), Status> {
     let describe_mismatch =
         || Status::unavailable(format!("block {} is being repaired", results.get_height()));
     let prover = results.create_prover(batch).ok_or_else(describe_mismatch)?;
     let transactions = batch.get_transactions();
+    let first_index = std::mem::take(next_index);
     let indexes: Vec<_> = api.settlements.read_ledger(|ledger| {
         let is_visible = |&index: &usize| {
             let is_settled = prover.get_outcomes()[index] == Outcome::Settled;
             principal.can_read_transaction(ledger, &transactions[index], is_settled)
         };
-        (0..transactions.len()).filter(is_visible).collect()
+        (first_index..transactions.len())
+            .filter(is_visible)
+            .collect()
     });
     for index in indexes {
+        // Resuming reads the batch again, so `size_bytes` does not split one.
+        if chunk.proof_bytes >= chunk.max_proof_bytes {
+            *next_index = index;
+            break;
+        }
         if let Some(proof) = prover.prove_outcome(index) {
             let proof = encode(&proof);
             chunk.proof_bytes += proof.capacity() + size_of::<Item>();
@@ -276,17 +302,19 @@ struct Chunk {
     size_bytes: usize,
     /// The memory of the settlement proofs. Those of one batch take several times its size.
     proof_bytes: usize,
+    max_proof_bytes: usize,
+    proof_charge: Option<Charge>,
     large_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Chunk {
     fn is_full(&self) -> bool {
-        self.size_bytes
-            >= if self.large_permit.is_some() {
-                LARGE_CHUNK_BYTES
-            } else {
-                SMALL_CHUNK_BYTES
-            }
+        let max_size_bytes = if self.large_permit.is_some() {
+            LARGE_CHUNK_BYTES
+        } else {
+            SMALL_CHUNK_BYTES
+        };
+        self.size_bytes >= max_size_bytes || self.proof_bytes >= self.max_proof_bytes
     }
 
     fn add_item(&mut self, item: Item) {
@@ -300,8 +328,6 @@ struct LogStream {
     connection: Arc<Connection>,
     cursor: Cursor,
     chunk: Chunk,
-    /// The `proof_bytes` of `chunk`.
-    proof_charge: Charge,
     lease: Arc<Lease>,
     /// Dropping it ends the task that watches for an eviction.
     _end_signal: oneshot::Sender<()>,
@@ -320,7 +346,6 @@ impl LogStream {
     async fn read_response(&mut self) -> Result<ReadLogResponse, Status> {
         while self.chunk.items.is_empty() {
             self.chunk = Chunk::default();
-            self.proof_charge.set_bytes(0);
             self.check_stream()?;
             let (mut cursor, principal) = (self.cursor, &self.connection.principal);
             tokio::select! {
@@ -328,14 +353,14 @@ impl LogStream {
                 result = cursor.wait_for_data(&self.api) => result?,
                 () = sleep(FRESHNESS_CHECK_INTERVAL) => continue,
             }
+            let buffers = self.connection.buffers.clone();
             let read_chunk = move |api: &ApiState, principal: &Principal| {
-                let chunk = cursor.read_chunk(api, principal)?;
+                let chunk = cursor.read_chunk(api, principal, &buffers)?;
                 let sent_bytes = chunk.items.iter().map(Item::encoded_len).sum();
                 api.read_pool.charge_response(sent_bytes);
                 Ok((chunk, cursor))
             };
             let (chunk, cursor) = self.api.read_pool.run_read(principal, read_chunk).await?;
-            self.proof_charge.set_bytes(chunk.proof_bytes);
             self.chunk = chunk;
             if std::mem::replace(&mut self.cursor, cursor) == cursor {
                 // The node is fetching or repairing the item.
@@ -422,13 +447,13 @@ pub(crate) fn open_stream(
         certified_height: Height(0),
         next_content_height: first_height,
         sent_batch_count: 0,
+        next_transaction_index: 0,
         is_certificate_sent: false,
     };
     let stream = LogStream {
         api,
         cursor,
         chunk: Chunk::default(),
-        proof_charge: Charge::new(&connection.buffers, 0),
         connection,
         lease,
         _end_signal: end_sender,

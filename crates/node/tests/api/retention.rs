@@ -1,21 +1,29 @@
 //! What HTTP/2 retains for a client counts toward `api_buffer_mib`.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use futures_util::future::join_all;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_rustls::{
+    TlsConnector,
+    client::TlsStream,
+    rustls::{
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        sign::{CertifiedKey, SingleCertAndKey},
+    },
+};
 use tonic::Code;
 use vatrena_client::{
-    LogContent,
+    Credential, LogContent, Scope,
     proto::{GetSettlementRequest, ReadLogRequest, read_log_response::Item},
     transport::HTTP2_PROTOCOL,
 };
 use vatrena_network::tls;
 use vatrena_node::config::NodeConfig;
+use vatrena_types::testing::{derive_key, sign_without_nonce};
 
 use crate::cluster::{Cluster, VALIDATOR_COUNT, wait_for_value};
 
@@ -68,14 +76,34 @@ async fn start_cluster(anonymous_access: bool) -> Cluster {
     cluster
 }
 
-/// An HTTP/2 connection without a credential.
+/// An HTTP/2 connection without a credential, or with a `read-own` credential of a member.
 struct RawConnection(TlsStream<TcpStream>);
 
 impl RawConnection {
     async fn connect(cluster: &Cluster, stream_window_bytes: u32) -> Self {
+        Self::connect_as_member(cluster, stream_window_bytes, None).await
+    }
+
+    async fn connect_as_member(
+        cluster: &Cluster,
+        stream_window_bytes: u32,
+        member: Option<&str>,
+    ) -> Self {
         let validator = &cluster.network.genesis.validators[VALIDATOR_COUNT - 1];
         let mut config = tls::build_client_config(&validator.key);
         config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+        if let Some(member) = member {
+            let grant = cluster
+                .issue_credential(member, &[Scope::ReadOwn])
+                .get_grant()
+                .clone();
+            let pem = Credential::issue_pem(grant, &[derive_key(member)]).into_bytes();
+            let key = PrivateKeyDer::from_pem_slice(&pem).unwrap();
+            let key = config.crypto_provider().key_provider.load_private_key(key);
+            let certificate = CertificateDer::from_pem_slice(&pem).unwrap();
+            let certified_key = CertifiedKey::new(vec![certificate], key.unwrap());
+            config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(certified_key));
+        }
         let stream = TcpStream::connect(&validator.api_address).await.unwrap();
         stream.set_nodelay(true).unwrap();
         let connector = TlsConnector::from(Arc::new(config));
@@ -161,23 +189,49 @@ async fn indexed_pseudo_headers_are_charged_with_and_without_access() {
     }
 }
 
+async fn settle_payments(cluster: &Cluster, payee: &str, payment_count: u64) {
+    for sequences in Vec::from_iter(1..=payment_count).chunks(250) {
+        join_all(sequences.iter().map(|&sequence| {
+            cluster.settle_transaction(cluster.network.sign_payment("alice", sequence, payee, 1))
+        }))
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sole_reader_receives_each_settlement_once_with_the_smallest_buffer_limit() {
+    const PAYMENT_COUNT: u64 = 20_000;
+    let cluster = Cluster::start_with_config(NodeConfig {
+        api_buffer_mib: 1,
+        anonymous_access: true,
+        ..NodeConfig::default()
+    })
+    .await;
+    settle_payments(&cluster, "bob", PAYMENT_COUNT).await;
+    let mut rpc_client = cluster.connect_directly(VALIDATOR_COUNT as u16 - 1).await;
+    let request = ReadLogRequest {
+        content: LogContent::Settlements.into(),
+        ..ReadLogRequest::default()
+    };
+    let mut reader = rpc_client.read_log(request).await.unwrap().into_inner();
+    let mut transactions = HashSet::new();
+    while transactions.len() < PAYMENT_COUNT as usize {
+        if let Some(Item::Settlement(settlement)) = reader.message().await.unwrap().unwrap().item {
+            assert!(transactions.insert(settlement.transaction.to_vec()));
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn unread_settlement_proofs_are_charged() {
     const PAYMENT_COUNT: u64 = 2_000;
-    // Together they hold about 32 MiB of proofs.
-    const STREAM_COUNT: u32 = 16;
     let cluster = Cluster::start_with_config(NodeConfig {
         api_buffer_mib: 8,
         anonymous_access: true,
         ..NodeConfig::default()
     })
     .await;
-    for sequences in Vec::from_iter(1..=PAYMENT_COUNT).chunks(250) {
-        join_all(sequences.iter().map(|&sequence| {
-            cluster.settle_transaction(cluster.network.sign_payment("alice", sequence, "bob", 1))
-        }))
-        .await;
-    }
+    settle_payments(&cluster, "bob", PAYMENT_COUNT).await;
     let mut rpc_client = cluster.connect_directly(VALIDATOR_COUNT as u16 - 1).await;
     let request = ReadLogRequest {
         content: LogContent::Settlements.into(),
@@ -185,15 +239,48 @@ async fn unread_settlement_proofs_are_charged() {
     };
     let mut slow_reader = rpc_client.read_log(request).await.unwrap().into_inner();
 
+    assert_stalled_streams_are_evicted(&cluster, None).await;
+
+    let mut settlement_count = 0;
+    while settlement_count < PAYMENT_COUNT {
+        let item = slow_reader.message().await.unwrap().unwrap().item;
+        settlement_count += u64::from(matches!(item, Some(Item::Settlement(_))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proofs_are_charged_if_the_stream_stalls_during_their_read() {
+    let cluster = Cluster::start_with_config(NodeConfig {
+        api_buffer_mib: 8,
+        ..NodeConfig::default()
+    })
+    .await;
+    cluster.open_account("member-1", 1, "carol").await;
+    // These fill the first chunk without adding items, so the second read starts before the stream stalls.
+    join_all((10_000..10_036).map(|sequence| {
+        let payment = cluster.network.sign_payment("alice", sequence, "bob", 1);
+        let (body, key) = (*payment.get_body(), derive_key("alice"));
+        cluster.settle_transaction(sign_without_nonce(body, None, &vec![0; 60_000], &key))
+    }))
+    .await;
+    settle_payments(&cluster, "carol", 2_000).await;
+    cluster.wait_for_validator(VALIDATOR_COUNT as u16 - 1).await;
+    assert_stalled_streams_are_evicted(&cluster, Some("member-1")).await;
+}
+
+/// Opens streams of settlements with a window of 0, and waits until the node closes their connection.
+async fn assert_stalled_streams_are_evicted(cluster: &Cluster, member: Option<&str>) {
+    // Together they hold about 32 MiB of proofs.
+    const STREAM_COUNT: u32 = 16;
     let headers = encode_call_headers(b"/vatrena.v1.Ledger/ReadLog");
-    // The gRPC encoding of `request`.
+    // The gRPC encoding of a `ReadLogRequest`.
     let message = [0, 0, 0, 0, 2, 0x10, LogContent::Settlements as u8];
     let mut frames = Vec::new();
     for stream_id in (0..STREAM_COUNT).map(|index| 2 * index + 1) {
         frames.extend(encode_frame(HEADERS, END_HEADERS, stream_id, &headers));
         frames.extend(encode_frame(DATA, END_STREAM, stream_id, &message));
     }
-    let mut stalled_connection = RawConnection::connect(&cluster, 0).await;
+    let mut stalled_connection = RawConnection::connect_as_member(cluster, 0, member).await;
     wait_for_value("the stalled connection is closed", async || {
         let unsent_frames = std::mem::take(&mut frames);
         stalled_connection
@@ -202,12 +289,6 @@ async fn unread_settlement_proofs_are_charged() {
             .err()
     })
     .await;
-
-    let mut settlement_count = 0;
-    while settlement_count < PAYMENT_COUNT {
-        let item = slow_reader.message().await.unwrap().unwrap().item;
-        settlement_count += u64::from(matches!(item, Some(Item::Settlement(_))));
-    }
 }
 
 #[tokio::test]
