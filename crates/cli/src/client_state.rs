@@ -3,11 +3,11 @@
 //! Losing it lets one read be older than an earlier one, and starts new runs of sequences.
 
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,6 @@ const TOKEN_DIRECTORY: &str = "/dev/shm";
 const MAX_TOKEN_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A sequence is taken to belong to a run if it is at most this far below the run's next one.
 const MAX_SEQUENCES_IN_FLIGHT: u64 = 1 << 20;
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
@@ -55,19 +54,19 @@ pub struct StateFile {
 /// Locks the files beside a `client.toml`, one of which is at `path`, until the result is dropped.
 /// Fails after `timeout`, since the holder may be stopped.
 pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
-    let (lock_path, start) = (path.with_extension("lock"), Instant::now());
+    let lock_path = path.with_extension("lock");
     let acquire_lock = || -> Result<File> {
         let file = File::create(&lock_path)?;
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(file),
-                Err(TryLockError::Error(error)) => return Err(error.into()),
-                Err(TryLockError::WouldBlock) if start.elapsed() >= timeout => bail!(
-                    "other commands have held it for {timeout:?}; resume or end any that is stopped"
-                ),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
-            }
+        if file.try_lock().is_ok() {
+            return Ok(file);
         }
+        // Only a blocking call is queued. After the timeout, the thread drops the lock as soon as it gets it.
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::Builder::new().spawn(move || _ = sender.send(file.lock().map(|()| file)))?;
+        let Ok(result) = receiver.recv_timeout(timeout) else {
+            bail!("other commands have held it for {timeout:?}; resume or end any that is stopped");
+        };
+        Ok(result?)
     };
     acquire_lock().with_context(|| format!("cannot lock {}", lock_path.display()))
 }
@@ -208,6 +207,7 @@ fn read_state_text(path: &Path) -> std::io::Result<String> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::os::unix::fs::MetadataExt;
 
     use vatrena_types::testing::parse_account;
 
@@ -231,6 +231,26 @@ mod tests {
         });
         remove_stale_tokens(directory.path(), now);
         assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    }
+
+    /// Commands that poll for the lock have no order, so some starve.
+    #[test]
+    fn a_waiting_command_is_in_the_queue_of_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("client.toml.state");
+        let lock = lock_client_files(&path, Duration::ZERO).unwrap();
+        let inode_field = format!(":{} ", lock.metadata().unwrap().ino());
+        let waiter = std::thread::spawn(move || lock_client_files(&path, Duration::from_secs(60)));
+        let is_queued = || {
+            (std::fs::read_to_string("/proc/locks").unwrap().lines())
+                .any(|line| line.contains("-> FLOCK") && line.contains(&inode_field))
+        };
+        while !is_queued() {
+            assert!(!waiter.is_finished(), "the waiter was never queued");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        drop(lock);
+        waiter.join().unwrap().unwrap();
     }
 
     #[test]
