@@ -128,6 +128,11 @@ impl BlockStore {
         })
     }
 
+    /// See [`HeightStore::is_corrupt`].
+    pub fn is_corrupt(&self, height: Height) -> bool {
+        self.0.store.is_corrupt(height)
+    }
+
     /// See [`HeightStore::is_lost`].
     pub fn is_lost(&self, height: Height) -> bool {
         self.0.store.is_lost(height)

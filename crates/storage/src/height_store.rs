@@ -218,6 +218,15 @@ impl HeightStore {
         }
     }
 
+    /// Returns whether the value at `height` is corrupt. Unlike [`Self::get_record`], it does not list
+    /// `height` for fetching.
+    pub fn is_corrupt(&self, height: Height) -> bool {
+        self.contains_height(height)
+            && (self.index.get_entry(0, height.0))
+                .and_then(|location| self.reader.read_record(location))
+                .is_err_and(|error| error.is_corruption())
+    }
+
     /// Returns whether the value at `height` was stored, and its segment or its index entry is lost. It
     /// reads no segment.
     pub fn is_lost(&self, height: Height) -> bool {

@@ -137,3 +137,134 @@ fn header_that_a_read_found_damaged_is_reported_until_its_repair() {
     node.read_log_without_scan();
     node.assert_reports_damage_until_repair();
 }
+
+const HEADER_TAG: u8 = 0;
+const RESULTS_TAG: u8 = 1;
+
+/// Writes `scan/unrepaired` with `records`, each a variant tag and a height.
+fn write_saved_damage(cluster: &Cluster, records: impl IntoIterator<Item = (u8, u64)>) {
+    let entries = Vec::from_iter(records.into_iter().map(|record| (record, None::<u64>)));
+    let path = cluster.get_path("validator-0/data/scan/unrepaired");
+    write_checksummed(&path, 1, &entries).unwrap();
+}
+
+#[test]
+fn saved_damage_is_not_requested_without_spare_disk_space() {
+    let mut node = DamagedNode::new(DataKind::Header, HEADER_SEGMENT, 50);
+    node.set_scan_position(u64::MAX);
+    let cluster = &mut node.cluster;
+    // The intact result record is checked after the damaged header.
+    write_saved_damage(cluster, [(HEADER_TAG, 1), (RESULTS_TAG, 1)]);
+    cluster.edit_config(NODE, |config| config.min_free_disk_mib = Some(1 << 30));
+    cluster.start_node(NODE);
+    let report = cluster.wait_for_report(NODE, "the first recheck", |report| {
+        let counts = report.scan.damage[&DataKind::Results];
+        counts.found_count > 0 && counts.unrepaired_count == 0
+    });
+    assert_eq!(report.scan.damage[&DataKind::Header].unrepaired_count, 1);
+    // The store logs this when it lists a height for fetching.
+    let output = cluster.stop_node(NODE, Signal::TERM);
+    assert!(!output.contains("a stored value is corrupt"), "{output}");
+}
+
+#[test]
+fn restored_headers_are_cleared_before_their_batches_are_verified() {
+    let mut node = DamagedNode::new(DataKind::Batch, BATCH_SEGMENT, 20_000);
+    node.set_scan_position(u64::MAX);
+    let cluster = &mut node.cluster;
+    write_saved_damage(cluster, (1..=4_096).map(|height| (HEADER_TAG, height)));
+    cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
+    cluster.start_node(NODE);
+    let report = cluster.wait_for_report(NODE, "the damaged batch", |report| {
+        report.scan.damage[&DataKind::Batch].unrepaired_count > 0
+    });
+    let counts = report.scan.damage[&DataKind::Header];
+    assert!(counts.found_count > 0);
+    assert_eq!(counts.unrepaired_count, 0);
+}
+
+/// Damages a batch of the stopped `NODE`, and starts it until it reports the damage.
+fn start_with_damaged_batch(cluster: &mut Cluster) {
+    overwrite_range(&cluster.get_path(BATCH_SEGMENT), 300_000, DAMAGE_BYTES);
+    start_with_full_pass(cluster);
+    cluster.wait_for_report(NODE, "the damaged batch", |report| {
+        report.scan.damage[&DataKind::Batch].unrepaired_count > 0
+    });
+}
+
+/// See `journal/bug-known-damage-in-unmounted-archive-not-fetched.md`.
+#[test]
+#[should_panic(expected = "the archived batch is not fetched")]
+fn known_damage_is_fetched_while_its_archive_is_unmounted() {
+    use std::time::{Duration, Instant};
+
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.edit_config(NODE, |config| config.scan_interval_s = 1);
+    cluster.start_validators();
+    while cluster
+        .list_files("validator-0/data/batches/segments")
+        .len()
+        < 3
+    {
+        cluster.send_payments(200);
+    }
+    cluster.cover_payments(NODE);
+    cluster.archive_segments(NODE, "mount/archive");
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+    }
+    start_with_damaged_batch(&mut cluster);
+    cluster.stop_node(NODE, Signal::TERM);
+    fs::rename(cluster.get_path("mount"), cluster.get_path("unmounted")).unwrap();
+    fs::create_dir(cluster.get_path("mount")).unwrap();
+    for name in cluster.list_validators() {
+        cluster.start_node(&name);
+    }
+    cluster.send_payments(1);
+    let deadline = Instant::now() + Duration::from_secs(10);
+    cluster.wait_for_report(NODE, "the repair", |report| {
+        assert!(
+            Instant::now() < deadline,
+            "the archived batch is not fetched within 10 s"
+        );
+        report.scan.damage[&DataKind::Batch].unrepaired_count == 0
+    });
+}
+
+/// See `journal/bug-crash-after-repair-forgets-damage.md`.
+#[test]
+#[should_panic(expected = "the crash undid the repair")]
+fn repair_is_durable_when_its_record_leaves_the_saved_damage() {
+    const EMPTY_FILE_BYTES: u64 = 12;
+
+    // A checkpoint may precede the SIGKILL, so one attempt is not enough.
+    for _ in 0..20 {
+        let mut cluster = Cluster::create_stopped(3);
+        cluster.start_validators();
+        cluster.send_payments(200);
+        cluster.cover_payments(NODE);
+        for name in cluster.list_validators() {
+            cluster.stop_node(&name, Signal::TERM);
+        }
+        start_with_damaged_batch(&mut cluster);
+        let path = cluster.get_path("validator-0/data/scan/unrepaired");
+        let has_saved_damage =
+            || fs::metadata(&path).is_ok_and(|file| file.len() > EMPTY_FILE_BYTES);
+        harness::wait_until("the damage is saved", has_saved_damage);
+        cluster.start_node("validator-1");
+        cluster.start_node("validator-2");
+        harness::wait_until("the repair is saved", || !has_saved_damage());
+        for name in cluster.list_validators() {
+            cluster.stop_node(&name, Signal::KILL);
+        }
+        start_with_full_pass(&mut cluster);
+        let report = cluster.wait_for_report(NODE, "a pass", |report| report.scan.pass_count > 0);
+        let found_count = report.scan.damage[&DataKind::Batch].found_count;
+        assert_eq!(found_count, 0, "the crash undid the repair");
+    }
+}
+
+fn start_with_full_pass(cluster: &mut Cluster) {
+    write_checksummed(&cluster.get_path("validator-0/data/scan/log"), 1, &0_u64).unwrap();
+    cluster.start_node(NODE);
+}

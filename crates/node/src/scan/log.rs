@@ -100,6 +100,7 @@ pub(super) fn run_scan(
         progressed_at: Instant::now(),
         has_new_damage: false,
     };
+    scan.clear_restored_headers();
     while !context.supervisor.is_stopping() {
         let stored_height = context.log.get_block_store().get_contiguous_height();
         let end_height = context.log.get_assembled_height().min(stored_height);
@@ -154,12 +155,15 @@ impl LogScan<'_> {
 
     /// Finding a damaged header or result record has it fetched, so the pass itself must wait.
     fn lacks_disk_space(&mut self) -> bool {
+        self.has_new_damage = self.has_new_damage && !self.has_spare_disk_space();
+        self.has_new_damage
+    }
+
+    fn has_spare_disk_space(&self) -> bool {
         let ScanContext {
             directory, config, ..
         } = self.context;
-        self.has_new_damage =
-            self.has_new_damage && measure_spare_bytes(directory, config.min_free_disk_mib) == 0;
-        self.has_new_damage
+        measure_spare_bytes(directory, config.min_free_disk_mib) > 0
     }
 
     /// Untracked damage may follow the unrepaired records, so the pass resumes below them.
@@ -281,34 +285,63 @@ impl LogScan<'_> {
         }
     }
 
+    fn untrack_record(&mut self, record: Record) {
+        self.unrepaired.remove(&record);
+        self.has_unsaved_changes = true;
+        self.progressed_at = Instant::now();
+        self.context.record_repair(record.get_kind(), 1);
+    }
+
+    /// Clears the saved headers that are readable, before it verifies their batches at `scan_mib_s`.
+    fn clear_restored_headers(&mut self) {
+        let blocks = self.context.log.get_block_store();
+        let mut headers = Vec::new();
+        for record in std::mem::take(&mut self.rechecks) {
+            if let Record::Header(height) = record
+                && !self.context.supervisor.is_stopping()
+                && !blocks.is_corrupt(height)
+                && let Ok(Some(block)) = blocks.get_block(height)
+            {
+                self.untrack_record(record);
+                headers.push(block.header);
+            } else {
+                self.rechecks.push_back(record);
+            }
+        }
+        for header in &headers {
+            self.verify_batches(header);
+        }
+    }
+
     /// Reads some of the unrepaired records as any other reader would, which renews their requests.
+    /// Without spare disk space, it requests no header or result record.
     fn recheck_records(&mut self) {
         if self.rechecked_at.elapsed() < RECHECK_INTERVAL {
             return;
         }
         let context = self.context;
+        let blocks = context.log.get_block_store();
+        let (results, _) = context.settlements.get_stores();
+        let results = results.get_height_store();
+        let is_disk_low = !self.rechecks.is_empty() && !self.has_spare_disk_space();
         let mut damaged = Vec::new();
         while damaged.len() < RECHECK_COUNT
             && let Some(record) = self.rechecks.pop_front()
         {
             let is_repaired = match record {
+                Record::Header(height) if is_disk_low && blocks.is_corrupt(height) => false,
+                Record::Results(height) if is_disk_low && results.is_corrupt(height) => false,
                 Record::Header(height) => {
                     let block = context.log.get_block(height).ok().flatten();
                     block
                         .inspect(|block| self.verify_batches(&block.header))
                         .is_some()
                 }
-                Record::Results(height) => {
-                    let (results, _) = context.settlements.get_stores();
-                    results.get_height_store().get_record(height).is_ok()
-                }
+                Record::Results(height) => results.get_record(height).is_ok(),
                 Record::Batch(position) => self.confirm_batch(position).is_ok(),
             };
             if is_repaired {
-                self.unrepaired.remove(&record);
-                self.has_unsaved_changes = true;
-                self.progressed_at = Instant::now();
-                context.record_repair(record.get_kind(), 1);
+                self.untrack_record(record);
             } else {
                 damaged.push(record);
             }
