@@ -62,10 +62,12 @@ pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
         }
         // Only a blocking call is queued. After the timeout, the thread drops the lock as soon as it gets it.
         let (sender, receiver) = std::sync::mpsc::channel();
-        std::thread::Builder::new().spawn(move || _ = sender.send(file.lock().map(|()| file)))?;
+        let thread = std::thread::Builder::new()
+            .spawn(move || _ = sender.send(file.lock().map(|()| file)))?;
         let Ok(result) = receiver.recv_timeout(timeout) else {
             bail!("other commands have held it for {timeout:?}; resume or end any that is stopped");
         };
+        _ = thread.join();
         Ok(result?)
     };
     acquire_lock().with_context(|| format!("cannot lock {}", lock_path.display()))

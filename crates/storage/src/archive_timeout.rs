@@ -41,8 +41,11 @@ pub(crate) fn call_with_timeout<T: Send + 'static>(
     let (sender, receiver) = mpsc::sync_channel(1);
     let builder = thread::Builder::new().name("archive-call".to_owned());
     let thread = builder.spawn(move || _ = sender.send(call()))?;
-    receiver.recv_timeout(timeout).map_err(|_| {
+    let Ok(result) = receiver.recv_timeout(timeout) else {
         OVERDUE_CALLS.lock().push((directory, thread));
-        create_error()
-    })
+        return Err(create_error());
+    };
+    // Dropping the handle would call `pthread_detach`, which races with the thread's exit in glibc.
+    _ = thread.join();
+    Ok(result)
 }
