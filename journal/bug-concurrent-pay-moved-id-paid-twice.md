@@ -20,7 +20,7 @@ An attempt that ends between the two commits withholds an equal row with that `I
 
 ## UETR: open
 
-**Attempt.** A file reserves a UUID that is its reference as a UETR. The same was tried in `send_payment`, for every spelling. After a settled payment with the reference `str(u)`, it changed three results on which a program for 0.4.0 can rely:
+**First attempt.** A file reserves a UUID that is its reference as a UETR. The same was tried in `send_payment`, for every spelling. After a settled payment with the reference `str(u)`, it changed three results on which a program for 0.4.0 can rely:
 
 | Call | Without the reservation | With it |
 |---|---|---|
@@ -30,6 +30,11 @@ An attempt that ends between the two commits withholds an equal row with that `I
 
 A client could resolve the first two. The third follows from consuming the UETR, which is the only claim of the concurrent payment that is derived from the UUID and excludes it. So the attempt was dropped.
 
-**Possible fix.** Every payment with a UUID in any field would reserve a claim that is derived from the UUID, the payee and the amount. That adds a transaction to each row with a UETR, and a commit to `pay --uetr`. It was not attempted.
+**Second attempt.** A row with a UETR took the reservation that `pay` makes for that UUID as a reference, in lower case. The test below then paid once, and the other 165 tests of `payment_cases` kept their results. Two further cases failed, so it was dropped:
+
+- With the reference in upper case, the row was still paid. Each spelling has its own reservation.
+- After a row with the UETR U was rejected for insufficient funds, `pay --reference U` for that transfer was withheld (exit 4). Without the change, it settles.
+
+**Possible fix.** Every payment with a UUID in any field would reserve a claim that is derived from the UUID, the payee and the amount. That adds a transaction to each row with a UETR, and a commit to `pay --uetr`. Unlike in the second attempt, all spellings must share the claim, and a rejection must release it, in both commands and in Python. That was not attempted.
 
 **Test.** `a_uetr_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference` in `crates/cli/tests/payment_cases` is expected to fail.

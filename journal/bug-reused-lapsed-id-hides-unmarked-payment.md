@@ -9,7 +9,8 @@
 **Fix.** Before a row claims a lapsed id, it reserves that id's marker for the earlier transfer, unless that one has a marker of its own.
 `vatrena pay` and Python's `send_payment` do the same. Python now authorizes an undated lookup with an undated proof: with a dated one, the scope `submit` was denied its payer's lapsed receipts.
 
-**Open.** A credential with only the scope `submit` cannot read another payer's receipt, so it cannot derive that transfer's marker. This case has no test yet.
+**Open.** A credential with only the scope `submit` cannot read another payer's receipt, so it cannot derive that transfer's marker. A row with the paid transfer is then `RJCT`.
+`another_payer_with_only_the_scope_submit_does_not_hide_an_unmarked_payment` is expected to fail. `another_payer_with_the_scope_read_own_does_not_hide_an_unmarked_payment` differs only in the scopes, and passes.
 
 **Tests.** `a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment` and `a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment` in `crates/cli/tests/payment_cases`, and `test_the_reuse_of_a_lapsed_id_with_the_scope_submit_does_not_hide_its_payment` in Python.
 

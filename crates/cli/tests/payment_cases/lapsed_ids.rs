@@ -222,8 +222,8 @@ fn a_command_finds_a_paid_instruction_id_whose_first_reservation_has_lapsed() {
 }
 
 /// Returns the status of a row that repeats `vatrena pay --uetr`, after `reuse_uetr` has paid another transfer.
-fn resend_after_uetr_reuse(reuse_uetr: fn(&Network, &str)) -> String {
-    let (mut network, uetr) = (Network::start_with_retention(), create_uetr(1));
+fn resend_after_uetr_reuse(mut network: Network, reuse_uetr: fn(&Network, &str)) -> String {
+    let uetr = create_uetr(1);
     network.assert_current_payment(1, &format!("--uetr {uetr}"), 0);
     network.devnet.advance_days(RETENTION_DAYS + 2);
     reuse_uetr(&network, &uetr);
@@ -237,7 +237,7 @@ fn resend_after_uetr_reuse(reuse_uetr: fn(&Network, &str)) -> String {
 
 #[test]
 fn a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
-    let status = resend_after_uetr_reuse(|network, uetr| {
+    let status = resend_after_uetr_reuse(Network::start_with_retention(), |network, uetr| {
         network.assert_current_message(&[(&format!("<UETR>{uetr}</UETR>"), 100)], &["ACSC"]);
     });
     assert_eq!(status, "PDNG");
@@ -245,8 +245,42 @@ fn a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
 
 #[test]
 fn a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment() {
-    let status = resend_after_uetr_reuse(|network, uetr| {
+    let status = resend_after_uetr_reuse(Network::start_with_retention(), |network, uetr| {
         network.assert_current_payment(100, &format!("--uetr {uetr}"), 0);
+    });
+    assert_eq!(status, "PDNG", "the status of a paid transfer is {status}");
+}
+
+/// Pays another transfer from `acme2` under `uetr`, with a credential that has `scopes`.
+fn reuse_uetr_as_other_payer(network: &Network, uetr: &str, scopes: &str) {
+    let (devnet, today) = (&network.devnet, network.devnet.get_today());
+    let arguments = format!("credential issue gateway --member member-0 --scope {scopes}");
+    devnet.run_command(&arguments).assert_exit(0);
+    devnet.write_file("gateway.toml", "credential = 'gateway.pem'");
+    let arguments = format!(
+        "pay --from acme2 --to emma --amount 100 --uetr {uetr} --business-date {today} --config gateway.toml"
+    );
+    devnet.run_command(&arguments).assert_exit(0);
+}
+
+#[test]
+fn another_payer_with_the_scope_read_own_does_not_hide_an_unmarked_payment() {
+    let mut network = Network::start_with_retention();
+    network.devnet.require_credentials();
+    let status = resend_after_uetr_reuse(network, |network, uetr| {
+        reuse_uetr_as_other_payer(network, uetr, "submit,read-own");
+    });
+    assert_eq!(status, "PDNG");
+}
+
+/// Open bug: see `journal/bug-reused-lapsed-id-hides-unmarked-payment.md`.
+#[test]
+#[should_panic(expected = "the status of a paid transfer is RJCT")]
+fn another_payer_with_only_the_scope_submit_does_not_hide_an_unmarked_payment() {
+    let mut network = Network::start_with_retention();
+    network.devnet.require_credentials();
+    let status = resend_after_uetr_reuse(network, |network, uetr| {
+        reuse_uetr_as_other_payer(network, uetr, "submit");
     });
     assert_eq!(status, "PDNG", "the status of a paid transfer is {status}");
 }
