@@ -7,7 +7,7 @@ The validator rejoined, and exited with fork evidence when the continued chain r
 
 **Cause.** Step 5 of [the manual](../docs/monitoring.md#a-fork) assumed that a node whose log ends earlier holds nothing above the agreed block, and moved only `data/wal` away. But `member confirm-log` prints the end of the linked log, and no block above a gap.
 
-**Fix.** Step 5 first confirms the node's own last block, which drops every higher one, and then moves `data/wal` away, so that the node does not vote. If the command fails, all of `data/` is moved away. A node that returns later takes the same step.
+**Fix.** Step 5 first confirms the node's own last block, which drops every higher one, and then moves `data/wal` away, so that the node does not vote. If the command fails, [the headers are moved away](bug-step-5-removes-only-batches.md). A node that returns later takes the same step.
 
 Always moving `data/` away would be simpler, but could lose payments: a node of step 4 may have a header whose transactions only a lagging node stores.
 

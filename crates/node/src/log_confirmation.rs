@@ -176,7 +176,7 @@ impl LogEnd {
         let genesis_path = directory.get_genesis_path();
         ensure!(
             read_genesis(&genesis_path)?.get_epoch() <= epoch,
-            "{} has a change that block {height} does not follow; use the first genesis file",
+            "{} has a change that block {height} does not follow; delete the text from that [[change]] to the end",
             genesis_path.display()
         );
         ensure_no_new_votes(directory, height, agreed)?;

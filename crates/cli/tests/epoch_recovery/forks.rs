@@ -3,12 +3,15 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 
+use vatrena_node::config::read_genesis;
 use vatrena_node::evidence_file::{Evidence, EvidenceFile};
 use vatrena_node::setup::PortBlock;
 use vatrena_storage::{BlockStore, Wal};
 use vatrena_types::{Batch, Digest, Height, testing::TestNetwork};
 
-use super::harness::{PORTS_PER_NODE, reserve_ports, run_command, wait_until};
+use super::harness::{
+    PORTS_PER_NODE, cluster::overwrite_range, reserve_ports, run_command, wait_until,
+};
 use super::*;
 
 const RESTORED: [&str; 2] = ["validator-0", "validator-1"];
@@ -103,10 +106,15 @@ fn wait_for_whole_log(cluster: &Cluster, name: &str, height: u64) {
 }
 
 /// Step 5 for a node of the survivor's chain.
-fn reset_lagging_node(cluster: &Cluster, name: &str) {
+fn reset_lagging_node(cluster: &Cluster, name: &str, expected_exit_code: i32) {
     let arguments = format!("{} --discard-changes", read_last_hash(cluster, name));
-    confirm_log(cluster, name, &arguments).assert_exit(0);
-    fs::remove_dir_all(cluster.get_path(name).join("data/wal")).unwrap();
+    confirm_log(cluster, name, &arguments).assert_exit(expected_exit_code);
+    let data = cluster.get_path(name).join("data");
+    fs::remove_dir_all(data.join("wal")).unwrap();
+    if expected_exit_code != 0 {
+        fs::remove_dir_all(data.join("blocks")).unwrap();
+        _ = fs::remove_file(data.join("changes"));
+    }
     replace_known_changes(cluster, name);
 }
 
@@ -114,6 +122,14 @@ fn reset_lagging_node(cluster: &Cluster, name: &str) {
 fn reset_data_directory(cluster: &Cluster, name: &str) {
     fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
     replace_known_changes(cluster, name);
+}
+
+/// Step 5.1: keeps the first `change_count` changes.
+fn truncate_genesis_changes(cluster: &Cluster, name: &str, change_count: usize) {
+    let path = cluster.get_path(name).join("genesis.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let (offset, _) = text.match_indices("[[change]]").nth(change_count).unwrap();
+    fs::write(path, &text[..offset]).unwrap();
 }
 
 fn replace_known_changes(cluster: &Cluster, name: &str) {
@@ -279,7 +295,7 @@ fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() 
     let mut words = output.stdout.split([' ', ',']);
     let height: u64 = words.find_map(|word| word.parse().ok()).unwrap();
     for name in RESTORED {
-        reset_lagging_node(&cluster, name);
+        reset_lagging_node(&cluster, name, 0);
         // No peer runs, so only the node's own files can show that epoch 0 has ended.
         cluster.start_node(name);
         let report = cluster.wait_for_report(name, "its epoch", |_| true);
@@ -305,6 +321,11 @@ fn extend_stopped_chain(cluster: &mut Cluster) -> String {
     cluster.start_validators();
     cluster.run_command(PAY).assert_exit(0);
     let balance = read_balance(cluster);
+    stop_after_later_blocks(cluster);
+    balance
+}
+
+fn stop_after_later_blocks(cluster: &mut Cluster) {
     let reports = (cluster.list_validators().into_iter())
         .map(|name| cluster.wait_for_report(&name, "its height", |_| true));
     let height = reports.map(|report| report.finalized.height).max().unwrap();
@@ -314,16 +335,27 @@ fn extend_stopped_chain(cluster: &mut Cluster) -> String {
         });
     }
     stop_nodes(cluster);
-    balance
+}
+
+fn delete_batch_checkpoint(cluster: &Cluster, name: &str) {
+    fs::remove_file(cluster.get_path(name).join("data/batches/checkpoint")).unwrap();
 }
 
 /// Continues the survivor's chain with `RESTORED[0]`. `RESTORED[1]` starts only after `abandoned_height`.
-fn recover_with_late_node(cluster: &mut Cluster, abandoned_height: Height, expected_balance: &str) {
+fn recover_with_late_node(
+    cluster: &mut Cluster,
+    abandoned_height: Height,
+    expected_balance: &str,
+    abandons_member: bool,
+) {
     let [wiped, late] = RESTORED;
     let hash = read_last_hash(cluster, SURVIVOR);
     let height = parse_height(&confirm_log(cluster, SURVIVOR, &hash).assert_exit(0));
     assert!(height < abandoned_height.0);
     reset_data_directory(cluster, wiped);
+    if abandons_member {
+        delete_batch_checkpoint(cluster, SURVIVOR);
+    }
     for name in ["client.toml.state", "client.toml.changes"] {
         _ = fs::remove_file(cluster.get_path(name));
     }
@@ -336,7 +368,10 @@ fn recover_with_late_node(cluster: &mut Cluster, abandoned_height: Height, expec
     wait_for_whole_log(cluster, wiped, abandoned_height.0 + 1);
     assert_eq!(read_balance(cluster), expected_balance);
 
-    reset_lagging_node(cluster, late);
+    reset_lagging_node(cluster, late, 0);
+    if abandons_member {
+        delete_batch_checkpoint(cluster, late);
+    }
     cluster.start_node(late);
     wait_for_whole_log(cluster, late, abandoned_height.0 + 1);
     cluster.run_command(PAY).assert_exit(0);
@@ -368,12 +403,31 @@ fn recovery_discards_a_block_above_a_gap_in_the_log_of_a_lagging_node() {
     let block = source.get_block(height).unwrap().unwrap();
     lagging.put_block(&block).unwrap();
     drop((source, lagging));
-    recover_with_late_node(&mut cluster, height, &balance);
+    recover_with_late_node(&mut cluster, height, &balance, false);
+}
+
+/// Creates the directory of `bank-x`, and returns the options of the change that adds it.
+fn initialize_member(cluster: &Cluster) -> &'static str {
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init =
+        format!("member init --dir bank-x --name bank-x --host 127.0.0.1 --base-port {port}");
+    cluster.run_command(&init).assert_exit(0);
+    "--add-member bank-x/descriptor.toml"
 }
 
 #[test]
 fn recovery_discards_a_change_above_the_agreed_block() {
-    let mut cluster = start_cluster(3);
+    assert_discards_change(start_cluster(3), "--quota member-0=32");
+}
+
+#[test]
+fn recovery_discards_the_lane_of_an_abandoned_member() {
+    let cluster = start_cluster(3);
+    let options = format!("{} --suspend bank-x", initialize_member(&cluster));
+    assert_discards_change(cluster, &options);
+}
+
+fn assert_discards_change(mut cluster: Cluster, options: &str) {
     stop_nodes(&mut cluster);
     extend_stopped_chain(&mut cluster);
     let [data, backup] = ["data", "backup"].map(|path| cluster.get_path(RESTORED[1]).join(path));
@@ -381,14 +435,120 @@ fn recovery_discards_a_change_above_the_agreed_block() {
     let balance = extend_stopped_chain(&mut cluster);
     RESTORED.iter().for_each(|name| cluster.start_node(name));
     cluster.run_command(PAY).assert_exit(0);
-    apply_change(&cluster, "--quota member-0=32");
+    apply_change(&cluster, options);
     for name in RESTORED {
         wait_for_voter(&cluster, name, 1);
     }
     let report = cluster.wait_for_report(RESTORED[0], "its height", |_| true);
     stop_nodes(&mut cluster);
     copy_directory(&backup, &data);
-    recover_with_late_node(&mut cluster, report.finalized.height, &balance);
+    let abandons_member = options.contains("--add-member");
+    if abandons_member {
+        // The node writes a new checkpoint, with a lane for each member in `known-changes`.
+        delete_batch_checkpoint(&cluster, RESTORED[1]);
+        cluster.start_node(RESTORED[1]);
+        cluster.wait_for_report(RESTORED[1], "a block", |own| own.assembled.height > 0);
+        stop_nodes(&mut cluster);
+    }
+    recover_with_late_node(
+        &mut cluster,
+        report.finalized.height,
+        &balance,
+        abandons_member,
+    );
+}
+
+/// Steps 6 and 7, which confirms `RESTORED[0]`.
+fn continue_agreed_chain(cluster: &mut Cluster, hash: &str, height: u64) {
+    cluster.start_validators();
+    wait_for_whole_log(cluster, RESTORED[0], height);
+    cluster.stop_node(RESTORED[0], Signal::TERM);
+    confirm_log(cluster, RESTORED[0], hash).assert_exit(0);
+    cluster.start_node(RESTORED[0]);
+    wait_for_whole_log(cluster, RESTORED[0], height + 1);
+}
+
+#[test]
+fn recovery_keeps_the_batches_of_a_node_whose_confirmation_fails() {
+    let [wiped, lagging] = RESTORED;
+    let mut cluster = start_cluster(3);
+    stop_after_later_blocks(&mut cluster);
+    let [[data, backup], [lagging_data, lagging_backup]] = [SURVIVOR, lagging]
+        .map(|name| ["data", "backup"].map(|path| cluster.get_path(name).join(path)));
+    copy_directory(&data, &backup);
+    let balance = extend_stopped_chain(&mut cluster);
+    copy_directory(&lagging_data, &lagging_backup);
+    cluster.start_validators();
+    stop_after_later_blocks(&mut cluster);
+    // The survivor has every header, but not the batch of the second payment.
+    copy_directory(&data.join("blocks"), &backup.join("blocks"));
+    copy_directory(&backup, &data);
+    // The lagging node has that batch, a corrupt header, and a block above a gap.
+    copy_directory(&lagging_backup, &lagging_data);
+    let segment = lagging_data.join("blocks/segments/0000000000.segment");
+    overwrite_range(&segment, segment.metadata().unwrap().len() / 4, 8);
+    let [source, destination] =
+        [data, lagging_data].map(|path| BlockStore::open(&path.join("blocks")).unwrap());
+    let height = source.get_heights().get_highest_height();
+    let block = source.get_block(height).unwrap().unwrap();
+    destination.put_block(&block).unwrap();
+    drop((source, destination));
+
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
+    reset_data_directory(&cluster, wiped);
+    reset_lagging_node(&cluster, lagging, 1);
+    continue_agreed_chain(&mut cluster, &hash, height.0);
+    assert_eq!(read_balance(&cluster), balance);
+    wait_for_whole_log(&cluster, lagging, height.0 + 1);
+}
+
+#[test]
+fn recovery_keeps_the_admission_of_a_member_in_its_genesis_file() {
+    let mut cluster = start_cluster(3);
+    apply_change(&cluster, initialize_member(&cluster));
+    wait_for_voter(&cluster, SURVIVOR, 1);
+    (cluster.run_command("change export --output current.toml")).assert_exit(0);
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let chain_id = genesis.compute_chain_id();
+    let join = format!("member join --dir bank-x --genesis current.toml --chain-id {chain_id}");
+    cluster.run_command(&join).assert_exit(0);
+    let [source, destination] =
+        ["", "bank-x"].map(|name| cluster.get_path(name).join("accounts.csv"));
+    fs::copy(source, destination).unwrap();
+    stop_after_later_blocks(&mut cluster);
+    let [directory, backup] = [SURVIVOR, "backup"].map(|name| cluster.get_path(name));
+    copy_directory(&directory, &backup);
+    // The genesis file of bank-x also gets a second change, which the recovery abandons.
+    cluster.start_validators();
+    cluster.run_command(PAY).assert_exit(0);
+    let members =
+        ["member-0", "member-1", "member-2"].map(|member| (member, "client.toml".to_owned()));
+    let root = cluster.get_path("");
+    submit_change(
+        &root,
+        &prepare_change(&root, "--quota member-0=32", &members),
+    );
+    for name in cluster.list_validators() {
+        wait_for_voter(&cluster, &name, 2);
+    }
+    (cluster.run_command("change export --output second.toml")).assert_exit(0);
+    fs::copy(root.join("second.toml"), root.join("bank-x/genesis.toml")).unwrap();
+    stop_nodes(&mut cluster);
+    copy_directory(&backup, &directory);
+
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    let height = parse_height(&confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0));
+    for name in RESTORED {
+        reset_data_directory(&cluster, name);
+    }
+    truncate_genesis_changes(&cluster, "bank-x", 1);
+    replace_known_changes(&cluster, "bank-x");
+    cluster.start_node("bank-x");
+    continue_agreed_chain(&mut cluster, &hash, height);
+    wait_for_whole_log(&cluster, "bank-x", height + 1);
+    let open = "account open customer-x --timeout 100 --config bank-x/client.toml";
+    cluster.run_command(open).assert_exit(0);
 }
 
 #[test]
