@@ -1,6 +1,9 @@
 //! `GetHead`, with the signatures of q validators that they had finalized no later block.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::sleep;
@@ -62,12 +65,14 @@ fn get_head(read: &Read<'_>) -> FinalizedBlock {
 }
 
 /// A validator that was ahead when it first saw `nonce` does not sign, so later heads are tried too. It
-/// remembers that height, so the attempts end once this node has reached it.
+/// remembers that height, so the attempts end once this node has reached it. Before `retry_until`,
+/// the expiry of an attempt ends the request only if no other attempt is pending.
 pub(crate) async fn request_head_certificate(
     settlements: Settlements,
     recent_blocks: Arc<RecentBlocks>,
     requester: ValidatorIndex,
     nonce: AbsenceNonce,
+    retry_until: Instant,
 ) -> Option<(FinalizedBlock, Arc<AssertionCertificate>)> {
     let (mut attempts, mut interval) = (FuturesUnordered::new(), INITIAL_ATTEMPT_INTERVAL);
     let mut heads = Vec::new();
@@ -85,8 +90,16 @@ pub(crate) async fn request_head_certificate(
             sleep(interval).await;
             heights.wait_for(|later| *later > height).await.is_ok()
         };
+        let wait_for_certificate = async {
+            loop {
+                let certificate = attempts.next().await?;
+                if certificate.is_some() || Instant::now() >= retry_until {
+                    break certificate;
+                }
+            }
+        };
         tokio::select! {
-            Some(certificate) = attempts.next() => break certificate?,
+            certificate = wait_for_certificate => break certificate?,
             true = wait_for_later_head => interval *= 2,
         }
     };
@@ -107,7 +120,8 @@ async fn certify_head(
         .acquire_permit(read.principal.id)
         .await;
     let (settlements, recent_blocks) = (api.settlements.clone(), api.recent_blocks.clone());
-    let run_attempts = request_head_certificate(settlements, recent_blocks, requester, nonce);
+    let run_attempts =
+        request_head_certificate(settlements, recent_blocks, requester, nonce, Instant::now());
     let result = run_with_permit(permit, run_attempts).await;
     let (head, certificate) =
         result.ok_or_else(|| create_quorum_error(api, api.recent_blocks.get_head_height()))?;

@@ -51,7 +51,10 @@ async fn prove_head(api: Arc<ApiState>) {
     // An upstream can delay the certificate, so it holds only as of the creation of its nonce.
     let (seen_at, nonce) = (Instant::now(), rand::random());
     let (settlements, recent_blocks) = (api.settlements.clone(), api.recent_blocks.clone());
-    let proof = request_head_certificate(settlements, recent_blocks, REQUESTER, nonce).await;
+    let max_age_ms = get_max_state_age_ms(&api.context.genesis.parameters);
+    let retry_until = seen_at + Duration::from_millis(max_age_ms);
+    let proof =
+        request_head_certificate(settlements, recent_blocks, REQUESTER, nonce, retry_until).await;
     if let Some((block, _)) = proof {
         api.proven_heads.lock().record_head(Head {
             height: block.header.height,

@@ -247,6 +247,9 @@ fn run_collector(
     outbox: &Outbox,
 ) {
     let mut collector = Collector::new(context.committee.clone(), &context.role, &context.peers);
+    if let Some(member) = context.retired_member {
+        collector.enable_direct_collection(member);
+    }
     let origin = Instant::now();
     while !context.is_stopping() {
         let timeout = (collector.get_next_deadline()).saturating_sub(origin.elapsed());

@@ -24,6 +24,8 @@ pub struct ExecutionContext {
     pub role: Role,
     /// Signs the results of earlier epochs that no peer has, also while the validator is a follower.
     pub result_signer: Option<Arc<Signer>>,
+    /// The member whose current transport key this node has, if it lacks the voting key.
+    pub retired_member: Option<vatrena_types::ValidatorIndex>,
     pub peers: Arc<[Peer]>,
     /// The most blocks between two snapshots.
     pub snapshot_interval_blocks: u64,

@@ -194,6 +194,10 @@ pub(crate) fn start_subsystems(
         role: role.clone(),
         peers: peers.clone(),
         result_signer: identity.signer.clone(),
+        retired_member: identity.member.filter(|&member| {
+            let transport_key = genesis.validators[member].get_transport_key();
+            identity.signer.is_none() && transport_key == identity.transport_key.get_public_key()
+        }),
         segment_bytes: config.segment_mib << 20,
         id_filter_bytes: config.id_filter_mib << 20,
         snapshot_interval_blocks: config.snapshot_interval_blocks,

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::mpsc,
+    sync::{OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -13,13 +13,17 @@ use super::*;
 
 const LINK_DELAY: Duration = Duration::from_millis(130);
 
-fn forward_with_delay(mut source: TcpStream, mut destination: TcpStream) {
+fn forward_with_delay(
+    mut source: TcpStream,
+    mut destination: TcpStream,
+    get_delay: fn() -> Duration,
+) {
     destination.set_nodelay(true).unwrap();
     let (sender, receiver) = mpsc::channel();
     thread::spawn(move || {
         let mut buffer = [0; 65_536];
         while let Ok(length @ 1..) = source.read(&mut buffer) {
-            _ = sender.send((Instant::now() + LINK_DELAY, buffer[..length].to_vec()));
+            _ = sender.send((Instant::now() + get_delay(), buffer[..length].to_vec()));
         }
     });
     thread::spawn(move || {
@@ -27,20 +31,28 @@ fn forward_with_delay(mut source: TcpStream, mut destination: TcpStream) {
             thread::sleep(due_at.saturating_duration_since(Instant::now()));
             destination.write_all(&bytes)
         });
-        thread::sleep(LINK_DELAY);
+        thread::sleep(get_delay());
         _ = destination.shutdown(Shutdown::Both);
     });
 }
 
 /// Returns an address whose connections reach `target` with [`LINK_DELAY`] in each direction.
 pub(super) fn start_delay_proxy(target: SocketAddr) -> SocketAddr {
+    start_variable_delay_proxy(target, || LINK_DELAY)
+}
+
+fn start_variable_delay_proxy(target: SocketAddr, get_delay: fn() -> Duration) -> SocketAddr {
     let listener = TcpListener::bind(("127.0.0.1", reserve_ports(1))).unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for client in listener.incoming().flatten() {
             if let Ok(server) = TcpStream::connect(target) {
-                forward_with_delay(client.try_clone().unwrap(), server.try_clone().unwrap());
-                forward_with_delay(server, client);
+                forward_with_delay(
+                    client.try_clone().unwrap(),
+                    server.try_clone().unwrap(),
+                    get_delay,
+                );
+                forward_with_delay(server, client, get_delay);
             }
         }
     });
@@ -280,4 +292,58 @@ fn validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead(
             .iter()
             .for_each(|name| cluster.start_node(name));
     }
+}
+
+/// Asserts that a follower is current once every proof from before `link_delay` has reached the age limit.
+/// `get_delay` returns the value of `delay_cell`, or zero.
+fn assert_follower_is_current_with_delay(
+    delta_ms: u64,
+    link_delay: Duration,
+    (delay_cell, get_delay): (&OnceLock<Duration>, fn() -> Duration),
+) {
+    let mut cluster = Cluster::create_stopped(1);
+    upstreams::create_follower(&cluster, "follower", 0);
+    cluster.edit_config("follower", |config| {
+        let address = &mut config.upstreams[0].bulk_address;
+        *address = start_variable_delay_proxy(address.parse().unwrap(), get_delay).to_string();
+    });
+    cluster.start_validators();
+    cluster.start_node("follower");
+    apply_change(
+        &cluster,
+        &format!("--set delta_ms={delta_ms} --set availability_ttl_ms=60000"),
+        1,
+    );
+    let report = cluster.wait_for_report("follower", "that it is current", |report| {
+        report.epoch == 1 && report.api.read_refusal.is_none()
+    });
+    delay_cell.set(link_delay).unwrap();
+    // A proof is valid for the age limit plus `max_clock_skew_ms`.
+    let validity = Duration::from_millis(1_000 + 40 * delta_ms + 3 * report.max_clock_skew_ms);
+    thread::sleep(validity + Duration::from_secs(1));
+    let deadline = Instant::now() + Duration::from_secs(20);
+    cluster.wait_for_report("follower", "that it is current", |report| {
+        let is_current = report.api.read_refusal.is_none();
+        assert!(
+            is_current || Instant::now() < deadline,
+            "the follower refuses reads, although two round trips are below the age limit"
+        );
+        is_current
+    });
+}
+
+#[test]
+fn follower_is_current_while_a_proof_exceeds_the_request_timeout() {
+    static DELAY: OnceLock<Duration> = OnceLock::new();
+    let get_delay = || DELAY.get().copied().unwrap_or_default();
+    assert_follower_is_current_with_delay(500, Duration::from_millis(3_200), (&DELAY, get_delay));
+}
+
+/// Open bug: see `journal/bug-proof-timeout-below-age-limit.md`.
+#[test]
+#[should_panic(expected = "the follower refuses reads, although two round trips")]
+fn follower_is_current_while_a_round_trip_exceeds_the_request_timeout() {
+    static DELAY: OnceLock<Duration> = OnceLock::new();
+    let get_delay = || DELAY.get().copied().unwrap_or_default();
+    assert_follower_is_current_with_delay(700, Duration::from_millis(5_100), (&DELAY, get_delay));
 }

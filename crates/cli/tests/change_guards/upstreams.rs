@@ -134,3 +134,19 @@ fn first_status_of_a_follower_without_an_upstream_reports_refused_reads() {
     let report = cluster.wait_for_report("follower", "its status", |_| true);
     assert!(report.api.read_refusal.is_some());
 }
+
+#[test]
+fn upstream_without_its_new_voting_key_and_its_follower_stay_current() {
+    let mut cluster = Cluster::create_stopped(3);
+    create_follower(&cluster, "follower", 2);
+    cluster.start_validators();
+    cluster.start_node("follower");
+    wait_for_new_block(&cluster, "follower");
+    let key = generate_key(&cluster, "next.key");
+    apply_change(&cluster, &format!("--validator-key member-2={key}"), 2);
+    for name in ["validator-2", "follower"] {
+        cluster.wait_for_report(name, "that it is current in epoch 1", |report| {
+            report.epoch == 1 && report.api.read_refusal.is_none()
+        });
+    }
+}

@@ -222,6 +222,7 @@ impl Cluster {
             let (is_finality_restored, restoration_reader) = create_watch();
             let context = ExecutionContext {
                 result_signer: None,
+                retired_member: None,
                 supervisor: supervisor.clone(),
                 directory: self.get_directory(index),
                 genesis: Arc::new(self.network.genesis.clone()),

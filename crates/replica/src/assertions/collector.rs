@@ -49,6 +49,7 @@ enum RoundState {
 /// `R` delivers a certificate to a local client. It is dropped if there is none in time.
 pub struct Collector<R> {
     committee: Arc<Committee>,
+    /// Whether peers take this node for a validator, so that it collects the signatures itself.
     is_validator: bool,
     /// The validators, or a follower's upstreams.
     recipients: Vec<PeerIndex>,
@@ -90,6 +91,15 @@ impl<R> Collector<R> {
             next_send_at: Duration::ZERO,
             actions: VecDeque::new(),
             committee,
+        }
+    }
+
+    /// Makes the node of `member`, which lacks its voting key, collect the signatures of the other voters.
+    /// They drop a voter's [`Message::Collect`]. Has no effect unless `member` is a voter.
+    pub fn enable_direct_collection(&mut self, member: ValidatorIndex) {
+        if find_voter(&self.committee, member.into()).is_some() {
+            self.is_validator = true;
+            (self.recipients).retain(|&peer| find_voter(&self.committee, peer).is_some());
         }
     }
 
