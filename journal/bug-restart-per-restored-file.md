@@ -6,8 +6,8 @@
 
 **Cause.** A thread that e0528ac6 added restarted the node once the files had not changed for 2 s, even if the quorum needed the node.
 
-**Fix.** The thread is deleted. A restored file is indexed at the next start.
+**Fix.** The thread is deleted. A restored file of headers or results is indexed at the next start.
 
-**Test.** `restarted_node_indexes_copies_that_are_restored_after_a_rebuild` in `crates/cli/tests/storage.rs` covers that start. No test asserts the absence of a restart.
+**Test.** `crates/storage/tests/storage/restored_segments.rs` covers that start. No test asserts the absence of a restart.
 
-**Cost.** The operator must restart the node after a restore.
+**Cost.** The operator must restart the node after a restore, and [for batches delete the checkpoint](bug-restored-file-ignored-after-rebuild.md).

@@ -6,8 +6,8 @@
 
 **Cause.** The second rebuild assumed that a file that can be opened can be read, and deleted the checkpoint before its scan.
 
-**Fix.** The node [first reads what its index covers](bug-second-rebuild-discards-usable-index.md). It deletes the checkpoint only after the scan has succeeded, and otherwise starts with it.
+**Fix.** The automatic second rebuild of the batch index is removed.
 
-**Test.** `the_batch_index_is_kept_while_the_reads_of_an_indexed_copy_fail` in `crates/storage/tests/storage/rebuild.rs`.
+**Test.** None of its own. The expected failure `batches_that_are_restored_after_a_rebuild_are_indexed` in `crates/storage/tests/storage/rebuild.rs` shows that a restore causes no rebuild.
 
-**Cost.** The restored batches are indexed only at a start after the reads have recovered.
+**Cost.** [Restored batches are not indexed](bug-restored-file-ignored-after-rebuild.md) until the operator deletes the checkpoint.

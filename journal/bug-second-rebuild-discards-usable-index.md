@@ -6,8 +6,8 @@
 
 **Cause.** The second rebuild assumed that the segments still had everything that the existing index covered.
 
-**Fix.** `check_indexed_log` first reads every indexed or pending batch, and every assembled header. If one is unreadable, the node keeps its index and `incomplete-segments`, and starts.
+**Fix.** The automatic second rebuild of the batch index is removed.
 
-**Test.** `the_batch_index_is_kept_while_an_indexed_copy_is_absent_or_truncated` in `crates/storage/tests/storage/rebuild.rs`.
+**Test.** None of its own. The expected failure `batches_that_are_restored_after_a_rebuild_are_indexed` in `crates/storage/tests/storage/rebuild.rs` shows that a restore causes no rebuild.
 
-**Cost.** A second rebuild reads the log once more. An absent or truncated file is normally detected with one read per segment, but damage inside a file makes each start read the log up to it. If a covered record is lost for good, the restored batches are indexed only after the operator deletes the checkpoint.
+**Cost.** [Restored batches are not indexed](bug-restored-file-ignored-after-rebuild.md) until the operator deletes the checkpoint.

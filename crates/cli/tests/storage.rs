@@ -456,7 +456,7 @@ fn remove_batch_index_and_copies(cluster: &mut Cluster) -> Vec<(std::path::PathB
 }
 
 #[test]
-fn restarted_node_indexes_copies_that_are_restored_after_a_rebuild() {
+fn node_indexes_restored_batches_after_its_checkpoint_is_deleted() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.send_payments(400);
@@ -469,13 +469,9 @@ fn restarted_node_indexes_copies_that_are_restored_after_a_rebuild() {
         fs::write(path, contents).unwrap();
     }
     cluster.stop_node(DAMAGED, Signal::TERM);
+    fs::remove_file(cluster.get_path("validator-0/data/batches/checkpoint")).unwrap();
     cluster.start_node(DAMAGED);
     cluster.wait_for_report(DAMAGED, "its restart", |_| true);
-    let output = cluster.processes[DAMAGED].read_output();
-    assert!(
-        output.contains("rebuilding the index, which lacks batches"),
-        "{output}"
-    );
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
     cluster.assert_passes_audit(DAMAGED);

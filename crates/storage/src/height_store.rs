@@ -74,10 +74,11 @@ impl HeightStore {
     pub fn open_with_segment_bytes(directory: &Path, segment_bytes: u32) -> Result<Self> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let (mut store, replay_from) = Self::load_checkpoint(directory, Some(lock))?;
-        let (log, _) = RecordLog::open(
+        let (log, _) = RecordLog::open_with_tracking(
             &directory.join(SEGMENT_DIRECTORY),
             segment_bytes,
             replay_from,
+            true,
             |location, record| store.replay_record(location, record),
         )?;
         create_reserve(directory);
@@ -95,7 +96,9 @@ impl HeightStore {
     fn index_restored_records(&self) -> Result<()> {
         let mut segments = IncompleteSegments::read_file(&self.directory)?;
         segments.scan_changed_segments(|location, record| {
-            self.is_record_indexed(location, record) || self.replay_record(location, record).is_ok()
+            if !self.is_record_indexed(location, record) {
+                _ = self.replay_record(location, record);
+            }
         });
         if segments.is_modified() {
             self.sync_log(0)?;

@@ -1,4 +1,4 @@
-//! The archived segments that an index rebuild could not read completely.
+//! The archived segments that the index rebuild of a height store could not read completely.
 //!
 //! A copy that is absent, short or damaged may be restored later. The rebuild therefore lists it in a file before
 //! the store writes a checkpoint, and the segment is scanned again at start-up if the copy's metadata has changed.
@@ -130,43 +130,28 @@ impl IncompleteSegments {
         self.write_file()
     }
 
-    /// Scans the segments whose files have changed, and returns whether one has other records than before,
-    /// including one that fails `is_indexed`. A segment that cannot be read keeps its summary.
-    pub(crate) fn scan_changed_segments(
-        &mut self,
-        mut is_indexed: impl FnMut(Location, &[u8]) -> bool,
-    ) -> bool {
-        let mut has_restored_records = false;
+    /// Passes the records of the segments whose files have changed to `visit`. A segment that cannot be read
+    /// keeps its summary.
+    pub(crate) fn scan_changed_segments(&mut self, mut visit: impl FnMut(Location, &[u8])) {
         for (&number, previous) in &mut self.summaries {
             let path = self.reader.files.get_path(number);
             let version = FileVersion::read_metadata(&path);
             if version.is_none() || version == previous.version {
                 continue;
             }
-            let (mut summary, mut has_unindexed_record) = (ScanSummary::start_scan(&path), false);
+            let mut summary = ScanSummary::start_scan(&path);
             let result = self.reader.files.open_file(number).and_then(|file| {
                 scan_segment_with_timeout(&file, &path, |extent, record| {
                     let location = Location::from_extent(number, extent);
                     summary.add_record(location);
-                    has_unindexed_record |= !is_indexed(location, record);
+                    visit(location, record);
                     Ok(())
                 })
             });
             if result.is_ok() {
-                has_restored_records |=
-                    has_unindexed_record && summary.record_digest != previous.record_digest;
                 *previous = summary;
             }
         }
-        has_restored_records
-    }
-
-    /// Returns whether a rebuild of the index would wait for an archive.
-    pub(crate) fn is_archive_unavailable(&self) -> Result<bool> {
-        let files = &self.reader.files;
-        Ok(files.list_numbers()?.into_iter().any(|number| {
-            (files.open_file(number)).is_err_and(|error| error.is_archive_unavailable())
-        }))
     }
 
     pub(crate) fn is_modified(&self) -> bool {

@@ -136,7 +136,6 @@ impl RecordLog {
     /// Opens or creates the log in `directory`, and passes the records from `replay_from` on to
     /// `visit`. A torn tail is truncated; other damage is skipped and returned. An unavailable
     /// archive is an error, since the caller's next checkpoint would omit its records for good.
-    /// Archived segments that were read incompletely are listed in a file beside `directory`.
     ///
     /// `replay_from` is [`Position::START`] or a saved result of [`Self::get_end`] that was synced.
     /// Every visited record is durable when this returns.
@@ -144,6 +143,18 @@ impl RecordLog {
         directory: &Path,
         segment_bytes: u32,
         replay_from: Position,
+        visit: impl FnMut(Location, &[u8]) -> Result<()>,
+    ) -> Result<(Self, Vec<Damage>)> {
+        Self::open_with_tracking(directory, segment_bytes, replay_from, false, visit)
+    }
+
+    /// Like [`Self::open`]. If `tracks_incomplete_segments`, the archived segments that were read incompletely
+    /// are listed in a file beside `directory`.
+    pub(crate) fn open_with_tracking(
+        directory: &Path,
+        segment_bytes: u32,
+        replay_from: Position,
+        tracks_incomplete_segments: bool,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<(Self, Vec<Damage>)> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
@@ -161,9 +172,11 @@ impl RecordLog {
             damage,
             last_segment,
             incomplete_segments,
-        } = reader.scan_segments(replay_from, visit)?;
-        IncompleteSegments::read_file(get_parent(directory))?
-            .record_scan(replay_from, incomplete_segments)?;
+        } = reader.scan_segments(replay_from, tracks_incomplete_segments, visit)?;
+        if tracks_incomplete_segments {
+            IncompleteSegments::read_file(get_parent(directory))?
+                .record_scan(replay_from, incomplete_segments)?;
+        }
         let last_segment = last_segment.filter(|(number, _)| Some(*number) == writable_number);
         let (segment_number, resumed) = match last_segment {
             Some((number, scan)) => {
@@ -328,7 +341,7 @@ impl RecordReader {
         start: Position,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<Vec<Damage>> {
-        let mut log_scan = self.scan_segments(start, visit)?;
+        let mut log_scan = self.scan_segments(start, false, visit)?;
         if let Some((number, scan)) = log_scan.last_segment
             && scan.has_damaged_tail
         {
@@ -383,6 +396,7 @@ impl RecordReader {
     fn scan_segments(
         &self,
         start: Position,
+        tracks_incomplete_segments: bool,
         mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<LogScan> {
         let mut numbers = self.files.list_numbers()?;
@@ -405,8 +419,8 @@ impl RecordReader {
             } else {
                 0
             };
-            let is_archived = self.is_archived(number);
-            let mut summary = match is_archived && start_offset == 0 {
+            let is_tracked = tracks_incomplete_segments && self.is_archived(number);
+            let mut summary = match is_tracked && start_offset == 0 {
                 true => ScanSummary::start_scan(&path),
                 false => ScanSummary::default(),
             };
@@ -414,7 +428,7 @@ impl RecordReader {
                 Err(error) if error.is_corruption() => {
                     check_segment_skippable(&path)?;
                     log_scan.damage.push(Damage::report_range(&path, 0..0));
-                    if is_archived {
+                    if is_tracked {
                         (log_scan.incomplete_segments).insert(number, ScanSummary::default());
                     }
                     continue;
@@ -426,7 +440,7 @@ impl RecordReader {
                 summary.add_record(location);
                 visit(location, payload)
             })?;
-            if is_archived && !is_scan_complete(&path, &scan) {
+            if is_tracked && !is_scan_complete(&path, &scan) {
                 log_scan.incomplete_segments.insert(number, summary);
             }
             let is_sealed = index + 1 < numbers.len();

@@ -17,9 +17,8 @@ use vatrena_types::{
 use super::{BatchStore, Checkpoint, PendingBatch, read_plausible_checkpoint, write_checkpoint};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, remove_durably};
-use crate::incomplete_segments::IncompleteSegments;
 use crate::index::LocationIndex;
-use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
+use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog};
 use crate::{BlockStore, CHECKPOINT_FILE, LogGap, SEGMENT_DIRECTORY};
 
 /// The index entries that wait in memory.
@@ -32,7 +31,6 @@ const CANDIDATE_BYTES: usize = 80;
 impl BatchStore {
     /// Rebuilds the index and the checkpoint of the store in `directory` if either is lost, as far as
     /// `blocks` has the headers. [`Self::open`] then finds only the later batches pending.
-    /// An index that lacks batches of a restored archived segment is rebuilt too, if all that it covers is readable.
     pub fn rebuild_lost_index(
         directory: &Path,
         committee: &Committee,
@@ -41,49 +39,22 @@ impl BatchStore {
         let lane_count = committee.get_size();
         let _lock = DirectoryLock::acquire_exclusive(directory)?;
         let gap = LogGap::read_file(directory)?;
-        if gap == LogGap::Undecided {
+        if gap == LogGap::Undecided
+            || read_plausible_checkpoint(directory, lane_count, &gap)?.is_some()
+        {
             return Ok(());
         }
-        let has_index = match read_plausible_checkpoint(directory, lane_count, &gap)? {
-            Some((index, checkpoint)) => {
-                let segments = IncompleteSegments::read_file(directory)?;
-                if !is_rebuild_required(segments, &index, &checkpoint.lane_heights)? {
-                    return Ok(());
-                }
-                if let Err(error) = check_indexed_log(directory, blocks, &gap, &index, &checkpoint)
-                {
-                    log_postponed_rebuild(&error);
-                    return Ok(());
-                }
-                tracing::warn!(
-                    "rebuilding the index, which lacks batches of a restored archived file"
-                );
-                true
-            }
-            None => false,
-        };
         let highest_height = blocks.get_heights().get_highest_height();
         let Some(last_header) = read_header(blocks, highest_height)? else {
             return Ok(());
         };
-        let scan = CandidateTable::create(directory, lane_count, &last_header).and_then(
-            |mut candidates| {
-                let (log, _) = RecordLog::open(
-                    &directory.join(SEGMENT_DIRECTORY),
-                    DEFAULT_SEGMENT_BYTES,
-                    Position::START,
-                    |location, record| candidates.insert_batch(committee, location, record),
-                )?;
-                Ok((candidates, log))
-            },
-        );
-        let (candidates, log) = match scan {
-            Err(error) if has_index && directory.join(CHECKPOINT_FILE).exists() => {
-                log_postponed_rebuild(&error);
-                return Ok(());
-            }
-            scan => scan?,
-        };
+        let mut candidates = CandidateTable::create(directory, lane_count, &last_header)?;
+        let (log, _) = RecordLog::open(
+            &directory.join(SEGMENT_DIRECTORY),
+            DEFAULT_SEGMENT_BYTES,
+            Position::START,
+            |location, record| candidates.insert_batch(committee, location, record),
+        )?;
         // It must not describe the new index, whose layout may differ.
         remove_durably(&directory.join(CHECKPOINT_FILE))?;
 
@@ -100,65 +71,6 @@ impl BatchStore {
         tracing::info!(height, "rebuilt the index of the ordered batches");
         Ok(())
     }
-}
-
-fn log_postponed_rebuild(error: &StorageError) {
-    tracing::warn!(%error, "keeping the index, which lacks batches of a restored archived file, until a later start");
-}
-
-/// Fails unless every batch and header that `index` and `checkpoint` cover is readable, so that a rebuild
-/// loses none of them.
-fn check_indexed_log(
-    directory: &Path,
-    blocks: &BlockStore,
-    gap: &LogGap,
-    index: &LocationIndex,
-    checkpoint: &Checkpoint,
-) -> Result<()> {
-    let reader = RecordReader::new(&directory.join(SEGMENT_DIRECTORY));
-    let check_record = |location| reader.read_record(location).map(drop);
-    let iter_locations = || {
-        (checkpoint.lane_heights.iter().enumerate())
-            .flat_map(|(lane, &tip_height)| {
-                (1..=tip_height).filter_map(move |height| index.get_entry(lane, height).ok())
-            })
-            .chain(checkpoint.pending.iter().map(|batch| batch.location))
-    };
-    // One late record per segment detects an absent or truncated file before the whole log is read.
-    let mut sampled_segments = BTreeSet::new();
-    (iter_locations().rev())
-        .filter(|location| sampled_segments.insert(location.position.segment))
-        .try_for_each(check_record)?;
-    let base_height = gap.get_base_height().unwrap_or_default();
-    for height in Height::iter_range(Height(1)..=checkpoint.assembled_height) {
-        if blocks.get_block(height)?.is_none() && height > base_height {
-            let reason = format!("the header at height {height} is missing");
-            return Err(StorageError::new_corrupt(directory, reason));
-        }
-    }
-    iter_locations().try_for_each(check_record)
-}
-
-/// Returns whether `segments` have a restored batch that `index` lacks or that is above `lane_heights`, and every
-/// archive is mounted. If they have no such batch, it stores their summaries.
-fn is_rebuild_required(
-    mut segments: IncompleteSegments,
-    index: &LocationIndex,
-    lane_heights: &[u64],
-) -> Result<bool> {
-    let is_indexed = |_, record: &[u8]| {
-        SignedBatchHeader::decode_prefix(record).is_ok_and(
-            |SignedBatchHeader { header, .. }| {
-                let lane = usize::from(header.lane);
-                lane_heights.get(lane) >= Some(&header.height)
-                    && index.get_entry(lane, header.height).is_ok()
-            },
-        )
-    };
-    if segments.scan_changed_segments(is_indexed) {
-        return Ok(!segments.is_archive_unavailable()?);
-    }
-    segments.write_file().map(|()| false)
 }
 
 /// Indexes the batches of consecutive blocks. Advances `checkpoint` to the last of those blocks after which
