@@ -56,39 +56,34 @@ pub struct Reservation<'a> {
 }
 
 /// Marks each row that has an id of another row of the file. A valid row goes before a refused one.
-///
-/// Returns, for each row that repeats an equal row, the index of the first row that it is linked to.
-pub fn mark_repeated_ids(entries: &mut [Entry]) -> Vec<Option<usize>> {
-    let mut first_indexes = vec![None; entries.len()];
+pub fn mark_repeated_ids(entries: &mut [Entry]) {
     // The first line with each claim, and the first payment with each claim and each transfer.
     let (mut first_lines, mut equal_rows) = (HashMap::new(), HashMap::new());
     let (valid, refused): (Vec<_>, Vec<_>) =
-        (entries.iter_mut().enumerate()).partition(|(_, entry)| entry.is_unsent());
-    for (index, entry) in valid.into_iter().chain(refused) {
+        entries.iter_mut().partition(|entry| entry.is_unsent());
+    for entry in valid.into_iter().chain(refused) {
         let Some(payment) = &entry.payment else {
             continue;
         };
         let transfer = (payment.payer, payment.payee, payment.amount);
         let (mut status, mut unused_ids, mut original) = (None, Vec::new(), None);
         for claim in payment.iter_claims() {
-            let Some(&(first_index, line, first)) = first_lines.get(&claim) else {
+            let Some(&(line, first)) = first_lines.get(&claim) else {
                 if let Claim::Payment { id, .. } = &claim {
                     unused_ids.push(id.clone());
                 }
-                first_lines.insert(claim, (index, entry.line, payment));
+                first_lines.insert(claim, (entry.line, payment));
                 continue;
             };
             let description = |line| format!("{claim} is also on line {line}");
             let equal_row = match (first.payer, first.payee, first.amount) == transfer {
-                true => Some((first_index, line)),
-                false => equal_rows.insert((claim.clone(), transfer), (index, entry.line)),
+                true => Some(line),
+                false => equal_rows.insert((claim.clone(), transfer), entry.line),
             };
             status.get_or_insert_with(|| {
                 Status::Duplicate(Duplication::OtherSettled, description(line).into())
             });
-            if let Some((equal_index, line)) = equal_row {
-                let root_index = first_indexes[equal_index].unwrap_or(equal_index);
-                first_indexes[index].get_or_insert(root_index);
+            if let Some(line) = equal_row {
                 original.get_or_insert((description(line), claim));
             } else if let Claim::Payment { id, .. } = claim {
                 // Another transfer has the id, so its reservation takes the marker.
@@ -110,7 +105,6 @@ pub fn mark_repeated_ids(entries: &mut [Entry]) -> Vec<Option<usize>> {
             entry.status = status;
         }
     }
-    first_indexes
 }
 
 impl<'a> Scheme<'a> {

@@ -18,6 +18,7 @@ mod rejections;
 mod repeated_rows;
 mod report;
 mod reused_ids;
+mod row_groups;
 mod scopes;
 mod send;
 mod shared_receipts;
@@ -67,7 +68,7 @@ pub async fn pay_rows(
     } = options;
     let is_csv = file.messages.is_empty();
     let mut plan = plan::create_plan(session, std::mem::take(&mut file.rows), is_csv).await?;
-    let first_indexes = identity::mark_repeated_ids(&mut plan.entries);
+    identity::mark_repeated_ids(&mut plan.entries);
     let repeats_row = Vec::from_iter(plan.entries.iter().map(|entry| entry.status.may_be_paid()));
     if is_csv {
         refused_rows::defer_id_errors(&mut plan.entries);
@@ -159,7 +160,8 @@ pub async fn pay_rows(
     // lapsed for its date, which the ledger would pay again.
     let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
     let looks_up_unsent_rows = is_dry_run || plan.lacks_directory || forgets_ids;
-    let entries = (plan.entries.iter_mut()).zip(was_duplicate.into_iter().zip(repeats_row));
+    let entries =
+        (plan.entries.iter_mut()).zip(was_duplicate.into_iter().zip(repeats_row.iter().copied()));
     let entries = entries.zip(moved_ids::iter_instruction_ids(&file.messages));
     let unsent_entries =
         entries.filter(
@@ -188,17 +190,12 @@ pub async fn pay_rows(
     let phase = uuid_references::UuidPhase::BeforeInstructionIds;
     uuid_references::reserve_uuid_references(session, &mut plan, &file.messages, phase, is_dry_run)
         .await?;
-    repeated_rows::resolve_repeated_rows(
-        session,
-        &mut plan,
-        &file.messages,
-        &first_indexes,
-        options,
-    )
-    .await?;
+    let groups = row_groups::list_groups(&plan.entries, &file.messages, &repeats_row);
+    repeated_rows::resolve_repeated_rows(session, &mut plan, &groups, options).await?;
     let unreserved_rows =
         instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options)
             .await?;
+    repeated_rows::withhold_surplus_rows(session, &mut plan.entries, &groups).await?;
     if !is_dry_run {
         if matches!(scheme, Scheme::Batch(_)) {
             withholding::mark_batch_payers(session, &plan).await?;

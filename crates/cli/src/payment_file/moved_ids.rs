@@ -76,8 +76,11 @@ fn list_moved_ids(entries: &[Entry], messages: &[Message]) -> Vec<(usize, usize)
     }))
 }
 
-/// Follows `original_indexes` from `index` to a row that is not withheld, and halves that path.
-fn find_original_index(original_indexes: &mut HashMap<usize, usize>, mut index: usize) -> usize {
+/// Follows `original_indexes` from `index` to a row without an entry, and halves that path.
+pub fn find_original_index(
+    original_indexes: &mut HashMap<usize, usize>,
+    mut index: usize,
+) -> usize {
     while let Some(&parent) = original_indexes.get(&index) {
         let next = original_indexes.get(&parent).copied().unwrap_or(parent);
         original_indexes.insert(index, next);

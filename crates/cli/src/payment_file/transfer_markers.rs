@@ -96,6 +96,33 @@ impl Session {
     }
 }
 
+/// Returns the status of `payment` if one of its markers withholds it.
+pub async fn find_marker_status(
+    session: &Session,
+    payment: &Payment,
+    instruction_id: Option<Reference>,
+) -> Result<Option<Status>> {
+    let member = payment.details.member;
+    for marker in list_markers(payment, instruction_id) {
+        let claim = Claim::Payment {
+            member,
+            id: PaymentId::Reference(marker),
+        };
+        if let Some(settled) = session.look_up_claim(claim, None).await?
+            && let Some(added_ids) =
+                parse_marker(payment.get_instruction(), settled.get_transaction())
+        {
+            let subject = format!(
+                "an equal transfer with {} had one of its ids at {}, and may be this one",
+                added_ids.original_id,
+                format_timestamp(settled.receipt.proof.header.timestamp_ms)
+            );
+            return Ok(Some(Status::from_version(Some(added_ids), subject)));
+        }
+    }
+    Ok(None)
+}
+
 /// Withholds each row without an outcome that has a marker.
 pub async fn withhold_marked_rows(
     session: &Session,
@@ -108,28 +135,11 @@ pub async fn withhold_marked_rows(
         }) else {
             return Ok(());
         };
-        let member = payment.details.member;
-        for marker in list_markers(payment, instruction_id) {
-            let claim = Claim::Payment {
-                member,
-                id: PaymentId::Reference(marker),
-            };
-            if let Some(settled) = session.look_up_claim(claim, None).await?
-                && let Some(added_ids) =
-                    parse_marker(payment.get_instruction(), settled.get_transaction())
-            {
-                let subject = format!(
-                    "an equal transfer with {} had one of its ids at {}, and may be this one",
-                    added_ids.original_id,
-                    format_timestamp(settled.receipt.proof.header.timestamp_ms)
-                );
-                // A concurrent run may have paid and marked the row since its ids were looked up.
-                let own_status = look_up_payment(session, payment).await?;
-                let is_own = |own: &Status| own.is_final() || own.may_be_paid();
-                entry.status = (own_status.filter(is_own))
-                    .unwrap_or_else(|| Status::from_version(Some(added_ids), subject));
-                break;
-            }
+        if let Some(status) = find_marker_status(session, payment, instruction_id).await? {
+            // A concurrent run may have paid and marked the row since its ids were looked up.
+            let own_status = look_up_payment(session, payment).await?;
+            let is_own = |own: &Status| own.is_final() || own.may_be_paid();
+            entry.status = own_status.filter(is_own).unwrap_or(status);
         }
         Ok(())
     };
