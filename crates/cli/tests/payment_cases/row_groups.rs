@@ -1,5 +1,9 @@
 //! Equal rows of one file that are linked, transitively, by any id in any field.
 
+use vatrena_types::{Operation, encode};
+
+use crate::legacy_claims::{create_details, create_payment, derive_reference};
+use crate::resending::create_message;
 use crate::withheld_rows::start_with_used_uetr;
 use crate::{Network, create_uetr};
 
@@ -16,7 +20,7 @@ fn format_row(row: &str) -> String {
 
 /// Sends one message with `rows`, each of `amount`. Spaces separate the rows and the `expected_statuses`.
 #[track_caller]
-pub fn assert_rows(network: &mut Network, rows: &str, amount: u64, expected_statuses: &str) {
+fn assert_rows(network: &mut Network, rows: &str, amount: u64, expected_statuses: &str) {
     let rows = Vec::from_iter(rows.split(' ').map(format_row));
     let rows = Vec::from_iter(rows.iter().map(|ids| (ids.as_str(), amount)));
     network.assert_current_message(&rows, &Vec::from_iter(expected_statuses.split(' ')));
@@ -87,4 +91,62 @@ fn a_corrected_group_is_paid() {
     assert_rows(&mut network, "Y,X,1 Z,T,1", 1, "RJCT PDNG");
     assert_rows(&mut network, "Y,X,2 Z,T,2", 1, "ACSC PDNG");
     network.assert_credits(&[("emma", 101)]);
+}
+
+/// Starts a network on which a reservation with `attributes` has the `InstrId` Y for the amount 1.
+fn start_with_reserved_instruction_id(attributes: &[(&str, &str)]) -> Network {
+    let network = Network::start();
+    let reference = derive_reference("instrid-transfer", &encode(&("Y-1", create_payment(1))));
+    let kind = "transactions with a UETR or a TxId";
+    network.settle_transaction(
+        Operation::ReserveId,
+        &create_details(reference, attributes),
+        kind,
+    );
+    network
+}
+
+#[test]
+fn a_row_is_withheld_if_version_0_4_0_sent_the_instruction_id_of_its_repetition() {
+    let mut network = start_with_reserved_instruction_id(&[]);
+    for _ in 0..2 {
+        assert_rows(&mut network, ",,1 Y,,1", 1, "PDNG PDNG");
+    }
+    network.assert_credits(&[]);
+    let rows = [(&*format_row(",,1"), 1), (&format_row("Y,,1"), 1)];
+    network.assert_message(&rows, "--unpaid-before-upgrade", &["ACSC", "PDNG"]);
+}
+
+#[test]
+fn a_row_is_withheld_if_an_unfinished_run_has_the_instruction_id_of_its_repetition() {
+    let mut network = start_with_reserved_instruction_id(&[("original_uetr", &create_uetr(2))]);
+    assert_rows(&mut network, ",,1 Y,,1", 1, "PDNG PDNG");
+    assert_rows(&mut network, "Y,,2", 1, "ACSC");
+    network.assert_credits(&[("emma", 1)]);
+}
+
+/// Open bug: see `journal/bug-keyless-first-row-exits-4-forever.md`.
+#[test]
+#[should_panic(expected = "no rerun can change the exit code")]
+fn a_group_of_a_payer_without_a_key_is_not_unknown() {
+    let mut network = Network::start();
+    assert_rows(&mut network, ",X,1", 1, "ACSC");
+    std::fs::remove_file(network.devnet.get_directory().join("keys/acme.key")).unwrap();
+    let message = create_message(&[(&format_row(",,2"), 1), (&format_row(",X,2"), 1)]);
+    let exit_code = network.pay_text(&message, "").exit_code;
+    assert_ne!(exit_code, Some(4), "no rerun can change the exit code");
+}
+
+/// Open bug: see `journal/bug-withheld-repetition-instrid-paid-after-correction.md`.
+#[test]
+#[should_panic(expected = "the InstrId of the repetition is paid")]
+fn the_instruction_id_of_a_repetition_is_not_paid_after_a_rejection_by_the_ledger() {
+    const AMOUNT: u64 = 200_000;
+    let mut network = Network::start();
+    assert_rows(&mut network, "Y,,1 Z,,1", AMOUNT, "RJCT PDNG");
+    (network.devnet.run_command("issue acme --amount 400000")).assert_exit(0);
+    assert_rows(&mut network, "Y,,2", AMOUNT, "ACSC");
+    network.pay_text(&create_message(&[(&format_row("Z,,3"), AMOUNT)]), "");
+    let statuses = network.read_report_fields("TxSts");
+    assert_ne!(statuses, ["ACSC"], "the InstrId of the repetition is paid");
 }

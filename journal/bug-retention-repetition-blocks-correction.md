@@ -1,0 +1,13 @@
+# With retention, a repetition blocks the correction of a refused row
+
+**Fixed.** **Found by** a model that wrote none of the code, on real processes. A row is written `InstrId,TxId,UETR`, and `|` separates messages. The rows are equal transfers unless stated.
+
+**Symptom.** `Y,X,U0 Y,X,U0 | Y,X,U1` paid nothing if another transfer had `U0`.
+
+**Cause.** The repetition's markers named `U0`, which the correction replaces.
+
+**Fix.** [`link_repetitions`](bug-withheld-repetition-instrid-paid-after-correction.md) makes them name an unused claim of the refused row. If there is none, a repetition without further ids reserves nothing.
+
+**Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `an_identical_repetition_does_not_block_a_correction`.
+
+The fix does not cover a first row that the ledger rejects, or one without an unused claim whose repetition has further ids.
