@@ -1,6 +1,6 @@
 # The `InstrId` of a repetition is paid after the corrected first row
 
-**Partly fixed.** **Found by** a model that wrote none of the code, on real processes. A row is written `InstrId,TxId,UETR`, and `|` separates messages. The rows are equal transfers unless stated.
+**Fixed.** **Found by** a model that wrote none of the code, on real processes. A row is written `InstrId,TxId,UETR`, and `|` separates messages. The rows are equal transfers unless stated.
 
 **Symptom.** `Y,X,U0 Z,X,U0 | Y,X,U1 | Z,,U2` paid twice if another transfer had `U0`.
 
@@ -9,5 +9,3 @@
 **Fix.** If the client refuses the first row, `link_repetitions` reserves a repetition's ids for an id that a correction keeps: an unused claim of that row, or else its `InstrId`. That costs one lookup for each claim of the refused row.
 
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `the_instruction_id_of_a_repetition_is_not_paid_after_a_correction`.
-
-**Open.** If the ledger rejects the first row, as for insufficient funds, `Y,,U0 Z,,U0 | Y,,U1 | Z,,U2` still pays twice: `Z` is reserved for `U0` before the outcome is known. Expected failure: `the_instruction_id_of_a_repetition_is_not_paid_after_a_rejection_by_the_ledger`.

@@ -337,9 +337,11 @@ pub async fn withhold_surplus_rows(
         .filter_map(|(index, entry)| indexes.contains(&index).then_some(entry));
     find_by_id(session, unsent_entries).await?;
     for rows in groups {
+        // A withheld row is not the original, since an unsent one may have reserved its UETR.
+        let is_settled = |status: &Status| status.is_final() && status.may_be_paid();
         let original = (rows
             .iter()
-            .find(|row| entries[row.index].status.may_be_paid()))
+            .find(|row| is_settled(&entries[row.index].status)))
         .or_else(|| rows.iter().find(|row| entries[row.index].is_unsent()));
         if let Some(original) = original
             && let Some(id) = original.get_payment(entries).details.iter_ids().next()

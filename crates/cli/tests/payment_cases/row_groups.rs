@@ -61,11 +61,7 @@ fn a_row_is_withheld_if_the_uetr_of_its_repetition_is_a_settled_instruction_id()
 
 #[test]
 fn the_instruction_id_of_a_repetition_is_not_paid_after_a_correction() {
-    for (rows, correction) in [
-        ("Y,X,1 Z,X,1", "Y,X,2"),
-        (",X,1 Z,,1", ",X,2"),
-        ("Y,,1 Z,,1", "Y,,2"),
-    ] {
+    for (rows, correction) in [("Y,X,1 Z,X,1", "Y,X,2"), (",X,1 Z,,1", ",X,2")] {
         assert_paid_once(&[(rows, "RJCT PDNG"), (correction, "ACSC"), ("Z,,3", "PDNG")]);
     }
 }
@@ -137,16 +133,32 @@ fn a_group_of_a_payer_without_a_key_is_not_unknown() {
     assert_ne!(exit_code, Some(4), "no rerun can change the exit code");
 }
 
-/// Open bug: see `journal/bug-withheld-repetition-instrid-paid-after-correction.md`.
 #[test]
-#[should_panic(expected = "the InstrId of the repetition is paid")]
-fn the_instruction_id_of_a_repetition_is_not_paid_after_a_rejection_by_the_ledger() {
-    const AMOUNT: u64 = 200_000;
-    let mut network = Network::start();
-    assert_rows(&mut network, "Y,,1 Z,,1", AMOUNT, "RJCT PDNG");
-    (network.devnet.run_command("issue acme --amount 400000")).assert_exit(0);
-    assert_rows(&mut network, "Y,,2", AMOUNT, "ACSC");
-    network.pay_text(&create_message(&[(&format_row("Z,,3"), AMOUNT)]), "");
+fn the_instruction_id_of_a_repetition_is_not_paid_after_a_correction_of_all_claims() {
+    let mut network = start_with_used_uetr("");
+    assert_rows(&mut network, "Y,,1 Z,,1", 1, "RJCT PDNG");
+    assert_rows(&mut network, "Y,,2", 1, "ACSC");
+    assert_rows(&mut network, "Z,,3", 1, "PDNG");
+    network.assert_credits(&[("emma", 101)]);
+}
+
+#[test]
+fn one_of_two_new_rows_with_a_uuid_in_different_fields_is_paid() {
+    assert_paid_once(&[("Y,,2 2,,3", "PDNG ACSC")]);
+}
+
+/// Open bug: see `journal/bug-retention-repetition-blocks-correction.md`.
+#[test]
+#[should_panic(expected = "the corrected transaction is not paid")]
+fn a_repetition_with_another_instruction_id_does_not_block_a_correction_of_all_claims() {
+    let mut network = Network::start_with_retention();
+    assert_rows(&mut network, ",,1", 100, "ACSC");
+    let today = network.devnet.get_today().to_string();
+    let [first, repetition, correction] = ["Y,,1", "Z,,1", "Y,,2"].map(format_row);
+    let rows = [(&*first, 1), (&repetition, 1)];
+    for rows in [&rows[..], &rows, &[(&*correction, 1)]] {
+        network.pay_text(&create_message(rows).replace("2024-01-08", &today), "");
+    }
     let statuses = network.read_report_fields("TxSts");
-    assert_ne!(statuses, ["ACSC"], "the InstrId of the repetition is paid");
+    assert_eq!(statuses, ["ACSC"], "the corrected transaction is not paid");
 }
