@@ -9,3 +9,5 @@
 **Fix.** If the client refuses the first row, `link_repetitions` reserves a repetition's ids for an id that a correction keeps: an unused claim of that row, or else its `InstrId`. That costs one lookup for each claim of the refused row.
 
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `the_instruction_id_of_a_repetition_is_not_paid_after_a_correction`.
+
+**Cost.** A later row with the repetition's `InstrId` is withheld even before the correction is paid. In 1 of 1,800 random groups, such a row also had the correction's `InstrId` as its UETR, and both were withheld, although the correction was paid before this change.
