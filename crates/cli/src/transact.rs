@@ -286,7 +286,8 @@ async fn submit_attempt(
     // The reference precedes the UETR, as in a file, or each of two versions could obtain one reservation.
     let reserve_ids = async {
         let deadline_ms = deadline.map(Deadline::get_unix_ms);
-        (session.reserve_missing_markers(instruction, &markers, key, deadline_ms)).await?;
+        (session.reserve_missing_markers(instruction, &markers.other_transfers, key, deadline_ms))
+            .await?;
         let is_withheld = match precheck {
             Precheck::ReserveReference => {
                 (session.reserve_payment_reference(instruction, key, deadline_ms)).await?
@@ -317,6 +318,13 @@ async fn submit_attempt(
                         .is_none() =>
             {
                 Resolution::Expired(Outcome::Expired)
+            }
+            Resolution::Executed(receipt) if receipt.proof.outcome != Outcome::Settled => {
+                let reservation =
+                    session.reserve_missing_markers(instruction, &markers.own_transfer, key, None);
+                // The receipt proves the rejection even if a reservation fails.
+                warn_on_error(Box::pin(reservation).await);
+                Resolution::Executed(receipt)
             }
             resolution => resolution,
         },

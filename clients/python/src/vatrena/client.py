@@ -68,7 +68,7 @@ from ._retention import (
     is_future_date,
     is_receipt_final,
 )
-from ._reused_ids import find_missing_markers
+from ._reused_ids import MissingMarkers, find_missing_markers
 from ._uuid_aliases import (
     find_alias_version,
     find_uncommon_uuid,
@@ -452,7 +452,7 @@ class Client:
             settle = functools.partial(self._settle_or_cancel, key)
         transaction = sign_payment()
         precheck, markers = self._repeat_precheck(key, transaction, deadline)
-        self._reserve_markers(key, transaction, markers, deadline)
+        self._reserve_markers(key, transaction, markers.other_transfers, deadline)
         is_withheld = precheck is _Precheck.WITHHOLD
         if precheck is _Precheck.RESERVE_REFERENCE:
             is_withheld = self._reserve_reference(key, transaction, deadline)
@@ -470,6 +470,14 @@ class Client:
                 use = settle(transaction)
         except IdUsedError as error:
             use = error
+        if (
+            isinstance(use, Settlement)
+            and use.receipt.transaction.id == transaction.id
+            and not use.is_settled
+        ):
+            # The receipt proves the rejection even if a reservation fails.
+            with contextlib.suppress(VatrenaError):
+                self._reserve_markers(key, transaction, markers.own_transfer, None)
         return self._decide_ids(key, transaction, use)
 
     def _decide_ids(self, key: SigningKey, transaction: Transaction, use: _ClaimUse) -> Settlement:
@@ -705,11 +713,9 @@ class Client:
             # The log has passed `deadline`, so `submitted` cannot take effect either.
             return IdState(None, is_readable=True)
 
-    def _find_missing_markers(
-        self, key: SigningKey, submitted: Transaction
-    ) -> dict[str, Attribute]:
+    def _find_missing_markers(self, key: SigningKey, submitted: Transaction) -> MissingMarkers:
         if self.genesis.id_retention_days is None:
-            return {}
+            return MissingMarkers({}, {})
         find_state = functools.partial(self._find_id_state, key, submitted)
         find_newest_state = functools.partial(find_state, is_dated=False)
         return find_missing_markers(submitted, find_state, find_newest_state)
@@ -733,7 +739,7 @@ class Client:
 
     def _repeat_precheck(
         self, key: SigningKey, submitted: Transaction, deadline: datetime | None
-    ) -> tuple[_Precheck, dict[str, Attribute]]:
+    ) -> tuple[_Precheck, MissingMarkers]:
         """Return `_precheck_payment` and the missing markers. Reads repeat until `deadline`."""
         while True:
             retry_at_s = time.time() + self.timeout_s

@@ -80,7 +80,7 @@ async fn look_up_versions(
         statuses.extend(look_up_holders(session, payment, id, options).await?);
     }
     if !session.genesis.parameters.id_retention_days.is_unlimited() {
-        statuses.extend(find_marker_status(session, payment, instruction_id).await?);
+        statuses.extend(find_marker_status(session, payment, instruction_id, false).await?);
     }
     let mut result = LookupResult {
         has_outcome: statuses.iter().any(Status::is_final),

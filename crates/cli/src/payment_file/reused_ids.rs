@@ -4,7 +4,7 @@
 
 use anyhow::Result;
 use vatrena_keys::SigningKey;
-use vatrena_types::{Operation, Outcome, PaymentDetails, PaymentId};
+use vatrena_types::{Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt};
 
 use super::transfer_markers::{PAID_KIND, derive_transfer_marker};
 use crate::added_ids::{format_id_attribute, parse_original_id};
@@ -12,14 +12,23 @@ use crate::payment_versions::IdState;
 use crate::session::{Instruction, Session};
 use crate::uuid_aliases::OwnIds;
 
+/// The details of the reservations of missing markers.
+#[derive(Default)]
+pub struct MissingMarkers {
+    /// They are reserved before the payment is sent.
+    pub other_transfers: Vec<PaymentDetails>,
+    /// They would withhold the payment's own repetition, so they are reserved only after its rejection.
+    pub own_transfer: Vec<PaymentDetails>,
+}
+
 impl Session {
     /// Returns the details of the missing marker of each settled transfer whose lapsed id `payment` may claim.
     pub async fn list_missing_markers(
         &self,
         payment: Instruction<'_>,
         key: &SigningKey,
-    ) -> Result<Vec<PaymentDetails>> {
-        let mut markers = Vec::new();
+    ) -> Result<MissingMarkers> {
+        let mut markers = MissingMarkers::default();
         let forgets_ids = !self.genesis.parameters.id_retention_days.is_unlimited();
         // The submission reports an invalid date.
         let Some(own) =
@@ -28,6 +37,11 @@ impl Session {
             return Ok(markers);
         };
         let find_newest_state = async |id| self.find_dated_id_state(payment, id, None, key).await;
+        let extract_transfer = |receipt: &SettlementReceipt| Instruction {
+            payer: receipt.transaction.get_body().payer,
+            operation: receipt.transaction.get_body().operation,
+            ..payment
+        };
         let reservations = OwnIds::from_payment(payment, None).list_reservations();
         let reserved_ids = reservations.into_iter().flat_map(|added| added.ids);
         for id in Vec::from_iter(payment.iter_ids().chain(reserved_ids)) {
@@ -39,26 +53,25 @@ impl Session {
             };
             if let Some(original_id) = parse_original_id(&receipt.transaction)
                 && let IdState::Used(original) = find_newest_state(original_id).await?
+                // Another transfer may have reused `original_id`.
+                && extract_transfer(&original).matches_reservation(&receipt.transaction)
             {
                 receipt = original;
             }
-            let body = receipt.transaction.get_body();
-            // A marker within the transfer of `payment` would withhold its own repetition.
-            if !matches!(body.operation, Operation::Pay { .. })
+            let transfer = extract_transfer(&receipt);
+            if !matches!(transfer.operation, Operation::Pay { .. })
                 || receipt.proof.outcome != Outcome::Settled
-                || payment.has_same_transfer(&receipt.transaction)
             {
                 continue;
             }
-            let transfer = Instruction {
-                payer: body.payer,
-                operation: body.operation,
-                ..payment
-            };
             let marker = derive_transfer_marker(transfer, id.clone());
             if let IdState::Unused = find_newest_state(PaymentId::Reference(marker.clone())).await?
             {
-                markers.push(PaymentDetails {
+                let reservations = match payment.has_same_transfer(&receipt.transaction) {
+                    true => &mut markers.own_transfer,
+                    false => &mut markers.other_transfers,
+                };
+                reservations.push(PaymentDetails {
                     member: own.member,
                     reference: Some(marker),
                     attributes: vec![format_id_attribute(&id)],

@@ -10,7 +10,9 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::Message;
-use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, Reference, Transaction, encode};
+use vatrena_types::{
+    Claim, Operation, Outcome, PaymentDetails, PaymentId, Reference, Transaction, encode,
+};
 
 use super::identity::{convert_reservation, derive_reference};
 use super::instruction_ids::is_refused;
@@ -96,11 +98,13 @@ impl Session {
     }
 }
 
-/// Returns the status of `payment` if one of its markers withholds it.
+/// Returns the status of `payment` if one of its markers withholds it. With `has_cancellation`, only one of
+/// [`PAID_KIND`] does.
 pub async fn find_marker_status(
     session: &Session,
     payment: &Payment,
     instruction_id: Option<Reference>,
+    has_cancellation: bool,
 ) -> Result<Option<Status>> {
     let member = payment.details.member;
     for marker in list_markers(payment, instruction_id) {
@@ -109,6 +113,7 @@ pub async fn find_marker_status(
             id: PaymentId::Reference(marker),
         };
         if let Some(settled) = session.look_up_claim(claim, None).await?
+            && (!has_cancellation || settled.get_transaction().get_remittance() == PAID_KIND)
             && let Some(added_ids) =
                 parse_marker(payment.get_instruction(), settled.get_transaction())
         {
@@ -123,7 +128,12 @@ pub async fn find_marker_status(
     Ok(None)
 }
 
-/// Withholds each row without an outcome that has a marker.
+/// Returns whether `status` results from a cancellation. That states no transfer, so it may be another payment's.
+fn is_cancelled(status: &Status) -> bool {
+    matches!(status, Status::Final { outcome, .. } if *outcome == Outcome::Expired)
+}
+
+/// Withholds each row that has a marker, and either no outcome or that of a cancellation.
 pub async fn withhold_marked_rows(
     session: &Session,
     entries: &mut [Entry],
@@ -131,14 +141,18 @@ pub async fn withhold_marked_rows(
 ) -> Result<()> {
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         let Some(payment) = (entry.payment.as_ref()).filter(|payment| {
-            (entry.is_unsent() || is_refused(entry)) && session.can_read_ids(payment.details.member)
+            (entry.is_unsent() || is_refused(entry) || is_cancelled(&entry.status))
+                && session.can_read_ids(payment.details.member)
         }) else {
             return Ok(());
         };
-        if let Some(status) = find_marker_status(session, payment, instruction_id).await? {
+        let has_cancellation = is_cancelled(&entry.status);
+        if let Some(status) =
+            find_marker_status(session, payment, instruction_id, has_cancellation).await?
+        {
             // A concurrent run may have paid and marked the row since its ids were looked up.
             let own_status = look_up_payment(session, payment).await?;
-            let is_own = |own: &Status| own.is_final() || own.may_be_paid();
+            let is_own = |own: &Status| own.is_final() && !is_cancelled(own) || own.may_be_paid();
             entry.status = own_status.filter(is_own).unwrap_or(status);
         }
         Ok(())

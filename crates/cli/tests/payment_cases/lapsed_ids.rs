@@ -10,7 +10,13 @@ use crate::{Network, create_uetr};
 
 impl Network {
     /// Returns the status of one transaction of `payer` with `date`, in a message of that day.
-    fn send_dated_transaction(&self, payer: &str, ids: &str, amount: u64, date: Day) -> String {
+    pub(crate) fn send_dated_transaction(
+        &self,
+        payer: &str,
+        ids: &str,
+        amount: u64,
+        date: Day,
+    ) -> String {
         let message = create_message(&[(ids, amount)])
             .replace("2024-01-08", &date.to_string())
             .replace(">acme<", &format!(">{payer}<"));
@@ -19,7 +25,7 @@ impl Network {
     }
 
     #[track_caller]
-    fn assert_current_payment(&self, amount: u64, ids: &str, expected_exit_code: i32) {
+    pub(crate) fn assert_current_payment(&self, amount: u64, ids: &str, expected_exit_code: i32) {
         let today = self.devnet.get_today();
         let arguments =
             format!("pay --from acme --to emma --amount {amount} {ids} --business-date {today}");
@@ -285,10 +291,10 @@ fn another_payer_with_only_the_scope_submit_does_not_hide_an_unmarked_payment() 
     assert_eq!(status, "PDNG", "the status of a paid transfer is {status}");
 }
 
-const UNFUNDED_AMOUNT: u64 = 50_000_000;
+pub const UNFUNDED_AMOUNT: u64 = 50_000_000;
 
 impl Network {
-    fn fund_two_payments(&self, payer: &str) {
+    pub(crate) fn fund_two_payments(&self, payer: &str) {
         let arguments = format!("issue {payer} --amount {}", 2 * UNFUNDED_AMOUNT);
         self.devnet.run_command(&arguments).assert_exit(0);
     }

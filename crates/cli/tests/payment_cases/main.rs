@@ -17,6 +17,7 @@ mod reports;
 mod resending;
 mod reservations;
 mod retention;
+mod reused_ids;
 mod row_groups;
 mod shared_receipts;
 mod source_digests;
