@@ -11,7 +11,7 @@ use csv::{ReaderBuilder, StringRecord};
 use vatrena_types::{CurrencyCode, Digest, PaymentDetails, RoutingId};
 
 use crate::agents::Agents;
-use crate::amount::{Decimal, DecimalSeparator, split_currency};
+use crate::amount::{CURRENCY_SYMBOLS, Decimal, DecimalSeparator, split_currency};
 use crate::csv_columns::{
     Column, is_column_name, is_optional_text_heading, may_be_note, normalize_heading,
 };
@@ -444,7 +444,8 @@ impl<'a> Layout<'a> {
         for start in starts.take_while(continues_number) {
             if self.is_text_column[start..index].contains(&true)
                 || record[start].trim_start().starts_with(NEGATIVE_SIGNS)
-                || !self.columns[start].requires_value() && has_symbol_prefix(&record[start])
+                || !self.columns[start].requires_value()
+                    && has_symbol_prefix(&record[start], &self.options.currencies)
             {
                 check_fields(start, index, "quote the amount")?;
             }
@@ -601,11 +602,22 @@ fn split_number_prefix(text: &str) -> (&str, &str) {
     text.split_at(digit_index.unwrap_or(text.len()))
 }
 
-/// Returns whether the first digit of `text` follows a currency code, or a symbol outside a word, as in `EUR -1`, but not in `INV-1` or `#1`.
-fn has_symbol_prefix(text: &str) -> bool {
-    let (prefix, _) = split_number_prefix(text);
+/// Returns whether the first digit of `text` follows a currency, or a symbol outside a word, as in `EUR -1`, but not in `INV-1` or `#1`.
+/// Without a space, a code must be one of `currencies` and precede a short number: `SAR104` and `EUR20270109` may be ids.
+fn has_symbol_prefix(text: &str, currencies: &[CurrencyCode]) -> bool {
+    const MAX_UNSPACED_DIGITS: usize = 7;
+
+    let (prefix, number) = split_number_prefix(text);
     (prefix.split_whitespace().next_back()).is_some_and(|token| {
-        is_currency_code(token) || token != "#" && !token.contains(char::is_alphabetic)
+        let is_network_currency =
+            (token.to_uppercase().parse()).is_ok_and(|code| currencies.contains(&code));
+        let is_currency = match prefix.ends_with(char::is_whitespace) {
+            true => is_network_currency || is_currency_code(token),
+            false => is_network_currency && number.len() <= MAX_UNSPACED_DIGITS,
+        };
+        is_currency
+            || token.ends_with(CURRENCY_SYMBOLS.map(|(symbol, _)| symbol))
+            || token != "#" && !token.contains(char::is_alphabetic)
     })
 }
 

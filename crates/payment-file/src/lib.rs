@@ -24,7 +24,7 @@ use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::{DecoderResult, Encoding, UTF_8};
 use jiff::civil::Date;
 use quick_xml::events::Event;
-use vatrena_types::Digest;
+use vatrena_types::{CurrencyCode, Digest};
 
 pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
@@ -63,6 +63,8 @@ pub struct ReadOptions {
     pub expected_total: Option<Decimal>,
     /// A payment that is due after this date is refused.
     pub today: Date,
+    /// The network's currencies, with which an unquoted CSV amount may start.
+    pub currencies: Vec<CurrencyCode>,
 }
 
 pub struct PaymentFile {

@@ -7,6 +7,7 @@ fn parse_rows(text: &str) -> Result<Vec<Row>, String> {
     let options = ReadOptions {
         ignored_columns: vec!["Team Name".to_owned()],
         today: jiff::civil::date(2027, 3, 4),
+        currencies: ["EUR", "CNH"].map(|code| code.parse().unwrap()).into(),
         ..ReadOptions::default()
     };
     let file = PaymentFile::parse(text.into(), &options);
@@ -593,8 +594,30 @@ fn an_unquoted_amount_with_a_currency_code_is_refused_after_an_omitted_invoice()
         "a part of the amount is read as a payment: {row}"
     );
     for fields in ["INV 17,234.50", "EUR-17,234.50", "EUR 17,\"234.50\""] {
-        let row = describe_rows(&format!("from,to,invoice,amount\na,b,{fields}")).remove(0);
+        let row = describe_invoice_row(fields);
         assert!(row.contains("a b 23450"), "{row}");
+    }
+}
+
+fn describe_invoice_row(fields: &str) -> String {
+    describe_rows(&format!("from,to,invoice,amount\na,b,{fields}")).remove(0)
+}
+
+#[test]
+fn an_unquoted_amount_is_refused_in_every_currency_of_the_network() {
+    for prefix in ["CNH ", "CNH", "EUR", "US$", "CHF "] {
+        let row = describe_invoice_row(&format!("{prefix}17,234.50"));
+        assert!(row.contains("one amount"), "{prefix}: {row}");
+    }
+}
+
+#[test]
+fn an_id_that_starts_with_a_currency_code_is_no_amount() {
+    for id in ["SAR104", "EUR20270109001", "EUR20270109"] {
+        for amount in ["250.00", "250"] {
+            let row = describe_invoice_row(&format!("{id},{amount}"));
+            assert!(row.contains("a b 25000"), "{row}");
+        }
     }
 }
 

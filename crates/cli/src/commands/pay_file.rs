@@ -108,6 +108,13 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         expected_count: arguments.expected_count,
         expected_total: arguments.expected_total,
         today: jiff::ZonedDateTime::now().date(),
+        currencies: Vec::from_iter(
+            session
+                .genesis
+                .currencies
+                .iter()
+                .map(|currency| currency.code),
+        ),
     };
     let bytes = read_bounded(&arguments.file, MAX_FILE_BYTES).with_context(describe_file)?;
     let mut file = PaymentFile::parse(bytes, &options).with_context(describe_file)?;
