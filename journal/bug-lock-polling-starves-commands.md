@@ -10,4 +10,4 @@
 
 **Test.** `a_waiting_command_is_in_the_queue_of_the_lock` in `crates/cli/src/client_state.rs`.
 
-**Cost.** A following reader keeps one blocked thread for each timeout, until the stopped holder resumes or ends.
+**Cost.** A command keeps [one blocked thread](bug-lock-timeout-leaks-descriptors.md) until the stopped holder resumes or ends.

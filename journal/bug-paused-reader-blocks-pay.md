@@ -10,4 +10,4 @@
 
 **Test.** `commands_end_while_a_stopped_command_holds_the_lock` in `crates/cli/tests/attempts.rs`.
 
-**Cost.** While the holder is stopped, each update takes a timeout and fails, as on an unwritable disk: the height is not stored, and no sequence is generated.
+**Cost.** While the holder is stopped, each update fails, the first after a timeout, as on an unwritable disk: the height is not stored, and no sequence is generated.

@@ -7,9 +7,11 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_types::{AccountId, Digest};
 
@@ -54,18 +56,34 @@ pub struct StateFile {
 /// Locks the files beside a `client.toml`, one of which is at `path`, until the result is dropped.
 /// Fails after `timeout`, since the holder may be stopped.
 pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
+    /// The lock files for which a thread is still queued after its timeout.
+    static OVERDUE_WAITERS: Mutex<Vec<(PathBuf, JoinHandle<()>)>> = Mutex::new(Vec::new());
+
     let lock_path = path.with_extension("lock");
+    let lock_waiters = || {
+        OVERDUE_WAITERS
+            .lock()
+            .expect("no holder of the lock panics")
+    };
+    let create_error = || {
+        anyhow!("other commands have held it for {timeout:?}; resume or end any that is stopped")
+    };
     let acquire_lock = || -> Result<File> {
         let file = File::create(&lock_path)?;
         if file.try_lock().is_ok() {
             return Ok(file);
+        }
+        lock_waiters().retain(|(_, thread)| !thread.is_finished());
+        if lock_waiters().iter().any(|(other, _)| *other == lock_path) {
+            return Err(create_error());
         }
         // Only a blocking call is queued. After the timeout, the thread drops the lock as soon as it gets it.
         let (sender, receiver) = std::sync::mpsc::channel();
         let thread = std::thread::Builder::new()
             .spawn(move || _ = sender.send(file.lock().map(|()| file)))?;
         let Ok(result) = receiver.recv_timeout(timeout) else {
-            bail!("other commands have held it for {timeout:?}; resume or end any that is stopped");
+            lock_waiters().push((lock_path.clone(), thread));
+            return Err(create_error());
         };
         _ = thread.join();
         Ok(result?)
@@ -253,6 +271,20 @@ mod tests {
         }
         drop(lock);
         waiter.join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn repeated_timeouts_keep_one_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().canonicalize().unwrap().join("client.lock");
+        let _lock = lock_client_files(&path, Duration::ZERO).unwrap();
+        for _ in 0..5 {
+            lock_client_files(&path, Duration::from_millis(1)).unwrap_err();
+        }
+        let descriptor_count = (std::fs::read_dir("/proc/self/fd").unwrap().flatten())
+            .filter(|entry| entry.path().read_link().is_ok_and(|target| target == path))
+            .count();
+        assert_eq!(descriptor_count, 2, "expected the holder and one waiter");
     }
 
     #[test]
