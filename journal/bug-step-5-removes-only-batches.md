@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](bug-step-5-keeps-abandoned-block.md) moved all of `data/` away after any failure, although a failure does not show that the log is of another chain.
 
-**Fix.** After a failure, the step moves only the write-ahead log, the changes and the headers. If the end of the log is unknown, checkpoints and results may be above the agreed block too, so only the batch segments stay. A batch takes effect only if a block orders it.
+**Fix.** After a failure, the step moves only the write-ahead log, the changes, the evidence file and the headers. If the command prints no block at all, the step moves all of `data/` away, because [kept batches are ordered again](bug-kept-segments-repeat-lost-payment.md). That case is [a separate bug](bug-node-without-block-has-only-transactions.md).
 
 **Test.** `recovery_keeps_the_batches_of_a_node_whose_confirmation_fails`, in `crates/cli/tests/epoch_recovery/forks.rs`, fails with the former step.
 
-**Cost.** The node fetches its headers again. With only its segments, it also executes the log from height 1.
+**Cost.** The node fetches its headers again.

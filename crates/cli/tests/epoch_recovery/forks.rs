@@ -114,6 +114,7 @@ fn reset_lagging_node(cluster: &Cluster, name: &str, expected_exit_code: i32) {
     if expected_exit_code != 0 {
         fs::remove_dir_all(data.join("blocks")).unwrap();
         _ = fs::remove_file(data.join("changes"));
+        _ = fs::remove_file(cluster.get_path(name).join(EVIDENCE));
     }
     replace_known_changes(cluster, name);
 }
@@ -468,8 +469,9 @@ fn continue_agreed_chain(cluster: &mut Cluster, hash: &str, height: u64) {
     wait_for_whole_log(cluster, RESTORED[0], height + 1);
 }
 
-#[test]
-fn recovery_keeps_the_batches_of_a_node_whose_confirmation_fails() {
+/// The survivor has every header, but only the lagging `RESTORED[1]` has the batch of the second payment.
+/// Runs the recovery with `reset_node` as step 5 for that node.
+fn assert_keeps_only_batch_copy(reset_node: impl FnOnce(&Cluster, &str)) {
     let [wiped, lagging] = RESTORED;
     let mut cluster = start_cluster(3);
     stop_after_later_blocks(&mut cluster);
@@ -480,27 +482,100 @@ fn recovery_keeps_the_batches_of_a_node_whose_confirmation_fails() {
     copy_directory(&lagging_data, &lagging_backup);
     cluster.start_validators();
     stop_after_later_blocks(&mut cluster);
-    // The survivor has every header, but not the batch of the second payment.
     copy_directory(&data.join("blocks"), &backup.join("blocks"));
     copy_directory(&backup, &data);
-    // The lagging node has that batch, a corrupt header, and a block above a gap.
     copy_directory(&lagging_backup, &lagging_data);
-    let segment = lagging_data.join("blocks/segments/0000000000.segment");
-    overwrite_range(&segment, segment.metadata().unwrap().len() / 4, 8);
-    let [source, destination] =
-        [data, lagging_data].map(|path| BlockStore::open(&path.join("blocks")).unwrap());
-    let height = source.get_heights().get_highest_height();
-    let block = source.get_block(height).unwrap().unwrap();
-    destination.put_block(&block).unwrap();
-    drop((source, destination));
 
+    let store = BlockStore::open(&data.join("blocks")).unwrap();
+    let height = store.get_heights().get_highest_height();
+    drop(store);
     let hash = read_last_hash(&cluster, SURVIVOR);
     confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
     reset_data_directory(&cluster, wiped);
-    reset_lagging_node(&cluster, lagging, 1);
+    reset_node(&cluster, lagging);
     continue_agreed_chain(&mut cluster, &hash, height.0);
     assert_eq!(read_balance(&cluster), balance);
     wait_for_whole_log(&cluster, lagging, height.0 + 1);
+}
+
+/// Makes the confirmation fail: the node gets a corrupt header, and a block above a gap.
+fn corrupt_block_store(cluster: &Cluster, name: &str) {
+    let paths = [SURVIVOR, name].map(|name| cluster.get_path(name).join("data/blocks"));
+    let segment = paths[1].join("segments/0000000000.segment");
+    overwrite_range(&segment, segment.metadata().unwrap().len() / 4, 8);
+    let [source, destination] = paths.map(|path| BlockStore::open(&path).unwrap());
+    let height = source.get_heights().get_highest_height();
+    let block = source.get_block(height).unwrap().unwrap();
+    destination.put_block(&block).unwrap();
+}
+
+/// A node refuses to start while the file exists, whatever its content.
+fn create_empty_evidence_file(cluster: &Cluster, name: &str) {
+    let path = cluster.get_path(name).join(EVIDENCE);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, []).unwrap();
+}
+
+/// Deletes the headers and the write-ahead log, so that step 3 prints no block, and runs step 5.
+fn reset_node_without_headers(cluster: &Cluster, name: &str) {
+    for path in ["data/blocks", "data/wal"] {
+        fs::remove_dir_all(cluster.get_path(name).join(path)).unwrap();
+    }
+    (cluster.run_command(&format!("member confirm-log --dir {name}"))).assert_exit(1);
+    reset_data_directory(cluster, name);
+}
+
+#[test]
+fn recovery_keeps_the_batches_of_a_node_whose_confirmation_fails() {
+    assert_keeps_only_batch_copy(|cluster, name| {
+        corrupt_block_store(cluster, name);
+        reset_lagging_node(cluster, name, 1);
+    });
+}
+
+#[test]
+fn recovery_keeps_the_batches_of_a_node_with_an_evidence_file() {
+    assert_keeps_only_batch_copy(|cluster, name| {
+        create_empty_evidence_file(cluster, name);
+        reset_lagging_node(cluster, name, 0);
+    });
+}
+
+#[test]
+fn recovery_keeps_the_batches_of_a_node_with_an_evidence_file_whose_confirmation_fails() {
+    assert_keeps_only_batch_copy(|cluster, name| {
+        create_empty_evidence_file(cluster, name);
+        corrupt_block_store(cluster, name);
+        reset_lagging_node(cluster, name, 1);
+    });
+}
+
+/// Open: `journal/bug-node-without-block-has-only-transactions.md`.
+#[test]
+#[should_panic(expected = "the whole log")]
+fn recovery_keeps_the_batches_of_a_node_without_headers() {
+    assert_keeps_only_batch_copy(reset_node_without_headers);
+}
+
+#[test]
+fn recovery_does_not_settle_a_lost_payment_of_nodes_without_headers() {
+    let mut cluster = start_cluster(3);
+    let balance = read_balance(&cluster);
+    stop_after_later_blocks(&mut cluster);
+    RESTORED.iter().for_each(|name| cluster.start_node(name));
+    (cluster.run_command(&format!("{PAY} --deadline 3600s"))).assert_exit(0);
+    stop_nodes(&mut cluster);
+    _ = fs::remove_file(cluster.get_path("client.toml.state"));
+
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    let height = parse_height(&confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0));
+    for name in RESTORED {
+        reset_node_without_headers(&cluster, name);
+    }
+    continue_agreed_chain(&mut cluster, &hash, height);
+    // A batch that the client's lane had kept would be ordered before this transaction.
+    (cluster.run_command("account open customer-x --timeout 100")).assert_exit(0);
+    assert_eq!(read_balance(&cluster), balance);
 }
 
 #[test]
