@@ -4,7 +4,8 @@ use std::fs;
 
 use vatrena_node::operator::FindingCode;
 use vatrena_node::scan::DataKind;
-use vatrena_storage::{NodeDirectory, write_checksummed};
+use vatrena_storage::{HeightStore, NodeDirectory, write_checksummed};
+use vatrena_types::Height;
 
 use super::*;
 use crate::harness::cluster::overwrite_range;
@@ -25,7 +26,11 @@ struct DamagedNode {
 
 impl DamagedNode {
     fn new(kind: DataKind, segment: &str, offset: u64) -> Self {
-        let mut cluster = Cluster::create_stopped(1);
+        Self::create_in_cluster(Cluster::create_stopped(1), kind, segment, offset)
+    }
+
+    /// The other validators of `cluster` keep running, and can repair the record.
+    fn create_in_cluster(mut cluster: Cluster, kind: DataKind, segment: &str, offset: u64) -> Self {
         cluster.edit_config(NODE, |config| config.scan_interval_s = 1);
         cluster.start_validators();
         cluster.send_payments(200);
@@ -181,6 +186,109 @@ fn restored_headers_are_cleared_before_their_batches_are_verified() {
     let counts = report.scan.damage[&DataKind::Header];
     assert!(counts.found_count > 0);
     assert_eq!(counts.unrepaired_count, 0);
+}
+
+#[test]
+fn saved_damage_is_rechecked_while_batches_of_restored_headers_are_verified() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    // Each iteration adds blocks whose verification takes about 0.8 s at `scan_mib_s = 1`.
+    for _ in 0..6 {
+        cluster.send_payments(100);
+    }
+    cluster.cover_payments(NODE);
+    cluster.stop_node(NODE, Signal::TERM);
+    let path = cluster.get_path("validator-0/data/batches/segments/0000000001.segment");
+    overwrite_range(&path, fs::metadata(&path).unwrap().len() / 2, DAMAGE_BYTES);
+    let headers = (1..=4_096).map(|height| (HEADER_TAG, height));
+    write_saved_damage(&cluster, headers.chain([(RESULTS_TAG, 1)]));
+    cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
+    cluster.start_node(NODE);
+    let report = cluster.wait_for_report(NODE, "the damaged batch", |report| {
+        report.scan.damage[&DataKind::Batch].unrepaired_count > 0
+    });
+    let counts = report.scan.damage[&DataKind::Results];
+    assert_eq!((counts.found_count, counts.unrepaired_count), (1, 0));
+}
+
+/// Rewrites the result record of height 1 into a sealed segment of its own, and returns that path.
+fn isolate_first_result_record(cluster: &Cluster) -> std::path::PathBuf {
+    let directory = cluster.get_path("validator-0/data/results");
+    let store = HeightStore::open_with_segment_bytes(&directory, 1).unwrap();
+    for height in [Height(1), Height(2)] {
+        let record = store.get_record(height).unwrap().unwrap();
+        store.put_record(height, &record).unwrap();
+    }
+    // A start-up reads the segments after the last checkpoint.
+    fs::write(directory.join("checkpoint"), "damaged").unwrap();
+    assert!(store.repair_checkpoint().unwrap());
+    let number = store.find_segment(Height(1)).unwrap().unwrap();
+    assert_eq!(store.find_segment(Height(2)).unwrap(), Some(number + 1));
+    directory.join(format!("segments/{number:010}.segment"))
+}
+
+#[test]
+fn damaged_result_record_stays_reported_while_its_archive_is_unmounted() {
+    const ABSENT_HEIGHT: u64 = 1 << 40;
+
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.send_payments(200);
+    cluster.cover_payments(NODE);
+    cluster.stop_node(NODE, Signal::TERM);
+    let path = isolate_first_result_record(&cluster);
+    fs::create_dir(cluster.get_path("unmounted")).unwrap();
+    fs::rename(&path, cluster.get_path("unmounted/results.segment")).unwrap();
+    std::os::unix::fs::symlink(cluster.get_path("mount/results.segment"), &path).unwrap();
+    write_saved_damage(
+        &cluster,
+        [1, 2, ABSENT_HEIGHT].map(|height| (RESULTS_TAG, height)),
+    );
+    cluster.start_node(NODE);
+    let saved_path = cluster.get_path("validator-0/data/scan/unrepaired");
+    let mut entries: Vec<((u8, u64), Option<u64>)> = Vec::new();
+    harness::wait_until("the first recheck is saved", || {
+        entries = vatrena_storage::read_checksummed(&saved_path, 1)
+            .unwrap()
+            .unwrap();
+        entries.len() < 3
+    });
+    assert_eq!(entries, [((RESULTS_TAG, 1), None)]);
+
+    // The archived copy is intact.
+    fs::rename(cluster.get_path("unmounted"), cluster.get_path("mount")).unwrap();
+    cluster.wait_for_report(NODE, "the repair", |report| {
+        let counts = report.scan.damage[&DataKind::Results];
+        counts.found_count > 0 && counts.unrepaired_count == 0
+    });
+}
+
+/// See `journal/bug-damaged-headers-fetched-without-disk-space.md`.
+#[test]
+#[should_panic(expected = "the header was fetched without spare disk space")]
+fn damaged_header_is_not_fetched_without_spare_disk_space() {
+    use std::time::{Duration, Instant};
+
+    let mut node = DamagedNode::create_in_cluster(
+        Cluster::create_stopped(3),
+        DataKind::Header,
+        HEADER_SEGMENT,
+        50,
+    );
+    let cluster = &mut node.cluster;
+    cluster.edit_config(NODE, |config| config.min_free_disk_mib = Some(1 << 30));
+    start_with_full_pass(cluster);
+    cluster.wait_for_report(NODE, "the damaged header", |report| {
+        report.scan.damage[&DataKind::Header].found_count > 0
+    });
+    let deadline = Instant::now() + Duration::from_secs(50);
+    cluster.wait_for_report(NODE, "the damaged header for 50 s", |report| {
+        assert!(
+            report.scan.damage[&DataKind::Header].unrepaired_count > 0,
+            "the header was fetched without spare disk space"
+        );
+        Instant::now() >= deadline
+    });
 }
 
 /// Damages a batch of the stopped `NODE`, and starts it until it reports the damage.

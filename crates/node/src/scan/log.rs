@@ -310,6 +310,7 @@ impl LogScan<'_> {
         }
         for header in &headers {
             self.verify_batches(header);
+            self.recheck_records();
         }
     }
 
@@ -337,7 +338,10 @@ impl LogScan<'_> {
                         .inspect(|block| self.verify_batches(&block.header))
                         .is_some()
                 }
-                Record::Results(height) => results.get_record(height).is_ok(),
+                // `None` for a stored height means that its archive is unavailable.
+                Record::Results(height) => results
+                    .get_record(height)
+                    .is_ok_and(|value| value.is_some() || !results.contains_height(height)),
                 Record::Batch(position) => self.confirm_batch(position).is_ok(),
             };
             if is_repaired {
