@@ -8,6 +8,6 @@
 
 **Fix.** The reason is what is proven: `expired`, or `sequence_retired`. The Rust library also derived `NoEffect` from a denial and one `wrong_key` report; that needs a quorum of reports.
 
-**Tests.** `reason_of_an_expiry_is_not_the_report_of_one_validator`.
+**Tests.** `deadline_with_a_wrong_key_is_no_rejection`.
 
-**Cost.** A payment with a deadline that failed for another cause, such as `wrong_key`, has the reason `expired`.
+**Cost.** A payment with a deadline that failed for another cause has the reason `expired`. With a wrong key, its outcome is unknown.
