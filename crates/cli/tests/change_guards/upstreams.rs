@@ -1,6 +1,9 @@
 //! Followers whose upstreams move, fail or replace their keys.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use super::*;
 
@@ -147,6 +150,55 @@ fn upstream_without_its_new_voting_key_and_its_follower_stay_current() {
     for name in ["validator-2", "follower"] {
         cluster.wait_for_report(name, "that it is current in epoch 1", |report| {
             report.epoch == 1 && report.api.read_refusal.is_none()
+        });
+    }
+}
+
+/// Open bug: see `journal/bug-retired-node-delays-member-feed.md`.
+#[test]
+#[should_panic(expected = "the member feed lags by more than 5s")]
+fn member_feed_does_not_lag_behind_an_upstream_without_its_new_voting_key() {
+    /// Half of the collector's `REQUEST_TIMEOUT`.
+    const MAX_LAG: Duration = Duration::from_secs(5);
+    let mut cluster = Cluster::create_stopped(3);
+    create_follower(&cluster, "follower", 2);
+    cluster.edit_config("follower", |config| config.anonymous_access = false);
+    cluster.start_validators();
+    cluster.start_node("follower");
+    wait_for_new_block(&cluster, "follower");
+    let issue = "credential issue reader --scope read-own --member member-0";
+    cluster.run_command(issue).assert_exit(0);
+    let voting_key = generate_key(&cluster, "next.key");
+    apply_change(
+        &cluster,
+        &format!("--validator-key member-2={voting_key}"),
+        2,
+    );
+    cluster.wait_for_report("follower", "that it is current in epoch 1", |report| {
+        report.epoch == 1 && report.api.read_refusal.is_none()
+    });
+
+    let config = format!(
+        "credential = 'reader.pem'\n[[followers]]\nkey = '{}'\napi_address = '{}'\n",
+        cluster.read_key("follower"),
+        cluster.read_config("follower").api_listen,
+    );
+    fs::write(cluster.get_path("reader.toml"), config).unwrap();
+    let arguments = "feed --follow --config reader.toml";
+    let reader = harness::Process::spawn_command(&cluster.get_path(""), arguments);
+    let count_payments = || reader.read_output().matches("settled: alice pays").count();
+    // The first page starts in epoch 0, so it needs no `Query::Block`.
+    harness::wait_until("the feed has the first payment", || count_payments() == 1);
+    for expected_count in 2..=5 {
+        cluster.run_command(PAY).assert_exit(0);
+        let settled_at = Instant::now();
+        harness::wait_until("the feed has the next payment", || {
+            assert!(
+                settled_at.elapsed() <= MAX_LAG,
+                "the member feed lags by more than {MAX_LAG:?} at payment {expected_count}:\n{}",
+                reader.read_output()
+            );
+            count_payments() == expected_count
         });
     }
 }
