@@ -162,3 +162,19 @@ fn a_repetition_with_another_instruction_id_does_not_block_a_correction_of_all_c
     let statuses = network.read_report_fields("TxSts");
     assert_eq!(statuses, ["ACSC"], "the corrected transaction is not paid");
 }
+
+/// Open bug: see `journal/bug-corrected-group-withheld.md`.
+#[test]
+#[should_panic(expected = "no row of the corrected group is paid")]
+fn a_corrected_group_is_paid_although_it_keeps_its_repetition() {
+    let mut network = Network::start();
+    assert_rows(&mut network, "Y,,1,invalid Z,,1,invalid", 1, "RJCT PDNG");
+    let [first, repetition] = ["Y,,2", "Z,,2"].map(format_row);
+    network.pay_text(&create_message(&[(&first, 1), (&repetition, 1)]), "");
+    let statuses = network.read_report_fields("TxSts");
+    assert_eq!(
+        statuses,
+        ["ACSC", "PDNG"],
+        "no row of the corrected group is paid"
+    );
+}
