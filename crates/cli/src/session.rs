@@ -119,6 +119,9 @@ impl Instruction<'_> {
         transaction.is_cancellation() && transaction.get_body().payer == self.payer
     }
 
+    /// The start of each result of [`Self::describe_partial_cancellation`].
+    pub const PARTIAL_CANCELLATION_PREFIX: &'static str = "a cancellation has only one of its ids";
+
     /// Returns why the outcome is unknown, if `transaction` is a cancellation that lacks an id of the instruction.
     pub fn describe_partial_cancellation(&self, transaction: &Transaction) -> Option<String> {
         let details = self.details.filter(|_| self.is_cancelled_by(transaction))?;
@@ -130,8 +133,9 @@ impl Instruction<'_> {
             })
         })?;
         Some(format!(
-            "a cancellation has only one of its ids, so an attempt with only {id} may take effect; \
-             to decide that, repeat the payment with only that id"
+            "{}, so an attempt with only {id} may take effect; \
+             to decide that, repeat the payment with only that id",
+            Self::PARTIAL_CANCELLATION_PREFIX
         ))
     }
 

@@ -133,6 +133,14 @@ fn is_cancelled(status: &Status) -> bool {
     matches!(status, Status::Final { outcome, .. } if *outcome == Outcome::Expired)
 }
 
+/// Like [`is_cancelled`], and also true if only one id of two is cancelled.
+fn has_cancelled_id(status: &Status) -> bool {
+    match status {
+        Status::Duplicate(_, cause) => cause.starts_with(Instruction::PARTIAL_CANCELLATION_PREFIX),
+        status => is_cancelled(status),
+    }
+}
+
 /// Withholds each row that has a marker, and either no outcome or that of a cancellation.
 pub async fn withhold_marked_rows(
     session: &Session,
@@ -141,18 +149,19 @@ pub async fn withhold_marked_rows(
 ) -> Result<()> {
     let check_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         let Some(payment) = (entry.payment.as_ref()).filter(|payment| {
-            (entry.is_unsent() || is_refused(entry) || is_cancelled(&entry.status))
+            (entry.is_unsent() || is_refused(entry) || has_cancelled_id(&entry.status))
                 && session.can_read_ids(payment.details.member)
         }) else {
             return Ok(());
         };
-        let has_cancellation = is_cancelled(&entry.status);
+        let has_cancellation = has_cancelled_id(&entry.status);
         if let Some(status) =
             find_marker_status(session, payment, instruction_id, has_cancellation).await?
         {
             // A concurrent run may have paid and marked the row since its ids were looked up.
             let own_status = look_up_payment(session, payment).await?;
-            let is_own = |own: &Status| own.is_final() && !is_cancelled(own) || own.may_be_paid();
+            let is_own =
+                |own: &Status| (own.is_final() || own.may_be_paid()) && !has_cancelled_id(own);
             entry.status = own_status.filter(is_own).unwrap_or(status);
         }
         Ok(())

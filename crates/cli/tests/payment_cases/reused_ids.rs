@@ -139,3 +139,16 @@ fn the_reuse_of_a_reference_does_not_extend_the_withholding_of_a_recurring_row()
     let status = network.send_current_transaction("<TxId>RENT</TxId>", 1);
     assert_eq!(status, "ACSC", "the status of a new transfer is {status}");
 }
+
+#[test]
+fn a_marked_row_with_one_cancelled_id_reserves_its_other_id() {
+    let (mut network, uetr) = (Network::start_with_retention(), create_uetr(1));
+    let uetr_element = format!("<UETR>{uetr}</UETR>");
+    network.assert_current_message(&[(&uetr_element, 1)], &["ACSC"]);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    network.assert_expired_payment(9, &uetr);
+    for suffix in [uetr_element.as_str(), ""] {
+        let ids = format!("<TxId>INV-1</TxId>{suffix}");
+        assert_eq!(network.send_current_transaction(&ids, 1), "PDNG", "{ids}");
+    }
+}
