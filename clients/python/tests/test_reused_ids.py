@@ -138,3 +138,10 @@ def test_a_marker_does_not_confirm_the_transfer_of_another_payer(lapsed_devnet: 
     assert 600 in unused_amounts
     if 700 not in unused_amounts:
         raise DisclosureError("only the marker with the paid amount is id_used")
+
+
+def test_a_repetition_with_a_used_reference_does_not_hide_the_payment(lapsed_devnet: Path) -> None:
+    assert send_payment(lapsed_devnet, "100", reference="INV-1") is Outcome.SETTLED
+    for uetr, reference in [(SOLE_UETR, "INV-1"), (None, SOLE_UETR.hex), (SOLE_UETR, None)]:
+        with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+            send_payment(lapsed_devnet, "7", uetr, reference)

@@ -326,6 +326,13 @@ async fn submit_attempt(
                 warn_on_error(Box::pin(reservation).await);
                 Resolution::Executed(receipt)
             }
+            // `decide_ids` may cancel a lapsed id, which hides its earlier use.
+            resolution if !instruction.list_undecided_ids(&resolution).is_empty() => {
+                let reservation =
+                    session.reserve_missing_markers(instruction, &markers.own_transfer, key, None);
+                warn_on_error(Box::pin(reservation).await);
+                resolution
+            }
             resolution => resolution,
         },
     )

@@ -470,7 +470,8 @@ class Client:
                 use = settle(transaction)
         except IdUsedError as error:
             use = error
-        if (
+        # `_decide_ids` may cancel a lapsed id, which hides its earlier use as a rejection does.
+        if _list_undecided_ids(transaction, use) or (
             isinstance(use, Settlement)
             and use.receipt.transaction.id == transaction.id
             and not use.is_settled

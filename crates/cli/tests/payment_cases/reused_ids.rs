@@ -152,3 +152,13 @@ fn a_marked_row_with_one_cancelled_id_reserves_its_other_id() {
         assert_eq!(network.send_current_transaction(&ids, 1), "PDNG", "{ids}");
     }
 }
+
+#[test]
+fn a_repetition_with_a_used_reference_does_not_hide_the_payment() {
+    let uetr = create_uetr(1);
+    let network = start_with_lapsed_payment(&uetr);
+    network.assert_current_payment(1, "--reference INV-1", 0);
+    let options = format!("--uetr {uetr} --reference INV-1");
+    network.assert_current_payment(UNFUNDED_AMOUNT, &options, 4);
+    assert_resending_is_withheld(&network, &uetr);
+}
