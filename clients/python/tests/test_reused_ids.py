@@ -145,3 +145,13 @@ def test_a_repetition_with_a_used_reference_does_not_hide_the_payment(lapsed_dev
     for uetr, reference in [(SOLE_UETR, "INV-1"), (None, SOLE_UETR.hex), (SOLE_UETR, None)]:
         with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
             send_payment(lapsed_devnet, "7", uetr, reference)
+
+
+def test_a_rejection_under_the_original_id_does_not_unmark_an_added_id(
+    binary: str, lapsed_devnet: Path
+) -> None:
+    subprocess.run([binary, "account", "freeze", "alice"], cwd=lapsed_devnet, check=True)
+    assert send_payment(lapsed_devnet, "1", reference="X-1") is not Outcome.SETTLED
+    assert send_payment(lapsed_devnet, "1", ADDED_UETR) is not Outcome.SETTLED
+    with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+        send_payment(lapsed_devnet, "1", reference=ADDED_UETR.hex)

@@ -68,6 +68,14 @@ pub fn parse_original_id(transaction: &Transaction) -> Option<PaymentId> {
         .filter(|_| is_reservation)
 }
 
+/// Returns whether `reservation` has the digest of a transfer, and states that this transfer has settled.
+pub fn has_settled_transfer(reservation: &Transaction) -> bool {
+    reservation.get_remittance() == ADDED_ID_KIND
+        && (reservation.get_details().iter())
+            .flat_map(|details| &details.attributes)
+            .any(|(name, _)| name == TRANSFER_ATTRIBUTE)
+}
+
 /// Only the payer can add an id, and a later use of a forgotten id is not the original.
 fn is_original_receipt(original: &SettlementReceipt, reservation: &SettlementReceipt) -> bool {
     original.transaction.get_body().payer == reservation.transaction.get_body().payer

@@ -90,6 +90,13 @@ def parse_original_claim(receipt: SettlementReceipt) -> PaymentClaim | None:
     return PaymentClaim(details.member, named_ids[0]) if details and named_ids else None
 
 
+def has_settled_transfer(reservation: Transaction) -> bool:
+    """Return whether `reservation` has the digest of a transfer, and states that it has settled."""
+    attributes = reservation.details.attributes if reservation.details else ()
+    has_digest = any(item.name == _TRANSFER_ATTRIBUTE for item in attributes)
+    return has_digest and reservation.remittance == ADDED_ID_KIND
+
+
 def is_original_receipt(original: SettlementReceipt, reservation: SettlementReceipt) -> bool:
     """Only the payer can add an id, and a later use of a forgotten id is not the original."""
     return (

@@ -8,6 +8,7 @@ from ._added_ids import (
     IdState,
     _create_id_attribute,
     derive_transfer_marker,
+    has_settled_transfer,
     list_ids,
     may_be_version,
     parse_original_claim,
@@ -45,13 +46,18 @@ def find_missing_markers(
         receipt = find_newest_state(payment_id).receipt
         if receipt is None or find_state(payment_id) != _UNUSED:
             continue
+        is_settled = receipt.proof.outcome is Outcome.SETTLED
         if claim := parse_original_claim(receipt):
             original = find_newest_state(claim.id).receipt
             # Another transfer may have reused `claim.id`.
             if original and may_be_version(original.transaction, receipt):
+                # `original` may be a rejected repetition of the settled transfer.
+                is_settled = original.proof.outcome is Outcome.SETTLED or (
+                    is_settled and has_settled_transfer(receipt.transaction)
+                )
                 receipt = original
         payer, operation = receipt.transaction.body.payer, receipt.transaction.body.operation
-        if isinstance(operation, Pay) and receipt.proof.outcome is Outcome.SETTLED:
+        if isinstance(operation, Pay) and is_settled:
             marker = derive_transfer_marker(payer, operation, _parse_uuid(payment_id) or payment_id)
             if find_newest_state(marker) == _UNUSED:
                 is_own = (payer, operation) == (submitted.body.payer, submitted.body.operation)

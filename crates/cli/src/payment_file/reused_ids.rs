@@ -7,7 +7,7 @@ use vatrena_keys::SigningKey;
 use vatrena_types::{Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt};
 
 use super::transfer_markers::{PAID_KIND, derive_transfer_marker};
-use crate::added_ids::{format_id_attribute, parse_original_id};
+use crate::added_ids::{format_id_attribute, has_settled_transfer, parse_original_id};
 use crate::payment_versions::IdState;
 use crate::session::{Instruction, Session};
 use crate::uuid_aliases::OwnIds;
@@ -51,17 +51,19 @@ impl Session {
             let IdState::Unused = self.find_id_state(payment, id.clone(), key).await? else {
                 continue;
             };
+            let mut is_settled = receipt.proof.outcome == Outcome::Settled;
             if let Some(original_id) = parse_original_id(&receipt.transaction)
                 && let IdState::Used(original) = find_newest_state(original_id).await?
                 // Another transfer may have reused `original_id`.
                 && extract_transfer(&original).matches_reservation(&receipt.transaction)
             {
+                // `original` may be a rejected repetition of the settled transfer.
+                is_settled = original.proof.outcome == Outcome::Settled
+                    || is_settled && has_settled_transfer(&receipt.transaction);
                 receipt = original;
             }
             let transfer = extract_transfer(&receipt);
-            if !matches!(transfer.operation, Operation::Pay { .. })
-                || receipt.proof.outcome != Outcome::Settled
-            {
+            if !matches!(transfer.operation, Operation::Pay { .. }) || !is_settled {
                 continue;
             }
             let marker = derive_transfer_marker(transfer, id.clone());

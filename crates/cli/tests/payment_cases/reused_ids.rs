@@ -162,3 +162,27 @@ fn a_repetition_with_a_used_reference_does_not_hide_the_payment() {
     network.assert_current_payment(UNFUNDED_AMOUNT, &options, 4);
     assert_resending_is_withheld(&network, &uetr);
 }
+
+/// Like [`start_with_lapsed_payment`], under the reference `RENT`, to which a repetition adds `uetr`.
+fn start_with_lapsed_added_id(uetr: &str) -> Network {
+    let mut network = Network::start_with_retention();
+    let arguments = format!("issue acme --amount {UNFUNDED_AMOUNT}");
+    network.devnet.run_command(&arguments).assert_exit(0);
+    network.assert_current_payment(UNFUNDED_AMOUNT, "--reference RENT", 0);
+    network.assert_current_payment(
+        UNFUNDED_AMOUNT,
+        &format!("--reference RENT --uetr {uetr}"),
+        0,
+    );
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    network
+}
+
+#[test]
+fn rejections_under_an_original_and_an_added_id_do_not_hide_their_payment() {
+    let uetr = create_uetr(1);
+    let network = start_with_lapsed_added_id(&uetr);
+    network.assert_current_payment(UNFUNDED_AMOUNT, "--reference RENT", 3);
+    network.assert_current_payment(UNFUNDED_AMOUNT, &format!("--uetr {uetr}"), 3);
+    assert_resending_is_withheld(&network, &uetr);
+}
