@@ -4,6 +4,7 @@
 //! transfers have had it. A marker is derived from one id, the payer, the payee and the amount, so only an
 //! equal transfer can renew it. A row that would be sent or rejected is withheld if one of its markers is found.
 
+use std::collections::HashSet;
 use std::sync::OnceLock;
 
 use anyhow::Result;
@@ -176,16 +177,21 @@ pub async fn withhold_marked_rows(
 ///
 /// A forgotten payment also leaves its id unused. But the version that it withheld has left a marker of
 /// [`PAID_KIND`] among `markers`, which lookups find until that version's reservations have lapsed.
+/// `cancelled_markers` are those of the file's cancelled rows, whose ids are used although they are unsent.
 async fn is_original_unsent(
     session: &Session,
     payment: &Payment,
     markers: &[Reference],
     added_ids: &AddedIds,
+    cancelled_markers: &HashSet<Reference>,
 ) -> Result<bool> {
     let _permit = LOOKUP_PERMITS.acquire().await?;
     let details = &payment.details;
+    let original_marker =
+        derive_transfer_marker(payment.get_instruction(), added_ids.original_id.clone());
     if added_ids.is_lapsed
-        || (find_use(session, details, added_ids.original_id.clone()).await?).is_some()
+        || !cancelled_markers.contains(&original_marker)
+            && (find_use(session, details, added_ids.original_id.clone()).await?).is_some()
     {
         return Ok(false);
     }
@@ -204,12 +210,13 @@ async fn reserve_markers(
     payment: &Payment,
     markers: Vec<Reference>,
     added_ids: Option<&AddedIds>,
+    cancelled_markers: &HashSet<Reference>,
     key: &SigningKey,
 ) -> Result<()> {
     let (own_id, mut remittance) = (payment.details.iter_ids().next(), PAID_KIND);
     let original_id = added_ids.map(|added| &added.original_id);
     if let Some(added_ids) = added_ids
-        && is_original_unsent(session, payment, &markers, added_ids).await?
+        && is_original_unsent(session, payment, &markers, added_ids, cancelled_markers).await?
     {
         remittance = PENDING_KIND;
     }
@@ -252,6 +259,11 @@ pub async fn reserve_marker(
 /// failure, the remaining such rows are reported as unknown, so that the command is repeated.
 pub async fn mark_paid_rows(session: &Session, plan: &mut Plan, messages: &[Message]) {
     let (payers, stop_cause) = (&plan.payers, OnceLock::new());
+    let cancelled_markers: HashSet<_> = (plan.entries.iter())
+        .filter(|entry| is_cancelled(&entry.status))
+        .filter_map(|entry| entry.payment.as_ref())
+        .flat_map(|payment| list_markers(payment, None))
+        .collect();
     let mark_entry = async |(entry, instruction_id): (&mut Entry, _)| {
         let added_ids = entry
             .status
@@ -267,7 +279,16 @@ pub async fn mark_paid_rows(session: &Session, plan: &mut Plan, messages: &[Mess
         {
             if stop_cause.get().is_none() {
                 let markers = list_markers(payment, instruction_id);
-                match reserve_markers(session, payment, markers, added_ids, key).await {
+                match reserve_markers(
+                    session,
+                    payment,
+                    markers,
+                    added_ids,
+                    &cancelled_markers,
+                    key,
+                )
+                .await
+                {
                     Ok(()) => return,
                     Err(error) => _ = stop_cause.set(format!("line {}: {error:#}", entry.line)),
                 }

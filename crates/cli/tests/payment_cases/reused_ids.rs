@@ -186,3 +186,16 @@ fn rejections_under_an_original_and_an_added_id_do_not_hide_their_payment() {
     network.assert_current_payment(UNFUNDED_AMOUNT, &format!("--uetr {uetr}"), 3);
     assert_resending_is_withheld(&network, &uetr);
 }
+
+#[test]
+fn the_repetition_of_a_cancelled_row_does_not_withhold_it_or_its_correction() {
+    let (network, uetr) = (Network::start_with_retention(), create_uetr(1));
+    network.assert_expired_payment(1, &uetr);
+    let repetition = format!("<UETR>{uetr}</UETR>");
+    let original = format!("<InstrId>INV-1</InstrId>{repetition}");
+    for _ in 0..2 {
+        network.assert_current_message(&[(&original, 1), (&repetition, 1)], &["RJCT", "PDNG"]);
+    }
+    let correction = format!("<InstrId>INV-1</InstrId><UETR>{}</UETR>", create_uetr(2));
+    assert_eq!(network.send_current_transaction(&correction, 1), "ACSC");
+}
