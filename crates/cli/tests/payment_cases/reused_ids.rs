@@ -199,3 +199,19 @@ fn the_repetition_of_a_cancelled_row_does_not_withhold_it_or_its_correction() {
     let correction = format!("<InstrId>INV-1</InstrId><UETR>{}</UETR>", create_uetr(2));
     assert_eq!(network.send_current_transaction(&correction, 1), "ACSC");
 }
+
+/// Open bug: see `journal/bug-rejection-withholds-recurring-row.md`.
+#[test]
+#[should_panic(expected = "the status of a new transfer is PDNG")]
+fn a_rejected_attempt_does_not_extend_the_withholding_of_a_recurring_row() {
+    let mut network = Network::start_with_retention();
+    let arguments = format!("issue acme --amount {UNFUNDED_AMOUNT}");
+    network.devnet.run_command(&arguments).assert_exit(0);
+    for exit_code in [0, 3] {
+        network.assert_current_payment(UNFUNDED_AMOUNT, "--reference RENT", exit_code);
+        network.devnet.advance_days(RETENTION_DAYS + 2);
+    }
+    network.fund_two_payments("acme");
+    let status = network.send_current_transaction("<TxId>RENT</TxId>", UNFUNDED_AMOUNT);
+    assert_eq!(status, "ACSC", "the status of a new transfer is {status}");
+}
