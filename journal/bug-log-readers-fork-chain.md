@@ -32,4 +32,4 @@ a probe is known to be late only after more than 2Δ, when the vote has been cas
 **Not prevented.** The kernel retransmits without asking. The node charges that to the connection afterwards, which bounds its average. A client that forges TCP acknowledgements on many
 connections may still provoke one burst of what is in flight. This is by reasoning, and was not tried.
 
-**On an idle machine** at 4776997, the case's script passed in three of three runs.
+**On an idle machine** at 4776997, the case's script passed in three of three runs. At f760467 it passed five times in a row, the first four beside other tests.

@@ -11,3 +11,5 @@
 **Test.** `damaged_result_record_stays_reported_while_its_archive_is_unmounted` in `crates/cli/tests/change_guards/known_damage.rs`.
 
 **Cost.** The record stays reported while the archive is unavailable. [As for a batch](bug-known-damage-in-unmounted-archive-not-fetched.md), the scan does not request it from peers until the archive is mounted.
+
+**Untested lead.** By reading, 4,096 such records fill the table of unrepaired damage until the archive returns, so a damaged batch or header would not be tracked meanwhile.

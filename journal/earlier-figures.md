@@ -279,3 +279,14 @@ Three alternating runs on 32 cores at a load average of 150 to 200, with the ind
 |---|---|---|---|---|---|
 | 0 | 277,000 to 323,000 | 1.4 to 1.5 µs | 0.9 GiB | 8.9 to 15.3 s | 3.1 to 3.4 s |
 | 2 billion | 245,000 to 288,000 | 1.4 to 1.6 µs | 5.6 GiB | 11.5 to 17.9 s | 3.2 to 3.8 s |
+
+## `local` during the fixes of 0.5.0
+
+Alternating runs on 32 cores, in milliseconds. The host withheld CPU time in the first pair.
+
+| Commit | Commit p50 | Commit p99 | Settle p99 | CPU seconds |
+|---|---|---|---|---|
+| `78ec812` (0.4.0) | 313, 135, 125 | 925, 213, 195 | 1,170, 272, 240 | 642, 625, 628 |
+| `60e8cc4` | 160, 134, 135 | 259, 205, 217 | 332, 249, 264 | 624, 630, 641 |
+
+Three pairs with `561b636` were inconclusive, since the host withheld 260 to 600 CPU seconds per run: the commit p99 was 28.9, 8.5 and 4.9 s at 0.4.0, against 10.4, 19.4 and 10.0 s.

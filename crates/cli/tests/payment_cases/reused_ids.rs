@@ -215,3 +215,18 @@ fn a_rejected_attempt_does_not_extend_the_withholding_of_a_recurring_row() {
     let status = network.send_current_transaction("<TxId>RENT</TxId>", UNFUNDED_AMOUNT);
     assert_eq!(status, "ACSC", "the status of a new transfer is {status}");
 }
+
+/// Open bug: see `journal/bug-rerun-withholds-partially-cancelled-row.md`.
+#[test]
+#[should_panic(expected = "the correction is not paid")]
+fn the_repetition_of_a_row_with_one_cancelled_id_does_not_withhold_its_correction() {
+    let (network, uetr) = (Network::start_with_retention(), create_uetr(1));
+    network.assert_expired_payment(1, &uetr);
+    let repetition = format!("<UETR>{uetr}</UETR>");
+    let original = format!("<TxId>INV-1</TxId>{repetition}");
+    for _ in 0..2 {
+        network.assert_current_message(&[(&original, 1), (&repetition, 1)], &["PDNG", "PDNG"]);
+    }
+    let status = network.send_current_transaction("<TxId>INV-1</TxId>", 1);
+    assert_eq!(status, "ACSC", "the correction is not paid");
+}
