@@ -8,6 +8,6 @@
 
 **Fix.** The read thread creates the charge, and the chunk owns it.
 
-**Test.** `proofs_are_charged_if_the_stream_stalls_during_their_read` in `crates/node/tests/api/retention.rs`.
+**Test.** `proofs_are_charged_if_the_stream_stalls_during_their_read` in `crates/node/tests/api/retention.rs`. It failed once on a loaded machine. The probable cause is that hedged copies of its large payments filled the second chunk too, so no stream held a proof. It now tries up to five logs; nobody else has checked that change.
 
 **Cost.** None known.

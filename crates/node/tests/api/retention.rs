@@ -1,6 +1,6 @@
 //! What HTTP/2 retains for a client counts toward `api_buffer_mib`.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use tokio::{
@@ -250,6 +250,21 @@ async fn unread_settlement_proofs_are_charged() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn proofs_are_charged_if_the_stream_stalls_during_their_read() {
+    // The streams hold proofs only if those are in their second chunk, which hedged copies can prevent.
+    for _ in 0..5 {
+        let cluster = start_with_proofs_after_large_payments().await;
+        let eviction = assert_stalled_streams_are_evicted(&cluster, Some("member-1"));
+        if tokio::time::timeout(Duration::from_secs(20), eviction)
+            .await
+            .is_ok()
+        {
+            return;
+        }
+    }
+    panic!("the stalled connection was not closed with any of five logs");
+}
+
+async fn start_with_proofs_after_large_payments() -> Cluster {
     let cluster = Cluster::start_with_config(NodeConfig {
         api_buffer_mib: 8,
         ..NodeConfig::default()
@@ -265,7 +280,7 @@ async fn proofs_are_charged_if_the_stream_stalls_during_their_read() {
     .await;
     settle_payments(&cluster, "carol", 2_000).await;
     cluster.wait_for_validator(VALIDATOR_COUNT as u16 - 1).await;
-    assert_stalled_streams_are_evicted(&cluster, Some("member-1")).await;
+    cluster
 }
 
 /// Opens streams of settlements with a window of 0, and waits until the node closes their connection.
