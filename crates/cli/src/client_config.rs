@@ -1,18 +1,18 @@
 //! `client.toml`, and the account keys that it points to.
 
 use std::fs::DirBuilder;
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use vatrena_client::{ClientGroup, Credential, Grant};
 use vatrena_keys::file::{read_private_file, write_private_file};
 use vatrena_keys::{SigningKey, Token};
 use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
-use crate::output_file::replace_file;
+pub use crate::output_file::write_file;
 use crate::pending_keys::is_key_file;
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
@@ -33,6 +33,10 @@ pub struct ClientConfig {
     pub timeout_s: u64,
     /// The name of the validator that is asked first.
     pub preferred_validator: Option<AccountId>,
+    /// The IANA name of the zone in which dates start and end. The default is the system's zone.
+    pub time_zone: Option<String>,
+    /// Holds what the client remembers between commands. The default is the directory of this file.
+    pub state_directory: Option<PathBuf>,
     /// If set, the client reads from these nodes instead of the validators, and cannot pay.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerEndpoint>,
@@ -53,6 +57,8 @@ impl Default for ClientConfig {
             credential: None,
             timeout_s: 30,
             preferred_validator: None,
+            time_zone: None,
+            state_directory: None,
             followers: Vec::new(),
         }
     }
@@ -82,6 +88,7 @@ impl ClientConfig {
                 follower_count <= MAX_VALIDATORS,
                 "followers has {follower_count} entries, expected at most {MAX_VALIDATORS}"
             );
+            config.load_time_zone()?;
             Ok(config)
         };
         let config = parse_file().with_context(|| format!("cannot use {}", path.display()))?;
@@ -93,6 +100,22 @@ impl ClientConfig {
                 .map(|file| path.with_file_name("").join(file)),
             ..config
         })
+    }
+
+    pub fn load_time_zone(&self) -> Result<TimeZone> {
+        let Some(name) = &self.time_zone else {
+            return Ok(TimeZone::system());
+        };
+        TimeZone::get(name).with_context(|| {
+            format!("time_zone is {name:?}, expected an IANA name such as \"Europe/Berlin\"")
+        })
+    }
+
+    /// Returns the path that each state file extends, for the configuration at `config_path`.
+    pub fn get_state_prefix(&self, config_path: &Path) -> PathBuf {
+        let directory = self.state_directory.as_deref().unwrap_or(Path::new(""));
+        let name = config_path.file_name().unwrap_or_default();
+        config_path.with_file_name("").join(directory).join(name)
     }
 
     /// Gives `group` the credential with which to connect to the network of `genesis`, if there is one.
@@ -132,11 +155,6 @@ impl ClientConfig {
     pub fn write_file(&self, path: &Path) -> Result<()> {
         write_file(path, toml::to_string(self)?.as_bytes())
     }
-}
-
-/// Replaces the content of `path` atomically and durably.
-pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
-    replace_file(path, |file| Ok(file.write_all(content)?))
 }
 
 /// A directory of account keys. If it has a `token.toml`, new keys are generated in that token.

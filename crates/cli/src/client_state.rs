@@ -1,4 +1,4 @@
-//! What a client remembers between commands, in a file beside `client.toml`.
+//! What a client remembers between commands, in a file of its state directory.
 //!
 //! Losing it lets one read be older than an earlier one, and starts new runs of sequences.
 
@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use vatrena_types::{AccountId, Digest};
 
 use crate::client_config::write_file;
-use crate::output::warn_on_error;
+use crate::output::{warn_on_error, warn_once};
 
 const STATE_VERSION: u32 = 1;
 /// Enough for the next sequences of 300,000 payers.
@@ -51,9 +52,29 @@ pub struct StateFile {
     path: PathBuf,
     chain_id: Digest,
     lock_timeout: Duration,
+    has_warned: Once,
 }
 
-/// Locks the files beside a `client.toml`, one of which is at `path`, until the result is dropped.
+/// Opens the lock file, which may belong to another user: `flock` needs no write access on a local file system.
+fn open_lock_file(path: &Path) -> std::io::Result<File> {
+    let directory = std::path::absolute(path)?.with_file_name("");
+    std::fs::create_dir_all(&directory)?;
+    match File::create_new(path) {
+        Ok(file) => {
+            // Only root succeeds, and so leaves no lock that the directory's owner cannot open.
+            let metadata = directory.metadata()?;
+            _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+            Ok(file)
+        }
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            let writable = File::options().write(true).open(path);
+            writable.or_else(|_| File::open(path))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Locks the state files of a client, one of which is at `path`, until the result is dropped.
 /// Fails after `timeout`, since the holder may be stopped.
 pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
     /// The lock files for which a thread is still queued after its timeout.
@@ -69,7 +90,7 @@ pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
         anyhow!("other commands have held it for {timeout:?}; resume or end any that is stopped")
     };
     let acquire_lock = || -> Result<File> {
-        let file = File::create(&lock_path)?;
+        let file = open_lock_file(&lock_path)?;
         if file.try_lock().is_ok() {
             return Ok(file);
         }
@@ -92,11 +113,12 @@ pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
 }
 
 impl StateFile {
-    pub fn new(config_path: &Path, chain_id: Digest, lock_timeout: Duration) -> Self {
+    pub fn new(state_prefix: &Path, chain_id: Digest, lock_timeout: Duration) -> Self {
         Self {
-            path: config_path.with_added_extension("state"),
+            path: state_prefix.with_added_extension("state"),
             chain_id,
             lock_timeout,
+            has_warned: Once::new(),
         }
     }
 
@@ -105,8 +127,12 @@ impl StateFile {
         Ok(self.read_state()?.high_water_mark)
     }
 
-    pub fn raise_high_water_mark(&self, height: u64) -> Result<()> {
-        self.update_state(|state| state.high_water_mark = state.high_water_mark.max(height))
+    /// Stores `height` if it is the greatest. A failure is only a warning.
+    pub fn raise_high_water_mark(&self, height: u64) {
+        let result =
+            self.update_state(|state| state.high_water_mark = state.high_water_mark.max(height));
+        let advice = "the verified height is not stored; state_directory of the configuration selects another directory";
+        warn_once(&self.has_warned, result.context(advice));
     }
 
     /// Returns a sequence that no other command of this client gets.
@@ -137,6 +163,7 @@ impl StateFile {
             }
             sequence
         })
+        .context("cannot generate a sequence; pass --sequence, or set state_directory of the configuration to a writable directory")
     }
 
     /// The token is an empty file, which exists while `sequence` is the next one of a run on this machine.
@@ -227,7 +254,6 @@ fn read_state_text(path: &Path) -> std::io::Result<String> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
-    use std::os::unix::fs::MetadataExt;
 
     use vatrena_types::testing::parse_account;
 
@@ -295,7 +321,7 @@ mod tests {
         let sequences: BTreeSet<u64> = std::thread::scope(|scope| {
             let update_state = |height| {
                 scope.spawn(move || {
-                    state_file.raise_high_water_mark(height).unwrap();
+                    state_file.raise_high_water_mark(height);
                     state_file.reserve_sequence(parse_account("alice")).unwrap()
                 })
             };

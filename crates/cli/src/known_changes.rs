@@ -1,11 +1,11 @@
-//! The changes that a client has verified, in a file beside `client.toml`.
+//! The changes that a client has verified, in a file of its state directory.
 //!
 //! With it, a client still reaches the network after every validator of its genesis file is replaced.
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -16,15 +16,16 @@ use vatrena_types::Genesis;
 
 use crate::client_config::{ClientConfig, write_file};
 use crate::client_state::lock_client_files;
-use crate::output::warn_on_error;
+use crate::output::warn_once;
 
-fn locate_file(config_path: &Path) -> PathBuf {
-    config_path.with_added_extension("changes")
+fn locate_file(state_prefix: &Path) -> PathBuf {
+    state_prefix.with_added_extension("changes")
 }
 
 /// Reads the genesis file of `config`, and advances it through the stored changes.
 pub fn read_current_genesis(config_path: &Path, config: &ClientConfig) -> Result<Genesis> {
-    let (mut genesis, path) = (read_genesis(&config.genesis)?, locate_file(config_path));
+    let mut genesis = read_genesis(&config.genesis)?;
+    let path = locate_file(&config.get_state_prefix(config_path));
     let mut apply_file = || -> Result<()> {
         if let Some(stored) = read_stored_genesis(&path, &genesis)? {
             genesis.apply_changes(&stored.list_changes(0))?;
@@ -54,16 +55,21 @@ struct ChangesFile {
     group: ClientGroup,
     path: PathBuf,
     lock_timeout: Duration,
-    /// The latest epoch that this command has read or has tried to write.
+    /// The latest epoch that this command has read or written.
     stored_epoch: AtomicU64,
+    has_warned: Once,
 }
 
 impl ChangesFile {
     fn store_changes(&self) {
         let genesis = self.group.get_genesis();
         if genesis.get_epoch() > self.stored_epoch.load(Ordering::Acquire) {
-            warn_on_error(self.write_genesis(genesis));
-            (self.stored_epoch).fetch_max(genesis.get_epoch(), Ordering::AcqRel);
+            let result = self.write_genesis(genesis);
+            if result.is_ok() {
+                self.stored_epoch
+                    .fetch_max(genesis.get_epoch(), Ordering::AcqRel);
+            }
+            warn_once(&self.has_warned, result);
         }
     }
 
@@ -79,19 +85,21 @@ impl ChangesFile {
 
 impl CurrentGenesis {
     /// Needs a Tokio runtime.
-    pub fn new(group: ClientGroup, config_path: &Path, lock_timeout: Duration) -> Self {
+    pub fn new(group: ClientGroup, state_prefix: &Path, lock_timeout: Duration) -> Self {
         let file = Arc::new(ChangesFile {
             stored_epoch: group.get_genesis().get_epoch().into(),
-            path: locate_file(config_path),
+            path: locate_file(state_prefix),
+            has_warned: Once::new(),
             lock_timeout,
             group,
         });
         let task = tokio::spawn({
             let file = file.clone();
             async move {
+                let mut epoch = file.stored_epoch.load(Ordering::Acquire);
                 loop {
-                    let epoch = file.stored_epoch.load(Ordering::Acquire);
                     file.group.wait_for_change(epoch).await;
+                    epoch = file.group.get_genesis().get_epoch();
                     file.store_changes();
                 }
             }

@@ -4,6 +4,7 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
+use std::sync::Once;
 
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -53,6 +54,13 @@ pub fn print_diagnostic(line: impl Display) {
 pub fn warn_on_error(result: anyhow::Result<()>) {
     if let Err(error) = result {
         print_diagnostic(format_args!("warning: {error:#}"));
+    }
+}
+
+/// Like [`warn_on_error`], for a repeated step: it prints only the first failure.
+pub fn warn_once(has_warned: &Once, result: anyhow::Result<()>) {
+    if result.is_err() {
+        has_warned.call_once(|| warn_on_error(result));
     }
 }
 

@@ -1,53 +1,191 @@
-//! Files that commands write for their users, which are complete or absent.
+//! Files that commands write, which keep their old content unless the new one is complete.
 
 use std::fs::{self, File, Metadata, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Seek, Write};
 use std::os::fd::{AsFd, FromRawFd, RawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::fs::{Access, OFlags, XattrFlags, fcntl_getfl};
+use rustix::io::Errno;
+use tempfile::NamedTempFile;
 
 /// The mode of a new file, before the umask.
 const DEFAULT_MODE: u32 = 0o666;
+const OWNER_MODE: u32 = 0o600;
 /// The limit of Linux on the symbolic links in one path.
 const MAX_LINK_COUNT: usize = 40;
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+/// The limit of Linux on the value of an extended attribute.
+const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 
-/// Replaces the file at `path` with what `write_content` writes, atomically and durably. If it fails,
-/// the old file stays. Of concurrent writers, the last one wins.
+/// The open files that one write needs. Opening them changes nothing, so it also serves as the check.
+enum Destination {
+    /// A device, a pipe or the file of an inherited descriptor.
+    Stream(File),
+    /// A temporary file beside `target`, with the same access, that is renamed to it.
+    Replacement {
+        file: NamedTempFile,
+        target: PathBuf,
+    },
+    /// A file that cannot be replaced, or only with other access, and that is overwritten from `spool`.
+    InPlace { spool: File, target: PathBuf },
+}
+
+impl Destination {
+    fn open_path(path: &Path) -> io::Result<Self> {
+        let metadata = read_optional_metadata(path)?;
+        if let Some(metadata) = &metadata {
+            if metadata.is_file()
+                && let Some(file) = open_inherited_file(path, metadata)?
+            {
+                return Ok(Self::Stream(file));
+            }
+            let file = File::options().write(true).open(path)?;
+            if !metadata.is_file() {
+                return Ok(Self::Stream(file));
+            }
+        }
+        let target = follow_links(path)?;
+        match (create_replacement(&target, metadata.as_ref()), metadata) {
+            (Ok(file), _) => Ok(Self::Replacement { file, target }),
+            (Err(_), Some(_)) => tempfile::tempfile().map(|spool| Self::InPlace { spool, target }),
+            (Err(error), None) => Err(error),
+        }
+    }
+
+    fn get_file(&mut self) -> &mut File {
+        match self {
+            Self::Stream(file) | Self::InPlace { spool: file, .. } => file,
+            Self::Replacement { file, .. } => file.as_file_mut(),
+        }
+    }
+
+    fn commit_content(self) -> io::Result<()> {
+        match self {
+            Self::Stream(_) => Ok(()),
+            Self::InPlace { spool, target } => overwrite_file(&spool, &target),
+            Self::Replacement { file, target } => {
+                file.as_file().sync_all()?;
+                let file = match file.persist(&target) {
+                    Ok(file) => file,
+                    // A mount point cannot be renamed over.
+                    Err(failure) if target.exists() => {
+                        return overwrite_file(failure.file.as_file(), &target);
+                    }
+                    Err(failure) => return Err(failure.error),
+                };
+                match File::open(target.with_file_name("")) {
+                    Ok(directory) => directory.sync_all(),
+                    // A directory may be writable without being readable.
+                    Err(_) => Ok(rustix::fs::syncfs(file)?),
+                }
+            }
+        }
+    }
+}
+
+/// Fails if [`replace_file`] could not write `path`, so that this is known before any money moves.
+pub fn check_writable(path: &Path) -> Result<()> {
+    let result = match fs::metadata(path) {
+        // Closing a pipe would end its reader's input.
+        Ok(metadata) if !metadata.is_file() && !metadata.is_dir() => {
+            rustix::fs::access(path, Access::WRITE_OK).map_err(io::Error::from)
+        }
+        _ => Destination::open_path(path).map(drop),
+    };
+    result.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Durably replaces the content of the user's file at `path` with what `write_content` writes.
 ///
-/// A symbolic link is followed, and a replaced file keeps its mode. A device, a pipe and the file of
-/// an inherited descriptor, such as `/dev/stdout`, are written directly.
+/// A symbolic link is followed, and the file keeps its owner, group, mode and ACL. The replacement is
+/// atomic unless that access, or the directory, rules out a rename.
 pub fn replace_file(
     path: &Path,
     write_content: impl FnOnce(&mut File) -> Result<()>,
 ) -> Result<()> {
     let write_file = || -> Result<()> {
-        let (target, metadata) = match fs::metadata(path) {
-            Ok(metadata) if metadata.is_file() => match open_inherited_file(path, &metadata)? {
-                Some(mut file) => return write_content(&mut file),
-                None => (fs::canonicalize(path)?, Some(metadata)),
-            },
-            Ok(_) => return write_content(&mut File::options().write(true).open(path)?),
-            Err(error) if error.kind() == ErrorKind::NotFound => (std::path::absolute(path)?, None),
-            Err(error) => return Err(error.into()),
-        };
-        let directory = target.with_file_name("");
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(DEFAULT_MODE))
-            .tempfile_in(&directory)?;
-        if let Some(metadata) = metadata {
-            // Only root can keep another user's ownership.
-            let _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
-            file.as_file().set_permissions(metadata.permissions())?;
-        }
-        write_content(file.as_file_mut())?;
-        file.as_file().sync_all()?;
-        file.persist(&target)?;
-        Ok(vatrena_storage::sync_directory(&directory)?)
+        let mut destination = Destination::open_path(path)?;
+        write_content(destination.get_file())?;
+        Ok(destination.commit_content()?)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Atomically and durably replaces a file of the program's own, which other commands may be reading. The
+/// file keeps its access if this user can set that.
+pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
+    let write_file = || -> io::Result<()> {
+        let mut destination = match Destination::open_path(path) {
+            Ok(Destination::InPlace { .. }) | Err(_) if path.is_file() => {
+                let target = follow_links(path)?;
+                let file = create_replacement(&target, None)?;
+                Destination::Replacement { file, target }
+            }
+            result => result?,
+        };
+        destination.get_file().write_all(content)?;
+        destination.commit_content()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn read_optional_metadata(path: &Path) -> io::Result<Option<Metadata>> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the absolute path of the file that `path` names, which need not exist.
+fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINK_COUNT {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        path = path.with_file_name("").join(fs::read_link(&path)?);
+    }
+    Err(Errno::LOOP.into())
+}
+
+/// Creates a temporary file beside `target`, with the access of the file there, which has `metadata`.
+fn create_replacement(target: &Path, metadata: Option<&Metadata>) -> io::Result<NamedTempFile> {
+    let mode = metadata.map_or(DEFAULT_MODE, |_| OWNER_MODE);
+    let file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(target.with_file_name(""))?;
+    if let Some(metadata) = metadata {
+        fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
+        copy_acl(target, file.as_file())?;
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
+    Ok(file)
+}
+
+fn copy_acl(source: &Path, file: &File) -> rustix::io::Result<()> {
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    match rustix::fs::getxattr(source, ACL_ATTRIBUTE, &mut acl[..]) {
+        Ok(length) => {
+            rustix::fs::fsetxattr(file, ACL_ATTRIBUTE, &acl[..length], XattrFlags::empty())
+        }
+        // The new file may have inherited the directory's default ACL.
+        Err(Errno::NODATA) => match rustix::fs::fremovexattr(file, ACL_ATTRIBUTE) {
+            Err(Errno::NODATA) => Ok(()),
+            result => result,
+        },
+        Err(Errno::NOTSUP) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+fn overwrite_file(mut source: &File, target: &Path) -> io::Result<()> {
+    source.rewind()?;
+    let mut file = File::options().write(true).truncate(true).open(target)?;
+    io::copy(&mut source, &mut file)?;
+    file.sync_all()
 }
 
 /// Opens the regular file at `path`, which has `metadata`, if the caller has passed it as a descriptor.
@@ -109,7 +247,6 @@ mod tests {
     use std::os::fd::AsRawFd;
 
     use super::*;
-    use crate::client_config::write_file;
 
     #[test]
     fn concurrent_writers_succeed_and_leave_one_complete_file() {
@@ -151,6 +288,34 @@ mod tests {
         let path = format!("/dev/fd/{}", file.as_raw_fd());
         write_file(Path::new(&path), b"new").unwrap();
         assert_eq!(fs::read(file.path()).unwrap(), b"old new");
+    }
+
+    #[test]
+    fn dangling_link_is_followed() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("link");
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        write_file(&link, b"new").unwrap();
+        assert_eq!(fs::read(directory.path().join("target")).unwrap(), b"new");
+    }
+
+    #[test]
+    fn acl_is_kept() {
+        // Version 2, then the tag, permissions and id of: owner, user 7401, group, mask and others.
+        let entries = [
+            (1, 6, !0),
+            (2, 4, 7401),
+            (4, 0, !0),
+            (16, 4, !0),
+            (32, 0, !0),
+        ];
+        let acl = borsh::to_vec::<(u32, [(u16, u16, u32); 5])>(&(2, entries)).unwrap();
+        let path = NamedTempFile::new().unwrap().into_temp_path();
+        rustix::fs::setxattr(&*path, ACL_ATTRIBUTE, &acl, XattrFlags::empty()).unwrap();
+        write_file(&path, b"new").unwrap();
+        let mut actual = vec![0; acl.len()];
+        rustix::fs::getxattr(&*path, ACL_ATTRIBUTE, &mut actual[..]).unwrap();
+        assert_eq!(actual, acl);
     }
 
     #[test]

@@ -187,6 +187,8 @@ pub enum Resolution {
 pub struct Session {
     pub genesis: CurrentGenesis,
     pub chain_id: Digest,
+    /// The zone of due dates, statement periods and value dates.
+    pub time_zone: jiff::tz::TimeZone,
     pub keys: KeyDirectory,
     pub state_file: StateFile,
     /// The date of the payments that state none themselves.
@@ -221,7 +223,8 @@ impl Session {
             timeout,
             ..ClientOptions::default()
         };
-        let current_genesis = CurrentGenesis::new(group.clone(), &arguments.config, timeout);
+        let state_prefix = config.get_state_prefix(&arguments.config);
+        let current_genesis = CurrentGenesis::new(group.clone(), &state_prefix, timeout);
         if let Some(name) = config.preferred_validator {
             let client = group.create_client(options);
             // This connects only if the name is not among the known members.
@@ -236,9 +239,10 @@ impl Session {
         }
         let client = group.create_client(options);
         let chain_id = genesis.compute_chain_id();
-        let state_file = StateFile::new(&arguments.config, chain_id, timeout);
+        let state_file = StateFile::new(&state_prefix, chain_id, timeout);
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
+            time_zone: config.load_time_zone()?,
             keys: KeyDirectory(config.key_directory),
             genesis: current_genesis,
             chain_id,
@@ -280,7 +284,7 @@ impl Session {
     pub fn save_high_water_mark(&self) {
         self.genesis.store_changes();
         let height = self.client.get_high_water_mark();
-        warn_on_error(self.state_file.raise_high_water_mark(height));
+        self.state_file.raise_high_water_mark(height);
     }
 
     /// Returns `requested`, or else the first member whose administrative key the client holds.

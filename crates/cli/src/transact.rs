@@ -1,5 +1,6 @@
 //! Sends one transaction and reports its outcome, for every command that signs one.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,9 +14,9 @@ use vatrena_node::signals::StopSignals;
 use vatrena_types::{Genesis, Operation, Outcome, PaymentId, Receipt, SettlementReceipt};
 
 use crate::added_ids::describe_unresolved_id;
-use crate::client_config::write_file;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
+use crate::output_file::{check_writable, replace_file};
 use crate::payment_versions::Precheck;
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session, Validity};
 
@@ -491,26 +492,7 @@ fn describe_resolution(
     }
 }
 
-/// Fails if `path` cannot be created, so that this is known before any money moves.
-pub fn check_writable(path: &Path) -> Result<()> {
-    ensure!(
-        !path.is_dir(),
-        "cannot write {}: it is a directory",
-        path.display()
-    );
-    let probe_result = if path.exists() {
-        std::fs::File::options().append(true).open(path)
-    } else {
-        tempfile::tempfile_in(std::path::absolute(path)?.with_file_name(""))
-    };
-    probe_result.with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(())
-}
-
 pub fn write_receipt(path: &Path, receipt: &SettlementReceipt, genesis: &Genesis) -> Result<()> {
-    write_file(
-        path,
-        &Receipt::Settlement(receipt.clone()).encode_file_with_changes(genesis),
-    )
-    .with_context(|| format!("cannot write receipt {}", path.display()))
+    let content = Receipt::Settlement(receipt.clone()).encode_file_with_changes(genesis);
+    replace_file(path, |file| Ok(file.write_all(&content)?))
 }

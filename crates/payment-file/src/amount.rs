@@ -4,7 +4,7 @@
 //! `1 234,5` each have one; `1,234` has two, and is refused unless the user states the decimal
 //! separator.
 
-use vatrena_types::format_amount;
+use vatrena_types::{CurrencyCode, format_amount};
 
 /// The character between the integer and the fractional digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub enum DecimalSeparator {
 
 /// Separators that group thousands under either decimal separator.
 const NEUTRAL_GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
+
+const NEGATIVE_SIGNS: [char; 5] = ['-', '−', '–', '(', ')'];
 
 pub(crate) const CURRENCY_SYMBOLS: [(char, &str); 3] = [('€', "EUR"), ('£', "GBP"), ('$', "USD")];
 
@@ -57,7 +59,7 @@ impl Decimal {
         if text.is_empty() {
             return Err(AmountError::Empty);
         }
-        if text.starts_with(['-', '−', '(']) || text.ends_with('-') {
+        if text.starts_with(NEGATIVE_SIGNS) || text.ends_with(NEGATIVE_SIGNS) {
             return Err(AmountError::NotPositive);
         }
         let text = text.strip_prefix('+').unwrap_or(text);
@@ -141,23 +143,78 @@ impl std::fmt::Display for Decimal {
     }
 }
 
-/// Splits a leading or trailing currency code or symbol from an amount.
-pub(crate) fn split_currency(text: &str) -> (&str, Option<&str>) {
-    for (symbol, code) in CURRENCY_SYMBOLS {
-        if let Some(number) = text.strip_prefix(symbol).or(text.strip_suffix(symbol)) {
-            return (number.trim(), Some(code));
+/// The text of an amount: a number, and before and after it any signs and currency.
+#[derive(Clone, Copy)]
+pub(crate) struct AmountText<'a> {
+    number: &'a str,
+    affixes: [&'a str; 2],
+}
+
+impl<'a> AmountText<'a> {
+    pub fn split_text(text: &'a str) -> Self {
+        let is_affix = |character: char| !character.is_ascii_digit() && !".,+".contains(character);
+        let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_affix).len());
+        let (number, suffix) = rest.split_at(rest.trim_end_matches(is_affix).len());
+        Self {
+            number,
+            affixes: [prefix, suffix],
         }
     }
-    let is_code = |code: &str| code.bytes().all(|byte| byte.is_ascii_uppercase());
-    let prefix_split = text.split_at_checked(3);
-    let suffix_split = text.split_at_checked(text.len().saturating_sub(3));
-    match (prefix_split, suffix_split) {
-        (Some((code, number)), _) | (_, Some((number, code)))
-            if is_code(code) && !number.is_empty() =>
-        {
-            (number.trim(), Some(code))
+
+    pub fn get_number(self) -> &'a str {
+        self.number
+    }
+
+    pub fn is_negative(self) -> bool {
+        self.affixes
+            .iter()
+            .any(|affix| affix.contains(NEGATIVE_SIGNS))
+    }
+
+    /// Iterates over the texts in the positions of a currency.
+    pub fn iter_units(self) -> impl Iterator<Item = &'a str> {
+        let is_padding =
+            |character: char| character.is_whitespace() || NEGATIVE_SIGNS.contains(&character);
+        let units = self.affixes.map(|affix| affix.trim_matches(is_padding));
+        units.into_iter().filter(|unit| !unit.is_empty())
+    }
+
+    /// Returns the currency, if the text states one.
+    pub fn parse_currency(self) -> Result<Option<CurrencyCode>, AmountError> {
+        let mut units = self.iter_units();
+        let unit = match (units.next(), units.next()) {
+            (None, _) => return Ok(None),
+            (Some("US$"), None) => "USD",
+            (Some(unit), None) => unit,
+            (Some(_), Some(_)) => return Err(AmountError::Malformed),
+        };
+        let mut symbols = CURRENCY_SYMBOLS.iter();
+        let symbol = symbols.find(|(symbol, _)| unit.chars().eq([*symbol]));
+        let code = symbol.map_or(unit, |(_, code)| code).to_ascii_uppercase();
+        code.parse().map(Some).map_err(|_| AmountError::Malformed)
+    }
+
+    pub fn parse_amount(
+        self,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<(Decimal, Option<CurrencyCode>), AmountError> {
+        if self.number.is_empty() && self.affixes != ["", ""] {
+            return Err(AmountError::Malformed);
         }
-        _ => (text, None),
+        if self.is_negative() {
+            return Err(AmountError::NotPositive);
+        }
+        let currency = self.parse_currency()?;
+        Ok((Decimal::parse(self.number, separator)?, currency))
+    }
+
+    /// Returns whether some reading of the number has at most the three decimals that currencies have.
+    pub fn has_plausible_number(self, separator: Option<DecimalSeparator>) -> bool {
+        let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
+        separators.into_iter().any(|candidate| {
+            let result = Decimal::parse(self.number, Some(separator.unwrap_or(candidate)));
+            result.is_ok_and(|amount| amount.to_minor_units(3).is_ok())
+        })
     }
 }
 
@@ -257,11 +314,19 @@ mod tests {
 
     #[test]
     fn splits_currency_codes_and_symbols() {
-        assert_eq!(split_currency("12,50 €"), ("12,50", Some("EUR")));
-        assert_eq!(split_currency("CHF 1'000"), ("1'000", Some("CHF")));
-        assert_eq!(split_currency("7USD"), ("7", Some("USD")));
-        assert_eq!(split_currency("1.5E3"), ("1.5E3", None));
-        assert_eq!(split_currency("NAN"), ("NAN", None));
+        for (text, number, currency) in [
+            ("12,50 €", "12,50", Some("EUR")),
+            ("chf 1'000", "1'000", Some("CHF")),
+            ("7USD", "7", Some("USD")),
+            ("1.5E3", "1.5E3", None),
+        ] {
+            let amount = AmountText::split_text(text);
+            let currency = currency.map(|code| code.parse().unwrap());
+            assert_eq!(
+                (amount.number, amount.parse_currency()),
+                (number, Ok(currency))
+            );
+        }
     }
 
     proptest! {
@@ -273,7 +338,7 @@ mod tests {
 
         #[test]
         fn never_panics(text in "[-+0-9.,eE '€A-Z]{0,50}", decimals in 0u8..=18) {
-            if let Ok(decimal) = Decimal::parse(split_currency(&text).0, None) {
+            if let Ok((decimal, _)) = AmountText::split_text(&text).parse_amount(None) {
                 let _ = (decimal.to_minor_units(decimals), decimal.to_control_units());
             }
         }

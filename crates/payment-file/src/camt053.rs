@@ -2,7 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 
-use jiff::{Timestamp, tz::Offset};
+use jiff::{Timestamp, tz::TimeZone};
 use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesText, Event};
 use vatrena_types::{
@@ -28,6 +28,8 @@ pub struct StatementHeader<'a> {
     pub currency: &'a Currency,
     /// The first and the last instant of the period.
     pub period: [Timestamp; 2],
+    /// The zone of the value dates.
+    pub time_zone: TimeZone,
     pub opening_balance: i128,
     pub closing_balance: i128,
     pub entry_count: usize,
@@ -111,7 +113,7 @@ fn write_entry<W: Write>(
     write_amount(writer, header.currency, entry.amount)?;
     write_nested(writer, "Sts/Cd", "BOOK")?;
     write_nested(writer, "BookgDt/DtTm", &format_time(entry.time))?;
-    let date = Offset::UTC.to_datetime(entry.time).date();
+    let date = header.time_zone.to_datetime(entry.time).date();
     write_nested(writer, "ValDt/Dt", &date.to_string())?;
     // A payment to the same account has two entries at one position.
     let reference = format!("{}{}", entry.position, if is_debit { 'D' } else { 'C' });

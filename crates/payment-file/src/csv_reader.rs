@@ -11,11 +11,10 @@ use csv::{ReaderBuilder, StringRecord};
 use vatrena_types::{CurrencyCode, Digest, PaymentDetails, RoutingId};
 
 use crate::agents::Agents;
-use crate::amount::{CURRENCY_SYMBOLS, Decimal, DecimalSeparator, split_currency};
-use crate::csv_columns::{
-    Column, is_column_name, is_optional_text_heading, may_be_note, normalize_heading,
-};
+use crate::amount::AmountText;
+use crate::csv_columns::{Column, is_column_name, may_be_note, normalize_heading};
 use crate::csv_ids::{check_id_notation, check_sequence_digits};
+use crate::csv_split_amount::{FieldKind, check_amount_is_whole};
 use crate::csv_title::Title;
 use crate::csv_words::is_currency_code;
 use crate::dates::{check_is_due, is_date, normalize_date};
@@ -30,19 +29,15 @@ const IGNORED_CELLS_DOMAIN: &str = "vatrena/5/payment-file/ignored-cells";
 const MAX_HEADER_LINE: usize = 50;
 /// Well above the size of a transaction. The parser needs nine bytes of memory for each delimiter.
 const MAX_RECORD_BYTES: usize = 1 << 20;
-/// The largest amount has seven groups of digits, and a decimal comma adds a field.
-const MAX_AMOUNT_FIELDS: usize = 8;
 /// Bounds [`PaymentFile::earlier_title_digests`], which has a digest for each subset of these columns.
 const MAX_EARLIER_NOTES: usize = 8;
-const NEGATIVE_SIGNS: [char; 3] = ['-', '−', '('];
 
 /// The delimiter and the columns of a table.
 struct Layout<'a> {
     delimiter: u8,
     header: StringRecord,
     columns: Vec<Column>,
-    /// For each column, whether an integer in it may be digits of an amount.
-    is_text_column: Vec<bool>,
+    field_kinds: Vec<FieldKind>,
     /// The currency in the heading of the amounts, and those in the title.
     currencies: Vec<CurrencyCode>,
     options: &'a ReadOptions,
@@ -182,7 +177,12 @@ impl<'a> Layout<'a> {
             return Ok(None);
         }
         let layout = Self {
-            is_text_column: header.iter().map(is_optional_text_heading).collect(),
+            field_kinds: Vec::from_iter(
+                columns
+                    .iter()
+                    .zip(&header)
+                    .map(|(&column, heading)| FieldKind::new(column, heading)),
+            ),
             delimiter,
             header,
             columns,
@@ -355,7 +355,8 @@ impl<'a> Layout<'a> {
         let is_present = |(column, _, text): &(Column, &str, &str)| match column {
             Column::Payer | Column::Payee => !text.is_empty(),
             Column::Amount => {
-                let (number, _) = split_currency(text);
+                let amount = AmountText::split_text(text);
+                let number = amount.get_number();
                 let has_date_separator =
                     number
                         .as_bytes()
@@ -365,7 +366,12 @@ impl<'a> Layout<'a> {
                                 && b"-/:".contains(separator)
                                 && after.is_ascii_digit()
                         });
+                let is_code_or_symbol = |unit: &str| {
+                    !unit.contains(char::is_lowercase) && unit.chars().count() <= 3
+                        || is_currency_code(unit)
+                };
                 number.contains(|character: char| character.is_ascii_digit())
+                    && amount.iter_units().all(is_code_or_symbol)
                     && !(has_date_separator || number.contains('.') && is_date(number))
                     && !number
                         .contains(|other: char| other.is_alphabetic() && !"eE".contains(other))
@@ -404,51 +410,8 @@ impl<'a> Layout<'a> {
              or the line breaks in that field",
             source.trim_end().lines().count()
         );
-        self.check_amount_is_whole(record, source)
-    }
-
-    /// An unquoted `1,234.50` or `12,50` has the header's field count if the row omits an optional field.
-    fn check_amount_is_whole(&self, record: &StringRecord, source: &str) -> Result<()> {
-        let index = (self.columns.iter()).position(|&column| column == Column::Amount);
-        let is_checked = self.delimiter == b',' && self.options.expected_total.is_none();
-        let Some(index) = index.filter(|_| is_checked) else {
-            return Ok(());
-        };
-        let check_fields = |start: usize, end: usize, advice: &str| {
-            let fields = (start..=end).map(|index| &record[index]);
-            let joined = Vec::from_iter(fields).join(",");
-            let (prefix, number) = split_number_prefix(joined.trim());
-            let (number, _) = split_currency(number);
-            // No amount has a word that is longer than a currency code, as `Invoice 17` does.
-            let is_text = (prefix.split(|character: char| !character.is_alphabetic()))
-                .any(|word| word.chars().count() > 3);
-            ensure!(
-                is_text
-                    || !source.contains(&joined)
-                    || !is_plausible_amount(number, self.options.decimal_separator),
-                "{} may be one amount without quotes; {advice}, or pass --expected-total",
-                quote_cell(&joined)
-            );
-            Ok(())
-        };
-        let continues_number = |&index: &usize| {
-            record[index].ends_with(|last: char| last.is_ascii_digit())
-                && record[index + 1].starts_with(|first: char| first.is_ascii_digit())
-        };
-        if !(self.columns[index + 1..].iter()).all(|column| column.requires_value())
-            && continues_number(&index)
-        {
-            check_fields(index, index + 1, "quote the amount, write it with decimals")?;
-        }
-        let starts = (0..index).rev().take(MAX_AMOUNT_FIELDS - 1);
-        for start in starts.take_while(continues_number) {
-            if self.is_text_column[start..index].contains(&true)
-                || record[start].trim_start().starts_with(NEGATIVE_SIGNS)
-                || !self.columns[start].requires_value()
-                    && has_symbol_prefix(&record[start], &self.options.currencies)
-            {
-                check_fields(start, index, "quote the amount")?;
-            }
+        if delimiter == ',' && self.options.expected_total.is_none() {
+            check_amount_is_whole(&self.field_kinds, record, source, self.options)?;
         }
         Ok(())
     }
@@ -496,11 +459,13 @@ impl<'a> Layout<'a> {
                         refusals.check_result(InvalidCreditorAccount, parse_account("payee", text));
                 }
                 Column::Amount => {
-                    let (number, code) = split_currency(text);
-                    currencies.extend(code.and_then(|code| code.parse::<CurrencyCode>().ok()));
-                    let result = Decimal::parse(number, self.options.decimal_separator)
+                    let result = AmountText::split_text(text)
+                        .parse_amount(self.options.decimal_separator)
                         .map_err(|error| format!("amount {} {error}", quote_cell(text)));
-                    amount = refusals.check_result(InvalidAmount, result);
+                    if let Some((number, currency)) = refusals.check_result(InvalidAmount, result) {
+                        amount = Some(number);
+                        currencies.extend(currency);
+                    }
                 }
                 Column::Sequence => {
                     // A refused sequence is kept, for the lookup of an earlier outcome.
@@ -594,40 +559,6 @@ fn check_quotes(mut source: &str, delimiter: char) -> Result<()> {
         }
         source = rest;
     }
-}
-
-/// Splits `text` before its first digit.
-fn split_number_prefix(text: &str) -> (&str, &str) {
-    let digit_index = text.find(|character: char| character.is_ascii_digit());
-    text.split_at(digit_index.unwrap_or(text.len()))
-}
-
-/// Returns whether the first digit of `text` follows a currency, or a symbol outside a word, as in `EUR -1`, but not in `INV-1` or `#1`.
-/// Without a space, a code must be one of `currencies` and precede a short number: `SAR104` and `EUR20270109` may be ids.
-fn has_symbol_prefix(text: &str, currencies: &[CurrencyCode]) -> bool {
-    const MAX_UNSPACED_DIGITS: usize = 7;
-
-    let (prefix, number) = split_number_prefix(text);
-    (prefix.split_whitespace().next_back()).is_some_and(|token| {
-        let is_network_currency =
-            (token.to_uppercase().parse()).is_ok_and(|code| currencies.contains(&code));
-        let is_currency = match prefix.ends_with(char::is_whitespace) {
-            true => is_network_currency || is_currency_code(token),
-            false => is_network_currency && number.len() <= MAX_UNSPACED_DIGITS,
-        };
-        is_currency
-            || token.ends_with(CURRENCY_SYMBOLS.map(|(symbol, _)| symbol))
-            || token != "#" && !token.contains(char::is_alphabetic)
-    })
-}
-
-/// Returns whether `number` is an amount with at most the three decimals that currencies have.
-fn is_plausible_amount(number: &str, separator: Option<DecimalSeparator>) -> bool {
-    let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
-    separators.into_iter().any(|candidate| {
-        let result = Decimal::parse(number, Some(separator.unwrap_or(candidate)));
-        result.is_ok_and(|amount| amount.to_minor_units(3).is_ok())
-    })
 }
 
 fn parse_agent(heading: &str, text: &str) -> Result<RoutingId, String> {

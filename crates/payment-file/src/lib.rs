@@ -12,11 +12,13 @@ pub mod camt053;
 mod csv_columns;
 mod csv_ids;
 mod csv_reader;
+mod csv_split_amount;
 mod csv_title;
 mod csv_words;
 mod dates;
 mod pacs002;
 mod pacs008;
+pub mod period;
 mod problems;
 mod row;
 

@@ -14,6 +14,7 @@ fn write_document(currency: &Currency, entries: Vec<BookedEntry>) -> std::io::Re
         account: parse_account(ACCOUNT),
         currency,
         period: [0, 86_399_999].map(|ms| Timestamp::from_millisecond(ms).unwrap()),
+        time_zone: jiff::tz::TimeZone::UTC,
         opening_balance: -1_000,
         closing_balance: -1_000 + entries.iter().map(|entry| entry.amount).sum::<i128>(),
         entry_count: entries.len(),

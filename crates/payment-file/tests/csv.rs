@@ -593,7 +593,7 @@ fn an_unquoted_amount_with_a_currency_code_is_refused_after_an_omitted_invoice()
         !row.contains("a b 23450"),
         "a part of the amount is read as a payment: {row}"
     );
-    for fields in ["INV 17,234.50", "EUR-17,234.50", "EUR 17,\"234.50\""] {
+    for fields in ["INV 17,234.50", "EUR 17,\"234.50\""] {
         let row = describe_invoice_row(fields);
         assert!(row.contains("a b 23450"), "{row}");
     }
@@ -612,12 +612,55 @@ fn an_unquoted_amount_is_refused_in_every_currency_of_the_network() {
 }
 
 #[test]
-fn an_id_that_starts_with_a_currency_code_is_no_amount() {
-    for id in ["SAR104", "EUR20270109001", "EUR20270109"] {
-        for amount in ["250.00", "250"] {
-            let row = describe_invoice_row(&format!("{id},{amount}"));
-            assert!(row.contains("a b 25000"), "{row}");
+fn an_id_that_starts_with_a_currency_code_is_refused_only_if_the_row_has_two_readings() {
+    for fields in ["EUR20270109,250.00", "SAR104,\"250.00\"", "INV104,250"] {
+        let row = describe_invoice_row(fields);
+        assert!(row.contains("a b 25000"), "{row}");
+    }
+    for fields in ["SAR104,250.00", "EUR20270109,25"] {
+        let row = describe_invoice_row(fields);
+        assert!(row.contains("one amount"), "{row}");
+    }
+}
+
+#[test]
+fn every_amount_with_a_currency_that_is_accepted_in_quotes_is_refused_without_them() {
+    let numbers = [
+        "17,234.50",
+        "1.234.567,50",
+        "1 234 567,50",
+        "123\u{a0}456,50",
+        "12\u{202f}345,50",
+        "12345678,50",
+        "+12,5",
+    ];
+    for number in numbers {
+        for pattern in ["EUR#", "eur #", "# EUR", "#CNH", "€#", "# €", "US$#"] {
+            let amount = pattern.replace('#', number);
+            let quoted = describe_invoice_row(&format!(",\"{amount}\""));
+            assert!(quoted.starts_with("2 a b"), "{amount}: {quoted}");
+            let unquoted = describe_invoice_row(&amount);
+            assert!(unquoted.contains("one amount"), "{amount}: {unquoted}");
         }
+    }
+}
+
+#[test]
+fn an_amount_with_an_unknown_unit_or_a_negative_sign_is_refused() {
+    for amount in [
+        "5k",
+        "¥500",
+        "A$5",
+        "5 %",
+        "EUR 5 USD",
+        "EUR -5",
+        "-€5",
+        "€(5)",
+        "5 €-",
+        "–5",
+    ] {
+        let row = describe_invoice_row(&format!(",{amount}"));
+        assert!(row.starts_with("line 2: amount"), "{amount}: {row}");
     }
 }
 

@@ -12,10 +12,9 @@ use vatrena_storage::read_bounded;
 use vatrena_types::Reference;
 
 use crate::output::{Exit, UsageError, print_diagnostic, print_line, warn_on_error};
-use crate::output_file::replace_file;
+use crate::output_file::{check_writable, replace_file};
 use crate::payment_file::{Entry, RunOptions, Summary, UnknownReservation, pay_rows, write_report};
 use crate::session::{BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax};
-use crate::transact::check_writable;
 
 /// The report lists all unpaid rows; standard error only this many.
 const MAX_PRINTED_ROWS: usize = 20;
@@ -107,7 +106,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         ignores_title: arguments.ignore_title,
         expected_count: arguments.expected_count,
         expected_total: arguments.expected_total,
-        today: jiff::ZonedDateTime::now().date(),
+        today: session.time_zone.to_datetime(jiff::Timestamp::now()).date(),
         currencies: Vec::from_iter(
             session
                 .genesis

@@ -11,11 +11,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::Timestamp;
-use jiff::civil::Date;
-use jiff::tz::Offset;
+use tokio::time::timeout;
 use vatrena_client::{Client, LogContent};
 use vatrena_payment_file::camt053::{self, BookedEntry, StatementHeader};
 use vatrena_payment_file::get_sender_reference;
+use vatrena_payment_file::period::{Period, PeriodBound};
 use vatrena_types::{
     AccountId, AccountProof, Currency, FeedCursor, FeedSubject, Height, Operation, Outcome,
     PaymentDetails, Transaction, format_amount,
@@ -26,9 +26,8 @@ use crate::output::{
     Exit, UsageError, convert_stdout_error, create_progress_bar, escape_spreadsheet_cell,
     format_optional_cell, format_timestamp, print_diagnostic, write_csv,
 };
-use crate::output_file::replace_file;
+use crate::output_file::{check_writable, replace_file};
 use crate::session::{ConnectionArguments, Session};
-use crate::transact::check_writable;
 
 const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A part of a node's answer for such a block. It only directs a search, whose result is verified.
@@ -46,12 +45,13 @@ enum Format {
 pub struct Arguments {
     #[arg(value_parser = AccountId::parse_input)]
     account: AccountId,
-    /// The first day, in UTC [default: the start of the log]
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    since: Option<Date>,
-    /// The last day, in UTC [default: today]
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    until: Option<Date>,
+    /// The first day, in the configuration's time_zone, or the first instant, such as
+    /// 2027-01-08T17:00:00+01:00 [default: the start of the log]
+    #[arg(long, value_name = "DATE_OR_TIME")]
+    since: Option<PeriodBound>,
+    /// The last day, or the instant before which the statement ends [default: now]
+    #[arg(long, value_name = "DATE_OR_TIME")]
+    until: Option<PeriodBound>,
     /// Also list the account's own rejected payments, with an amount of 0
     #[arg(long)]
     include_rejected: bool,
@@ -75,12 +75,7 @@ impl Arguments {
                 "--include-rejected needs --format csv: camt.053 lists only booked entries";
             return Err(UsageError(reason.to_owned()));
         }
-        match self.since.zip(self.until) {
-            Some((since, until)) if since > until => Err(UsageError(format!(
-                "--since is {since}, expected at most --until, {until}"
-            ))),
-            _ => Ok(format),
-        }
+        Ok(format)
     }
 }
 
@@ -152,20 +147,34 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let format = arguments.select_format()?;
     let session = Session::open_config(&arguments.connection)?;
     arguments.out.as_deref().map(check_writable).transpose()?;
-    let end_ms = match arguments.until {
-        Some(date) => convert_to_ms(date.tomorrow()?)?,
-        None => u64::MAX,
-    };
-    let now_ms = Timestamp::now().as_millisecond().try_into().unwrap_or(0);
+    let now = Timestamp::now();
+    let period = Period::new(arguments.since, arguments.until, &session.time_zone, now)
+        .map_err(|error| UsageError(error.to_string()))?;
+    let end_ms = period.end_ms.unwrap_or(u64::MAX);
+    let now_ms = now.as_millisecond().try_into().unwrap_or(0);
     let read_account = async || session.read_account(arguments.account).await;
-    let proof = read_closing_proof(end_ms, now_ms, read_account).await?;
+    let has_ended = end_ms <= now_ms;
+    let min_proof_ms = if has_ended {
+        end_ms
+    } else {
+        period.start_ms.unwrap_or(0)
+    };
+    let proof = timeout(
+        2 * session.get_timeout(),
+        read_closing_proof(min_proof_ms, read_account),
+    )
+    .await;
+    let proof = proof.ok().with_context(|| {
+        let time = format_timestamp(min_proof_ms);
+        format!("no node has proven a balance from {time} or later; check this machine's clock")
+    })??;
     session.save_high_water_mark();
     let currency = session.get_currency(&proof.account)?;
     let (client, last_height) = (session.get_reader(), proof.certificate.statement.height);
-    let first_height = match arguments.since {
-        Some(date) => {
+    let first_height = match period.start_ms {
+        Some(start_ms) => {
             let read_time = async |height| read_timestamp(client, height).await;
-            find_first_height(convert_to_ms(date)?, last_height, read_time).await?
+            find_first_height(start_ms, last_height, read_time).await?
         }
         None => Height(1),
     };
@@ -175,8 +184,8 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let (entry_count, closing_balance) = (spool.entry_count, opening_balance + spool.listed_sum);
 
     let last_ms = (proof.certificate.statement.timestamp_ms).min(end_ms.saturating_sub(1));
-    let first_ms = match arguments.since {
-        Some(date) => convert_to_ms(date)?,
+    let first_ms = match period.start_ms {
+        Some(start_ms) => start_ms,
         None if format == Format::Camt053 => read_timestamp(client, Height(1)).await?,
         None => 0,
     };
@@ -187,6 +196,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             convert_to_time(first_ms.min(last_ms))?,
             convert_to_time(last_ms)?,
         ],
+        time_zone: session.time_zone.clone(),
         opening_balance,
         closing_balance,
         entry_count,
@@ -199,6 +209,12 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         Some(path) => replace_file(path, |file| Ok(write_statement(file)?))?,
         None => write_statement(&mut io::stdout().lock()).map_err(convert_stdout_error)?,
     }
+    if period.end_ms.is_some() && !has_ended {
+        print_diagnostic(format_args!(
+            "warning: the period has not ended, so the statement ends at {}",
+            format_timestamp(last_ms)
+        ));
+    }
     print_diagnostic(format_args!(
         "{entry_count} entries; opening balance {}, closing balance {} {}; verified up to height {last_height}",
         format_amount(opening_balance, currency.decimals),
@@ -208,27 +224,19 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-/// Returns a proof that covers the whole period, if that has ended by `now_ms`. A current proof can be
-/// seconds old, and one from before `end_ms` would omit the last entries of the day.
+/// Returns a proof from `min_timestamp_ms` or later. A current proof can be seconds old, and one from
+/// before the end of a period would omit its last entries.
 async fn read_closing_proof(
-    end_ms: u64,
-    now_ms: u64,
+    min_timestamp_ms: u64,
     mut read_account: impl AsyncFnMut() -> Result<AccountProof>,
 ) -> Result<AccountProof> {
     loop {
-        // This fails once the node's proofs exceed the maximum age of an answer.
         let proof = read_account().await?;
-        if now_ms < end_ms || proof.certificate.statement.timestamp_ms >= end_ms {
+        if proof.certificate.statement.timestamp_ms >= min_timestamp_ms {
             return Ok(proof);
         }
         tokio::time::sleep(PROOF_POLL_INTERVAL).await;
     }
-}
-
-/// Returns the Unix time at which `date` starts in UTC.
-fn convert_to_ms(date: Date) -> Result<u64> {
-    let timestamp_ms = Offset::UTC.to_timestamp(date.into())?.as_millisecond();
-    Ok(timestamp_ms.try_into().unwrap_or(0))
 }
 
 fn convert_to_time(timestamp_ms: u64) -> io::Result<Timestamp> {
@@ -451,10 +459,10 @@ mod tests {
 
     #[tokio::test]
     async fn statement_of_an_ended_day_waits_for_a_proof_after_midnight() {
-        for (now_ms, expected_ms) in [(999, 900), (1_000, 1_000)] {
+        for (min_timestamp_ms, expected_ms) in [(0, 900), (1_000, 1_000)] {
             let mut proofs = [900, 999, 1_000].into_iter().map(create_proof);
             let read_account = async || Ok(proofs.next().unwrap());
-            let proof = read_closing_proof(1_000, now_ms, read_account).await;
+            let proof = read_closing_proof(min_timestamp_ms, read_account).await;
             let timestamp_ms = proof.unwrap().certificate.statement.timestamp_ms;
             assert_eq!(timestamp_ms, expected_ms);
         }
