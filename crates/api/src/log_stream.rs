@@ -235,7 +235,7 @@ impl Cursor {
         if filtered_results.is_some() {
             chunk.add_item(Item::EndOfSettlements(EndOfSettlements {}));
         } else if let Some(results) = results {
-            let outcomes = results.iter_outcomes().map(|outcome| outcome as u8);
+            let outcomes = results.iter_outcomes().map(|outcome| outcome.to_code());
             chunk.add_item(encode_outcomes(&results, outcomes.collect()));
         }
         self.is_certificate_sent = false;

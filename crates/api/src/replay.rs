@@ -70,14 +70,17 @@ async fn find_answers(
                 && submitted.get_body().operation == Operation::ReserveId
                 && api.settlements.has_consumed_claim(&submitted)
             {
-                return Ok(Some(vec![Event::NonFinalOutcome(Outcome::IdUsed as u32)]));
+                return Ok(Some(vec![Event::NonFinalOutcome(u32::from(
+                    Outcome::IdUsed.to_code(),
+                ))]));
             }
             let Some(first) = first.map_err(to_unavailable)? else {
                 return Ok(None);
             };
             let commit = (first.transaction == submitted).then(|| prove_commit(api, &first));
             let last_event = disclose_first_settlement(api, principal, &submitted, &first);
-            let last_event = last_event.unwrap_or(Event::NonFinalOutcome(Outcome::IdUsed as u32));
+            let last_event =
+                last_event.unwrap_or(Event::NonFinalOutcome(u32::from(Outcome::IdUsed.to_code())));
             Ok(Some(
                 commit
                     .transpose()?
@@ -149,8 +152,9 @@ fn disclose_first_settlement(
         // `id_used` would be a rejection, although `submitted` may have settled before its id lapsed.
         let is_reused =
             !(ledger.get_id_retention()).is_conflict_final(first, submitted.get_business_date());
-        (is_reused && principal.can_learn_outcome(ledger, submitted))
-            .then_some(Event::NonFinalOutcome(Outcome::DateOutOfRange as u32))
+        (is_reused && principal.can_learn_outcome(ledger, submitted)).then_some(
+            Event::NonFinalOutcome(u32::from(Outcome::DateOutOfRange.to_code())),
+        )
     })
 }
 
@@ -176,9 +180,9 @@ pub(crate) fn answer_non_final_outcome(
             .settlements
             .read_ledger(|ledger| principal.can_learn_outcome(ledger, submitted)) =>
         {
-            Event::NonFinalOutcome(Outcome::WrongKey as u32)
+            Event::NonFinalOutcome(u32::from(Outcome::WrongKey.to_code()))
         }
-        Ok(None) => Event::NonFinalOutcome(outcome as u32),
+        Ok(None) => Event::NonFinalOutcome(u32::from(outcome.to_code())),
         Err(error) => Event::UnreadableSettlement(error.to_string()),
     }
 }

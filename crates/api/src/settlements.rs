@@ -157,7 +157,7 @@ fn start_non_final_answer(
             .read_pool
             .run_read(&ticket.session.principal, read_answer)
             .await;
-        if matches!(answer, Ok(Event::NonFinalOutcome(code)) if code == Outcome::WrongKey as u32) {
+        if matches!(answer, Ok(Event::NonFinalOutcome(code)) if code == u32::from(Outcome::WrongKey.to_code())) {
             delay_denial(started_at).await;
         }
         ticket.push_response(

@@ -69,6 +69,7 @@ pub fn describe_operation(genesis: &Genesis, body: &TransactionBody) -> String {
             "approves a change".to_owned()
         }
         Operation::ApproveDirectory => "approves a directory".to_owned(),
+        Operation::Void { reason } => format!("voids its ids ({})", reason.as_str()),
         Operation::ReserveId => "reserves an id".to_owned(),
         Operation::RevokeCredential { serial } => format!("revokes credential {serial}"),
         Operation::SetSecondKey { key: Some(key) } => format!("sets its second key to {key}"),
@@ -148,6 +149,7 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
             let change = decode::<Change>(transaction.get_remittance()).ok();
             json!({ "operation": "approve_change", "change": change })
         }
+        Operation::Void { reason } => json!({ "operation": "void", "reason": reason.as_str() }),
         Operation::ReserveId => json!({ "operation": "reserve_id" }),
         Operation::RevokeCredential { serial } => {
             json!({ "operation": "revoke_credential", "serial": serial })

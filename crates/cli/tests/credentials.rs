@@ -209,6 +209,8 @@ fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
     });
     assert_eq!(
         event,
-        Some(Event::NonFinalOutcome(Outcome::DateOutOfRange as u32))
+        Some(Event::NonFinalOutcome(u32::from(
+            Outcome::DateOutOfRange.to_code()
+        )))
     );
 }

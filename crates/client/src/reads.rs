@@ -376,6 +376,7 @@ impl Client {
             }
             Ok(Answer::Proven(Settled {
                 receipt,
+                holders: Vec::new(),
                 is_other_transaction: false,
                 validator_index,
             }))

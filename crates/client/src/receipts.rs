@@ -31,6 +31,9 @@ impl Committed {
 pub struct Settled {
     /// Its transaction is the one that consumed the sequence.
     pub receipt: SettlementReceipt,
+    /// If the outcome of `receipt` is `duplicate`: the verified [holders](SettlementReceipt::is_holder_of) of
+    /// its used ids, as far as the nodes have them and the credential may read them.
+    pub holders: Vec<SettlementReceipt>,
     /// Whether a transaction other than the submitted one consumed the sequence.
     pub is_other_transaction: bool,
     /// The validator that delivered the receipt.

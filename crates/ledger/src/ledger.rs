@@ -313,7 +313,9 @@ impl Ledger {
                 (self.id_retention).covers_date(last_day, transaction.get_business_date())
             })
         };
-        if transaction
+        if transaction.is_version_6() {
+            Err(Outcome::InactiveVersion)
+        } else if transaction
             .get_payment_header()
             .is_some_and(|header| payer.get_member() != Some(header.member))
         {

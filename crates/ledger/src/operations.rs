@@ -116,6 +116,7 @@ pub(crate) fn apply_operation(
         }
         // Authorization has checked the signer's role, and has consumed the ids.
         Operation::ReserveId => Ok(()),
+        Operation::Void { .. } => Err(Outcome::Voided),
         Operation::RevokeCredential { serial } => {
             let member = get_signing_member(ledger, signer)?;
             members::revoke_credential(ledger, member, serial)

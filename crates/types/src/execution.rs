@@ -1,103 +1,182 @@
 //! Execution outcomes and the statements that validators sign about them.
 
+use std::{fmt, io, str::FromStr};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Digest, Height, Statement, StatementScope, merkle};
+use crate::{
+    Certificate, DecodeError, Digest, Height, IdMask, Statement, StatementScope,
+    crypto::implement_serde_as_text, encoding::to_io_error, merkle,
+};
 
-/// What executing one transaction did.
-///
-/// Codes below 128 consume the transaction's [`Claim`](crate::Claim)s and are final. The others leave the ledger
-/// unchanged, and the same transaction may still take effect later, so they yield no receipt.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-#[borsh(use_discriminant = true)]
-#[serde(rename_all = "snake_case")]
-#[repr(u8)]
-pub enum Outcome {
+/// The code of a duplicate is this plus the bits of its mask.
+const FIRST_DUPLICATE_CODE: u8 = 32;
+const DUPLICATE_NAME: &str = "duplicate";
+
+/// Defines [`Outcome`] from the code and the name of each variant without a field.
+macro_rules! define_outcomes {
+    ($($(#[$attribute:meta])* $variant:ident = ($code:literal, $name:literal),)*) => {
+        /// What executing one transaction did. Its encoding is one byte, its code.
+        ///
+        /// Codes below 128 consume the transaction's [`Claim`](crate::Claim)s and are final. The others leave the
+        /// ledger unchanged, and the same transaction may still take effect later, so they yield no receipt.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+        pub enum Outcome {
+            $($(#[$attribute])* $variant,)*
+            /// An earlier transaction, possibly the same one, has claimed the ids in the mask. This one has
+            /// claimed all of its ids, and moved nothing. It is no rejection: the earlier one may have paid.
+            Duplicate(IdMask),
+        }
+
+        impl Outcome {
+            #[inline]
+            pub const fn to_code(self) -> u8 {
+                match self {
+                    $(Self::$variant => $code,)*
+                    Self::Duplicate(mask) => FIRST_DUPLICATE_CODE + mask.to_bits(),
+                }
+            }
+
+            #[inline]
+            pub fn from_code(code: u8) -> Option<Self> {
+                match code {
+                    $($code => Some(Self::$variant),)*
+                    _ => IdMask::from_bits(code.checked_sub(FIRST_DUPLICATE_CODE)?).map(Self::Duplicate),
+                }
+            }
+
+            /// Returns the snake-case name, which omits the mask of a duplicate.
+            pub fn get_name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                    Self::Duplicate(_) => DUPLICATE_NAME,
+                }
+            }
+        }
+
+        impl FromStr for Outcome {
+            type Err = DecodeError;
+
+            fn from_str(name: &str) -> Result<Self, DecodeError> {
+                match name {
+                    $($name => Ok(Self::$variant),)*
+                    DUPLICATE_NAME => Ok(Self::Duplicate(IdMask::default())),
+                    _ => Err(DecodeError::new::<Self>(format!("unknown name {name:?}"))),
+                }
+            }
+        }
+    };
+}
+
+define_outcomes! {
     /// The operation took effect.
-    Settled = 0,
+    Settled = (0, "settled"),
     /// The amount exceeds the balance plus the credit limit; for a redemption, the balance.
-    InsufficientFunds = 1,
+    InsufficientFunds = (1, "insufficient_funds"),
     /// The payee, or the account that the operation names, does not exist.
-    UnknownAccount = 2,
+    UnknownAccount = (2, "unknown_account"),
     /// The payment's currency is not that of both accounts.
-    CurrencyMismatch = 3,
+    CurrencyMismatch = (3, "currency_mismatch"),
     /// The account that signs, or that would be debited, is frozen.
-    PayerFrozen = 4,
+    PayerFrozen = (4, "payer_frozen"),
     /// The account that would be credited is frozen.
-    PayeeFrozen = 5,
+    PayeeFrozen = (5, "payee_frozen"),
     /// The amount is zero, or a balance or limit would leave the range of ±(2^63 - 1).
-    InvalidAmount = 6,
+    InvalidAmount = (6, "invalid_amount"),
     /// The roles of the accounts do not allow the operation.
-    NotPermitted = 7,
+    NotPermitted = (7, "not_permitted"),
     /// An account with that name exists.
-    AccountExists = 8,
+    AccountExists = (8, "account_exists"),
     /// The new key has small order, or is the issuer's other key.
-    InvalidKey = 9,
+    InvalidKey = (9, "invalid_key"),
     /// The genesis file does not list the currency.
-    UnknownCurrency = 10,
+    UnknownCurrency = (10, "unknown_currency"),
     /// The debtor agent is not a routing id of the payer's member.
-    WrongDebtorAgent = 11,
+    WrongDebtorAgent = (11, "wrong_debtor_agent"),
     /// The creditor agent is not a routing id of the payee's member.
-    WrongCreditorAgent = 12,
+    WrongCreditorAgent = (12, "wrong_creditor_agent"),
     /// The account name belongs to another member, or is an IBAN outside the member's prefixes.
-    ForeignAccount = 13,
+    ForeignAccount = (13, "foreign_account"),
     /// The member has the maximum number of accounts, or of revoked credentials; or the issuer, of approvals in the block.
-    MemberLimit = 14,
+    MemberLimit = (14, "member_limit"),
     /// The directory is malformed, lists a stranger or has overlapping profiles.
-    InvalidDirectory = 15,
+    InvalidDirectory = (15, "invalid_directory"),
     /// The remittance is not a valid [`Approval`](crate::Approval) by the issuer's second key.
-    NotApproved = 16,
+    NotApproved = (16, "not_approved"),
     /// The change is malformed, is not valid for the next epoch, or follows one that is approved.
-    InvalidChange = 17,
+    InvalidChange = (17, "invalid_change"),
+    /// A `Void` has claimed its ids, all of which were unused.
+    Voided = (18, "voided"),
     /// An earlier transaction, possibly the same one, consumed the sequence.
-    SequenceUsed = 128,
+    SequenceUsed = (128, "sequence_used"),
     /// The payer's account does not exist.
-    UnknownPayer = 129,
+    UnknownPayer = (129, "unknown_payer"),
     /// The signing key is not the payer's current key.
-    WrongKey = 130,
+    WrongKey = (130, "wrong_key"),
     /// The block's timestamp is later than `expires_at_ms`.
-    Expired = 131,
+    Expired = (131, "expired"),
     /// The sequence is in or below a retired gap. An earlier transaction may have consumed it.
-    SequenceRetired = 132,
-    /// An earlier transaction, possibly the same one, consumed the UETR or the reference.
-    IdUsed = 133,
+    SequenceRetired = (132, "sequence_retired"),
+    /// An earlier transaction, possibly the same one, consumed an id. Only versions below 6 get it.
+    IdUsed = (133, "id_used"),
     /// The payer is not a customer of the member that the details name.
-    WrongMember = 134,
+    WrongMember = (134, "wrong_member"),
     /// The sequence would start a new range, and the payer's member has the maximum number of ranges.
-    SequenceLimit = 135,
+    SequenceLimit = (135, "sequence_limit"),
     /// The network forgets ids, and the business date is missing, in the future, or so old that an
     /// earlier attempt may have taken effect.
-    DateOutOfRange = 136,
+    DateOutOfRange = (136, "date_out_of_range"),
+    /// The transaction has ids, and its version is not that of the protocol version in force.
+    InactiveVersion = (137, "inactive_version"),
 }
 
 impl Outcome {
     /// Returns whether the transaction consumed its sequence, or its ids.
+    #[inline]
     pub fn consumes_sequence(self) -> bool {
-        (self as u8) < 128
+        self.to_code() < 128
+    }
+
+    #[inline]
+    pub fn is_duplicate(self) -> bool {
+        matches!(self, Self::Duplicate(_))
+    }
+
+    /// Returns the mask of a duplicate, or else an empty one.
+    pub fn get_used_ids(self) -> IdMask {
+        match self {
+            Self::Duplicate(mask) => mask,
+            _ => IdMask::default(),
+        }
     }
 }
 
-impl std::fmt::Display for Outcome {
-    /// Writes the snake-case name.
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        serde::Serialize::serialize(self, formatter)
+impl fmt::Display for Outcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.get_name())
+    }
+}
+
+implement_serde_as_text!(Outcome);
+
+impl BorshSerialize for Outcome {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&[self.to_code()])
+    }
+}
+
+impl BorshDeserialize for Outcome {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let code = u8::deserialize_reader(reader)?;
+        Self::from_code(code).ok_or_else(|| to_io_error(format!("unknown outcome code {code}")))
     }
 }
 
 /// Returns a transaction's leaf in the result tree of its batch.
 pub fn hash_result(transaction_id: &Digest, outcome: Outcome) -> Digest {
-    merkle::hash_leaf(&transaction_id.0, &[outcome as u8])
+    merkle::hash_leaf(&transaction_id.0, &[outcome.to_code()])
 }
 
 /// Returns [`hash_result`] of each (transaction id, outcome).

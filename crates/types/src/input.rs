@@ -60,13 +60,12 @@ impl Transaction {
         if let Some(uetr) = header.uetr.filter(|uetr| !uetr.is_standard()) {
             return Err(NameError::Uetr(uetr.to_string()));
         }
-        match header.reference.as_ref().map(Reference::as_str) {
+        let texts = header.reference.iter().chain(&header.instruction_id);
+        texts
+            .map(Reference::as_str)
             // Every submission is checked, so the usual reference is not copied.
-            Some(text) if !text.bytes().all(|byte| byte.is_ascii_graphic()) => {
-                check_spelling(text, Reference::parse_input(text)?.as_str())
-            }
-            _ => Ok(()),
-        }
+            .filter(|text| !text.bytes().all(|byte| byte.is_ascii_graphic()))
+            .try_for_each(|text| check_spelling(text, Reference::parse_input(text)?.as_str()))
     }
 }
 

@@ -31,6 +31,8 @@ mod input;
 pub mod merkle;
 mod parallel_hash;
 mod payment;
+mod payment_answer;
+mod payment_ids;
 mod receipt;
 mod reserved_names;
 mod retention;
@@ -85,6 +87,8 @@ pub use height::Height;
 pub use height_set::HeightSet;
 pub use indexes::{PeerIndex, ValidatorIndex};
 pub use payment::{Claim, IdDigest, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr};
+pub use payment_answer::PaymentAnswer;
+pub use payment_ids::{IdField, IdMask};
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,
@@ -97,6 +101,6 @@ pub use signature_batch::{
 pub use ticket::Ticket;
 pub use toml_text::{TomlError, parse_toml};
 pub use transaction::{
-    MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError,
+    MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError, VoidReason,
 };
 pub use validator_set::ValidatorSet;

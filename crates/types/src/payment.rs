@@ -1,12 +1,12 @@
 //! The business identity of a payment, and the details that travel with it.
 
-use std::{fmt, io, str::FromStr};
+use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, Digest, NameError, RoutingId, ValidatorIndex, account::define_validated_text,
-    crypto::implement_serde_as_text, encoding::to_io_error,
+    crypto::implement_serde_as_text,
 };
 
 /// The unique end-to-end transaction reference of ISO 20022: a UUID.
@@ -28,6 +28,12 @@ impl FromStr for Uetr {
     }
 }
 
+impl Uetr {
+    pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
+        IdDigest::hash_id(member, &[0], &self.0)
+    }
+}
+
 impl fmt::Display for Uetr {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         uuid::Uuid::from_bytes(self.0).fmt(formatter)
@@ -44,6 +50,30 @@ define_validated_text!(
 impl Reference {
     pub const MAX_BYTES: usize = 140;
 
+    /// Returns the UUID of version 4 that the text encodes: 32 hexadecimal digits in any letter case, with
+    /// all four hyphens or none, and optionally in braces or after `urn:uuid:`. This is a ledger rule.
+    pub fn parse_uetr(&self) -> Option<Uetr> {
+        let text = self.as_str();
+        let in_braces = text
+            .strip_prefix('{')
+            .and_then(|rest| rest.strip_suffix('}'));
+        let digits = in_braces.or(text.strip_prefix("urn:uuid:")).unwrap_or(text);
+        if !matches!(
+            digits.len(),
+            uuid::fmt::Simple::LENGTH | uuid::fmt::Hyphenated::LENGTH
+        ) {
+            return None;
+        }
+        let uetr = Uetr(uuid::Uuid::try_parse(digits).ok()?.into_bytes());
+        uetr.is_standard().then_some(uetr)
+    }
+
+    pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
+        // The tag, and the length as a `u32`.
+        let prefix = [1, self.0.len() as u8, 0, 0, 0];
+        IdDigest::hash_id(member, &prefix, self.0.as_bytes())
+    }
+
     fn normalize_text(text: &str) -> Result<String, NameError> {
         ((1..=Self::MAX_BYTES).contains(&text.len()) && !text.contains(char::is_control))
             .then(|| text.to_owned())
@@ -59,10 +89,20 @@ pub enum PaymentId {
 }
 
 impl PaymentId {
-    /// Returns the value by which the ledger knows this id of `member`.
+    /// Returns the id that version 6 claims for this one: a text that encodes a UUID is that UETR.
+    pub fn to_canonical(&self) -> Self {
+        match self {
+            Self::Reference(text) => text.parse_uetr().map_or_else(|| self.clone(), Self::Uetr),
+            Self::Uetr(_) => self.clone(),
+        }
+    }
+
+    /// Returns the value by which the ledger knows this id of `member`. It does not apply [`Self::to_canonical`].
     pub fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
-        let Digest(digest) = Digest::hash_value("vatrena/2/payment-id", &(member, self));
-        IdDigest(u128::from_be_bytes(std::array::from_fn(|index| digest[index])) >> 1)
+        match self {
+            Self::Uetr(uetr) => uetr.compute_digest(member),
+            Self::Reference(text) => text.compute_digest(member),
+        }
     }
 }
 
@@ -78,6 +118,17 @@ impl fmt::Display for PaymentId {
 /// The first 127 bits of the hash of a member and a [`PaymentId`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct IdDigest(pub u128);
+
+impl IdDigest {
+    /// Hashes `member` and a [`PaymentId`], whose encoding is `prefix || content`, without an allocation.
+    fn hash_id(member: ValidatorIndex, prefix: &[u8], content: &[u8]) -> Self {
+        const DOMAIN: &[u8] = b"vatrena/2/payment-id";
+        let member = member.0.to_le_bytes();
+        let Digest(digest) =
+            Digest::hash_parts(&[&[DOMAIN.len() as u8], DOMAIN, &member, prefix, content]);
+        Self(u128::from_be_bytes(std::array::from_fn(|index| digest[index])) >> 1)
+    }
+}
 
 /// What a transaction consumes. One transaction at most consumes each claim, and its outcome is final.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -119,25 +170,32 @@ pub struct PaymentDetails {
     pub creditor_name: String,
     /// Further (name, text) pairs for the creditor's bank, such as the structured remittance.
     pub attributes: Vec<(String, String)>,
-    /// The day to which the payment belongs, which a repetition must keep. A network that
-    /// [forgets ids](crate::IdRetention) requires it. A transaction encodes it after the other fields.
+    /// The day to which the payment belongs, which a resending must keep. It requires an id, and a network
+    /// with an id window requires it.
     #[borsh(skip)]
     pub business_date: Option<crate::Day>,
+    /// A third id, such as the `InstrId` of ISO 20022. Only version 6 encodes it.
+    #[borsh(skip)]
+    pub instruction_id: Option<Reference>,
 }
 
 impl PaymentDetails {
-    /// Iterates over the UETR and the reference, as far as they are present.
+    /// Iterates over the UETR, the reference and the instruction id, as far as they are present.
     pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> + use<> {
-        iter_ids(self.uetr, self.reference.clone())
+        iter_ids(
+            self.uetr,
+            [self.reference.clone(), self.instruction_id.clone()],
+        )
     }
 }
 
-fn iter_ids(uetr: Option<Uetr>, reference: Option<Reference>) -> impl Iterator<Item = PaymentId> {
-    (uetr.map(PaymentId::Uetr).into_iter()).chain(reference.map(PaymentId::Reference))
+fn iter_ids(uetr: Option<Uetr>, texts: [Option<Reference>; 2]) -> impl Iterator<Item = PaymentId> {
+    let texts = texts.into_iter().flatten().map(PaymentId::Reference);
+    uetr.map(PaymentId::Uetr).into_iter().chain(texts)
 }
 
-/// The leading fields of [`PaymentDetails`]: those that the ledger enforces. Their size is bounded, so
-/// a node that keeps only these decoded holds little more than a transaction's bytes.
+/// The fields of [`PaymentDetails`] that the ledger enforces. Their size is bounded, so a node that keeps
+/// only these decoded holds little more than a transaction's bytes.
 #[derive(Debug, BorshDeserialize)]
 pub struct PaymentHeader {
     pub member: ValidatorIndex,
@@ -145,28 +203,18 @@ pub struct PaymentHeader {
     pub reference: Option<Reference>,
     pub debtor_agent: Option<RoutingId>,
     pub creditor_agent: Option<RoutingId>,
+    #[borsh(skip)]
+    pub business_date: Option<crate::Day>,
+    #[borsh(skip)]
+    pub instruction_id: Option<Reference>,
 }
 
 impl PaymentHeader {
-    /// Consumes valid [`PaymentDetails`] from `input`, without copying the other fields.
-    pub(crate) fn read_details(input: &mut &[u8]) -> io::Result<Self> {
-        let skip_strings = |input: &mut &[u8], count: u64| {
-            (0..count).try_for_each(|_| {
-                let length = u32::deserialize(input)? as usize;
-                let bytes = (input.split_off(..length))
-                    .ok_or_else(|| to_io_error(format!("a text of {length} bytes is truncated")))?;
-                str::from_utf8(bytes).map(drop).map_err(to_io_error)
-            })
-        };
-        let header = Self::deserialize(input)?;
-        // The end-to-end id and the two names.
-        skip_strings(input, 3)?;
-        let attribute_count = u32::deserialize(input)?;
-        skip_strings(input, 2 * u64::from(attribute_count))?;
-        Ok(header)
-    }
-
-    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = PaymentId> + use<> {
-        iter_ids(self.uetr, self.reference.clone())
+    /// See [`PaymentDetails::iter_ids`].
+    pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> + use<> {
+        iter_ids(
+            self.uetr,
+            [self.reference.clone(), self.instruction_id.clone()],
+        )
     }
 }

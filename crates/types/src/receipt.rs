@@ -27,6 +27,10 @@ pub enum ProofError {
     NotFinal(Outcome),
     #[error("the certificate is for a different statement than the proof")]
     StatementMismatch,
+    #[error("the receipt has other ids or another business date than the submitted transaction")]
+    NotOwnReceipt,
+    #[error("a receipt is not that of an executed transaction that held an id of the duplicate")]
+    NotHolder,
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]

@@ -85,8 +85,8 @@ fn transaction_errors_name_the_cause() {
         Err(TransactionError::WrongNetwork { .. })
     ));
     assert_eq!(
-        Transaction::decode(vec![6; 200].into()),
-        Err(TransactionError::UnsupportedVersion(6))
+        Transaction::decode(vec![8; 200].into()),
+        Err(TransactionError::UnsupportedVersion(8))
     );
 }
 

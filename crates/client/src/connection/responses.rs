@@ -186,6 +186,7 @@ impl ResponseHandler<'_> {
             )
             .await?;
         Ok(Settled {
+            holders: Vec::new(),
             is_other_transaction: transaction.get_id() != submitted.get_id(),
             receipt: SettlementReceipt {
                 transaction,

@@ -512,7 +512,7 @@ async fn a_submitter_learns_only_the_outcomes_of_what_it_submits() {
         Transaction::sign_body(body, &[], &derive_key("carol")).unwrap()
     });
     for events in submit_directly(&mut rpc_client, &probes).await {
-        let expected = Outcome::WrongKey as u32;
+        let expected = u32::from(Outcome::WrongKey.to_code());
         assert!(
             matches!(events[..], [Event::Commit(_), Event::NonFinalOutcome(code)] if code == expected),
             "{events:?}"

@@ -38,7 +38,7 @@ async fn denials_of_used_and_unused_sequences_wait_for_the_same_deadline() {
         let started_at = Instant::now();
         let answers = submit_directly(&mut rpc_client, &[forgery]).await;
         times.push(started_at.elapsed());
-        let expected = Event::NonFinalOutcome(Outcome::WrongKey as u32);
+        let expected = Event::NonFinalOutcome(u32::from(Outcome::WrongKey.to_code()));
         assert_eq!(answers[0].last(), Some(&expected));
 
         let request = GetSettlementRequest {

@@ -118,7 +118,7 @@ async fn lookups_for_forgeries_delay_no_later_settlement() {
         let read_outcomes = async {
             while let Some(event) = read_event().await {
                 if let Event::NonFinalOutcome(code) = event {
-                    assert_eq!(code, Outcome::WrongKey as u32);
+                    assert_eq!(code, u32::from(Outcome::WrongKey.to_code()));
                 }
             }
             Instant::now()

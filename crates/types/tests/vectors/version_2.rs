@@ -45,6 +45,7 @@ pub fn create_directory() -> Directory {
 
 fn create_details() -> PaymentDetails {
     PaymentDetails {
+        instruction_id: None,
         business_date: None,
         member: ValidatorIndex(1),
         uetr: Some("8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap()),

@@ -105,7 +105,9 @@ impl MockValidator {
                     ..Refusal::default()
                 })];
             }
-            Behavior::Report(outcome) => return vec![Event::NonFinalOutcome(outcome as u32)],
+            Behavior::Report(outcome) => {
+                return vec![Event::NonFinalOutcome(u32::from(outcome.to_code()))];
+            }
             Behavior::Refuse(cause) => return vec![create_refusal(cause)],
             _ => {}
         }
@@ -156,7 +158,8 @@ impl MockValidator {
             Behavior::ServeFirstBlock => settlement = ledger.find_settlement(ACCOUNT_NAME, 1),
             _ => {}
         }
-        let non_final_outcome = Event::NonFinalOutcome(vatrena_types::Outcome::UnknownPayer as u32);
+        let non_final_outcome =
+            Event::NonFinalOutcome(u32::from(vatrena_types::Outcome::UnknownPayer.to_code()));
         vec![
             Event::Commit(commit),
             settlement.map_or(non_final_outcome, Event::Settlement),
@@ -474,7 +477,7 @@ impl Ledger for MockValidator {
                     outcomes: block
                         .outcomes
                         .iter()
-                        .map(|outcome| *outcome as u8)
+                        .map(|outcome| outcome.to_code())
                         .collect(),
                 };
                 let batches = (block.batches.iter().enumerate()).filter(|(position, _)| {

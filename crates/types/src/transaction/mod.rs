@@ -1,8 +1,10 @@
 //! Signed client transactions.
 //!
-//! The encoding is `version || body || details || business date || nonce || remittance || signature`,
-//! where the version tells which of details, date and nonce are present. The id hashes everything before
-//! the signature, and the signature is over the id, so the bytes are hashed only once.
+//! The encoding is `version || body || details || nonce || remittance || signature`, where the version
+//! tells whether details and nonce are present. The id hashes everything before the signature, and the
+//! signature is over the id, so the bytes are hashed only once.
+
+mod version_6;
 
 use std::{
     io,
@@ -14,9 +16,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, BusinessDateError, Claim, CurrencyCode, Day, DecodeError, Digest, IdDigest,
-    MessageSigner, PaymentDetails, PaymentHeader, PublicKey, SecretKey, Signature, SignatureCheck,
-    decode, encode, encoding::to_io_error, merkle, verify_signatures,
+    AccountId, BusinessDateError, Claim, CurrencyCode, Day, DecodeError, Digest, MessageSigner,
+    PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature, SignatureCheck,
+    decode, encode, encoding::to_io_error, merkle, payment_ids::ClaimedIds, verify_signatures,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
@@ -25,25 +27,27 @@ const DOMAIN: &str = "vatrena/1/transaction";
 const NONCE_DOMAIN: &str = "vatrena/2/nonce";
 const NONCE_BYTES: usize = 16;
 const SIGNATURE_BYTES: usize = 64;
+/// Claims a sequence, and retires the unused ones below it. Its optional details are those of version 6.
+const SKIPPING_VERSION: u8 = 7;
 
 /// The optional fields of a transaction, which its first byte states.
 #[derive(Clone, Copy)]
 struct Layout {
     has_details: bool,
-    /// Only with details, and without a nonce.
+    /// Whether a business date follows the details.
     has_date: bool,
     has_nonce: bool,
 }
 
 impl Layout {
     fn parse_version(version: u8) -> Result<Self, TransactionError> {
-        if !(1..=5).contains(&version) {
+        if !(1..=SKIPPING_VERSION).contains(&version) {
             return Err(TransactionError::UnsupportedVersion(version));
         }
         Ok(Self {
-            has_details: matches!(version, 2 | 4 | 5),
+            has_details: matches!(version, 2 | 4 | 5 | version_6::VERSION),
             has_date: version == 5,
-            has_nonce: matches!(version, 3 | 4),
+            has_nonce: matches!(version, 3 | 4 | SKIPPING_VERSION),
         })
     }
 
@@ -67,7 +71,7 @@ fn has_payment_id(details: Option<&PaymentDetails>) -> bool {
 pub enum TransactionError {
     #[error("transaction has {0} bytes, the maximum is {MAX_TRANSACTION_BYTES}")]
     TooLarge(usize),
-    #[error("transaction version {0} is not supported, expected 1 to 5")]
+    #[error("transaction version {0} is not supported, expected 1 to 7")]
     UnsupportedVersion(u8),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -129,6 +133,40 @@ pub enum Operation {
     /// Like [`Self::ApproveChange`], for a change with an action that version 0.4.0 cannot decode; see
     /// [`Change::select_operation`](crate::Change::select_operation).
     ApproveExtendedChange,
+    /// Signed by a customer. It claims its ids and moves nothing, so no later payment with one of them
+    /// executes. The remittance can explain `reason`.
+    Void { reason: VoidReason },
+}
+
+/// Why a payment is void: four uppercase ASCII letters or digits, such as the status reason `AC03` of ISO 20022.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize)]
+pub struct VoidReason([u8; 4]);
+
+impl VoidReason {
+    /// The payer has cancelled the payment, for example after its deadline.
+    pub const CANCELLED: Self = Self(*b"DS02");
+    /// The remittance has the reason.
+    pub const NARRATIVE: Self = Self(*b"NARR");
+
+    pub fn from_bytes(code: &[u8]) -> Result<Self, DecodeError> {
+        let is_valid = |byte: &u8| byte.is_ascii_uppercase() || byte.is_ascii_digit();
+        match code.try_into() {
+            Ok(bytes) if code.iter().all(is_valid) => Ok(Self(bytes)),
+            _ => Err(DecodeError::new::<Self>(
+                "expected 4 uppercase ASCII letters or digits",
+            )),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a reason code is ASCII")
+    }
+}
+
+impl BorshDeserialize for VoidReason {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::from_bytes(&<[u8; 4]>::deserialize_reader(reader)?).map_err(to_io_error)
+    }
 }
 
 impl Operation {
@@ -147,6 +185,7 @@ impl Operation {
             | Self::ApproveChange
             | Self::ApproveExtendedChange
             | Self::ReserveId
+            | Self::Void { .. }
             | Self::RevokeCredential { .. }
             | Self::SetSecondKey { .. } => None,
         }
@@ -173,10 +212,9 @@ pub struct TransactionBody {
 #[derive(Debug)]
 struct Extension {
     header: PaymentHeader,
-    id_digests: Vec<IdDigest>,
+    ids: ClaimedIds,
     /// The offsets of the details in the transaction.
     span: Range<usize>,
-    business_date: Option<Day>,
     /// Decoded on demand, since that can take ten times the memory of the encoding.
     details: OnceLock<Box<PaymentDetails>>,
 }
@@ -189,36 +227,67 @@ impl Extension {
         body: &TransactionBody,
     ) -> Result<Option<Arc<Self>>, TransactionError> {
         let mut remainder = &signed[offset..];
-        let layout = Layout::parse_version(signed[0])?;
-        let header = layout
-            .has_details
-            .then(|| PaymentHeader::read_details(&mut remainder))
-            .transpose()
-            .map_err(DecodeError::new::<Transaction>)?;
-        let span = offset..signed.len() - remainder.len();
-        let business_date = (layout.has_date.then(|| Day::deserialize(&mut remainder)))
-            .transpose()
-            .map_err(DecodeError::new::<Transaction>)?;
-        let extension = header.map(|header| {
-            let ids = header.iter_ids();
-            Arc::new(Self {
-                id_digests: ids.map(|id| id.compute_digest(header.member)).collect(),
+        let mut layout = Layout::parse_version(signed[0])?;
+        if signed[0] == SKIPPING_VERSION {
+            layout.has_details = signed[offset - 1] == 1;
+        }
+        let is_version_6 = signed[0] == version_6::VERSION;
+        let mut read_extension = || {
+            let mut header = match signed[0] >= version_6::VERSION {
+                true => version_6::read_details(&mut remainder)?,
+                false => read_borsh_details(&mut remainder)?,
+            };
+            let span = offset..signed.len() - remainder.len();
+            if layout.has_date {
+                header.business_date = Some(Day::deserialize(&mut remainder)?);
+            }
+            io::Result::Ok(Arc::new(Self {
+                ids: ClaimedIds::new(&header, !is_version_6),
                 header,
                 span,
-                business_date,
                 details: OnceLock::new(),
-            })
-        });
-        let has_ids =
-            (extension.as_ref()).is_some_and(|extension| !extension.id_digests.is_empty());
+            }))
+        };
+        let extension = layout.has_details.then(&mut read_extension).transpose();
+        let extension = extension.map_err(DecodeError::new::<Transaction>)?;
+        let has_ids = extension
+            .as_ref()
+            .is_some_and(|extension| !extension.ids.get_digests().is_empty());
+        let has_date = extension
+            .as_ref()
+            .is_some_and(|extension| extension.header.business_date.is_some());
         Err(TransactionError::Inconsistent(match body.operation {
+            _ if is_version_6 && !has_ids => "version 6 requires a payment id",
+            _ if signed[0] == SKIPPING_VERSION && (has_ids || has_date) => {
+                "version 7 has no payment id and no business date"
+            }
+            Operation::Void { .. } if !is_version_6 => "Void requires version 6 and a payment id",
+            Operation::ReserveId if is_version_6 => "version 6 has Void instead of ReserveId",
             Operation::ReserveId if !has_ids => "ReserveId requires a UETR or a reference",
             _ if layout.has_date && !has_ids => "a business date requires a UETR or a reference",
-            Operation::Pay { .. } | Operation::ReserveId => return Ok(extension),
-            _ if extension.is_some() => "only Pay and ReserveId have payment details",
+            Operation::Pay { .. } | Operation::ReserveId | Operation::Void { .. } => {
+                return Ok(extension);
+            }
+            _ if extension.is_some() => "only Pay, Void and ReserveId have payment details",
             _ => return Ok(None),
         }))
     }
+}
+
+/// Consumes the [`PaymentDetails`] of version 2, 4 or 5 from `input`, and copies only their header.
+fn read_borsh_details(input: &mut &[u8]) -> io::Result<PaymentHeader> {
+    let skip_strings = |input: &mut &[u8], count: u64| {
+        (0..count).try_for_each(|_| {
+            let length = u32::deserialize(input)? as usize;
+            version_6::read_utf8(input, length).map(drop)
+        })
+    };
+    let header = PaymentHeader::deserialize(input)?;
+    // The end-to-end id and the two names.
+    skip_strings(input, 3)?;
+    let attribute_count = u32::deserialize(input)?;
+    skip_strings(input, 2 * u64::from(attribute_count))?;
+    Ok(header)
 }
 
 /// A well-formed transaction. Decoding does not verify its signature or its network.
@@ -230,6 +299,8 @@ pub struct Transaction {
     extension: Option<Arc<Extension>>,
     signature: Signature,
     remittance_offset: u16,
+    /// A copy of the first byte, which saves the executor a cache miss.
+    version: u8,
 }
 
 impl Transaction {
@@ -274,6 +345,48 @@ impl Transaction {
         Self::sign_fields(body, details, (!has_id).then_some(nonce), remittance, key)
     }
 
+    /// Signs a `Pay` or a `Void` of version 6. `details` must have an id. If `body.sequence` is 0, the first
+    /// 8 bytes of `nonce` replace it.
+    pub fn sign_with_ids(
+        mut body: TransactionBody,
+        details: &PaymentDetails,
+        nonce: [u8; NONCE_BYTES],
+        remittance: &[u8],
+        key: &impl MessageSigner,
+    ) -> Result<Self, TransactionError> {
+        if body.sequence == 0 {
+            body.sequence = u64::from_le_bytes(std::array::from_fn(|index| nonce[index]));
+        }
+        let mut bytes = encode(&(version_6::VERSION, body));
+        let details_offset = bytes.len();
+        version_6::write_details(&mut bytes, details);
+        Self::sign_prefix(body, bytes, details_offset, remittance, key)
+    }
+
+    /// Signs version 7, which consumes `body.sequence` and retires the unused ones among the
+    /// `skipped_sequence_count` sequences below it. `details` must have no id.
+    pub fn sign_with_skipped_sequences(
+        body: TransactionBody,
+        details: Option<&PaymentDetails>,
+        skipped_sequence_count: u32,
+        nonce: [u8; NONCE_BYTES],
+        remittance: &[u8],
+        key: &impl MessageSigner,
+    ) -> Result<Self, TransactionError> {
+        let mut bytes = encode(&(
+            SKIPPING_VERSION,
+            body,
+            skipped_sequence_count,
+            details.is_some(),
+        ));
+        let details_offset = bytes.len();
+        if let Some(details) = details {
+            version_6::write_details(&mut bytes, details);
+        }
+        bytes.extend(nonce);
+        Self::sign_prefix(body, bytes, details_offset, remittance, key)
+    }
+
     pub(crate) fn sign_fields(
         body: TransactionBody,
         details: Option<&PaymentDetails>,
@@ -288,15 +401,26 @@ impl Transaction {
             has_nonce: nonce.is_some(),
         };
         let mut bytes = encode(&(layout.get_version(), body));
-        let body_end = bytes.len();
+        let details_offset = bytes.len();
         bytes.extend(details.map(encode).unwrap_or_default());
         bytes.extend(business_date.iter().flat_map(encode));
         bytes.extend(nonce.into_iter().flatten());
+        Self::sign_prefix(body, bytes, details_offset, remittance, key)
+    }
+
+    /// Completes `bytes`, which has every field before the remittance, and whose details start at `details_offset`.
+    fn sign_prefix(
+        body: TransactionBody,
+        mut bytes: Vec<u8>,
+        details_offset: usize,
+        remittance: &[u8],
+        key: &impl MessageSigner,
+    ) -> Result<Self, TransactionError> {
         let length = bytes.len() + remittance.len() + SIGNATURE_BYTES;
         if length > MAX_TRANSACTION_BYTES {
             return Err(TransactionError::TooLarge(length));
         }
-        let extension = Extension::read_details(&bytes, body_end, &body)?;
+        let extension = Extension::read_details(&bytes, details_offset, &body)?;
         let remittance_offset = bytes.len() as u16;
         bytes.reserve_exact(length - bytes.len());
         bytes.extend_from_slice(remittance);
@@ -304,6 +428,7 @@ impl Transaction {
         let signature = key.try_sign_message(DOMAIN, &id.0)?;
         bytes.extend_from_slice(&signature.0);
         Ok(Self {
+            version: bytes[0],
             bytes: bytes.into_boxed_slice().into(),
             id,
             body,
@@ -343,9 +468,14 @@ impl Transaction {
         let mut remainder = after_version;
         let body =
             TransactionBody::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
-        let body_end = signed.len() - remainder.len();
-        let extension = Extension::read_details(signed, body_end, &body)?;
-        let details_end = (extension.as_ref()).map_or(body_end, |extension| extension.span.end);
+        if *version == SKIPPING_VERSION {
+            // The skipped sequence count, and whether details follow.
+            <(u32, bool)>::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
+        }
+        let details_offset = signed.len() - remainder.len();
+        let extension = Extension::read_details(signed, details_offset, &body)?;
+        let details_end =
+            (extension.as_ref()).map_or(details_offset, |extension| extension.span.end);
         let nonce_offset = details_end + usize::from(layout.has_date) * size_of::<Day>();
         let remittance_offset = nonce_offset + layout.get_nonce_length();
         if remittance_offset > signed.len() {
@@ -357,6 +487,7 @@ impl Transaction {
             extension,
             body,
             signature: Signature(*signature),
+            version: *version,
             bytes,
         })
     }
@@ -377,9 +508,13 @@ impl Transaction {
     pub fn get_details(&self) -> Option<&PaymentDetails> {
         let encoding = self.get_encoded_details()?;
         let decode_details = || {
+            let details = match self.version >= version_6::VERSION {
+                true => version_6::decode_details(encoding).ok(),
+                false => decode(encoding).ok(),
+            };
             Box::new(PaymentDetails {
                 business_date: self.get_business_date(),
-                ..decode(encoding).expect("the details were validated with the header")
+                ..details.expect("the details were validated with the header")
             })
         };
         Some(self.extension.as_ref()?.details.get_or_init(decode_details))
@@ -396,13 +531,18 @@ impl Transaction {
 
     #[inline]
     pub fn get_business_date(&self) -> Option<Day> {
-        self.extension.as_ref()?.business_date
+        self.extension.as_ref()?.header.business_date
     }
 
-    /// Returns the digests of the UETR and the reference. If there is none, the sequence is consumed.
+    /// Returns whether the transaction has ids, and follows the rule that every transaction claims every id.
     #[inline]
-    pub fn get_id_digests(&self) -> &[IdDigest] {
-        (self.extension.as_ref()).map_or(&[], |extension| &extension.id_digests)
+    pub fn is_version_6(&self) -> bool {
+        self.version == version_6::VERSION
+    }
+
+    #[inline]
+    pub(crate) fn get_claimed_ids(&self) -> Option<&ClaimedIds> {
+        self.extension.as_ref().map(|extension| &extension.ids)
     }
 
     /// Returns what the transaction consumes: its ids or, if it has none, its sequence.
@@ -411,6 +551,10 @@ impl Transaction {
             let member = header.member;
             header
                 .iter_ids()
+                .map(|id| match self.is_version_6() {
+                    true => PaymentId::to_canonical(&id),
+                    false => id,
+                })
                 .map(move |id| Claim::Payment { member, id })
         });
         ids.chain(self.get_id_digests().is_empty().then_some(Claim::Sequence {
@@ -437,12 +581,35 @@ impl Transaction {
     /// approvals may differ.
     pub fn has_same_instruction(&self, other: &Self) -> bool {
         (self.body.payer, self.body.operation) == (other.body.payer, other.body.operation)
-            && self.get_encoded_details() == other.get_encoded_details()
+            && self.has_same_details(other)
             && crate::Approval::strip_remittance(self.body.operation, self.get_remittance())
                 == crate::Approval::strip_remittance(other.body.operation, other.get_remittance())
     }
 
-    /// Returns the nonce of version 3 or 4, or no bytes.
+    /// Compares the details without their business dates.
+    fn has_same_details(&self, other: &Self) -> bool {
+        let copy_undated = |transaction: &Self| {
+            transaction.get_details().map(|details| PaymentDetails {
+                business_date: None,
+                ..details.clone()
+            })
+        };
+        self.version == other.version && self.get_encoded_details() == other.get_encoded_details()
+            || copy_undated(self) == copy_undated(other)
+    }
+
+    /// Returns 0 unless the transaction is a result of [`Self::sign_with_skipped_sequences`].
+    #[inline]
+    pub fn get_skipped_sequence_count(&self) -> u32 {
+        if self.version != SKIPPING_VERSION {
+            return 0;
+        }
+        let offset = borsh::object_length(&(self.version, self.body));
+        let count = offset.and_then(|offset| u32::deserialize(&mut &self.bytes[offset..]));
+        count.expect("the count was validated")
+    }
+
+    /// Returns the nonce of version 3, 4 or 7, or no bytes.
     pub fn get_nonce(&self) -> &[u8] {
         let layout = Layout::parse_version(self.bytes[0]).expect("the version was validated");
         let end = usize::from(self.remittance_offset);

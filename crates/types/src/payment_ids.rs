@@ -1,0 +1,181 @@
+//! The ids that a transaction claims, by field.
+
+use crate::{Day, IdDigest, PaymentHeader, Reference, Transaction};
+
+/// A field of a transaction that holds an id. All three share one namespace.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum IdField {
+    Uetr,
+    /// The `TxId` of ISO 20022.
+    Reference,
+    /// The `InstrId` of ISO 20022.
+    InstructionId,
+}
+
+impl IdField {
+    pub const ALL: [Self; 3] = [Self::Uetr, Self::Reference, Self::InstructionId];
+}
+
+/// The fields of a [duplicate](crate::Outcome::Duplicate) whose ids were used.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct IdMask(u8);
+
+impl IdMask {
+    const LEGACY_BIT: u8 = 1 << 3;
+
+    /// Bits 0 to 2 stand for [`IdField::ALL`], and bit 3 for [`Self::has_legacy_claim`].
+    pub const fn from_bits(bits: u8) -> Option<Self> {
+        if bits < 16 { Some(Self(bits)) } else { None }
+    }
+
+    pub const fn to_bits(self) -> u8 {
+        self.0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn contains_field(self, field: IdField) -> bool {
+        self.0 & 1 << field as u8 != 0
+    }
+
+    /// Returns whether a transaction of a version below 6 had one of the ids.
+    pub fn has_legacy_claim(self) -> bool {
+        self.0 & Self::LEGACY_BIT != 0
+    }
+
+    pub fn insert_field(&mut self, field: IdField, is_legacy_claim: bool) {
+        self.0 |= 1 << field as u8 | if is_legacy_claim { Self::LEGACY_BIT } else { 0 };
+    }
+}
+
+/// The digests of a transaction's ids. They are inline, which saves the executor a cache miss.
+#[derive(Debug)]
+pub(crate) struct ClaimedIds {
+    /// The first `count` are the distinct digests.
+    digests: [IdDigest; 3],
+    count: u8,
+    /// For each [`IdField`], the index of its digest.
+    digest_indexes: [Option<u8>; 3],
+    /// Whether a text field has the digest of a UETR.
+    has_uuid_text: bool,
+}
+
+impl ClaimedIds {
+    /// Versions below 6 (`is_legacy`) claim a UUID in a text field as text.
+    pub fn new(header: &PaymentHeader, is_legacy: bool) -> Self {
+        let mut ids = Self {
+            digests: [IdDigest(0); 3],
+            count: 0,
+            digest_indexes: [None; 3],
+            has_uuid_text: false,
+        };
+        if let Some(uetr) = header.uetr {
+            ids.insert_digest(IdField::Uetr, uetr.compute_digest(header.member));
+        }
+        for (field, text) in iter_text_ids(header) {
+            let uetr = if is_legacy { None } else { text.parse_uetr() };
+            ids.has_uuid_text |= uetr.is_some();
+            let digest = match uetr {
+                Some(uetr) => uetr.compute_digest(header.member),
+                None => text.compute_digest(header.member),
+            };
+            ids.insert_digest(field, digest);
+        }
+        ids
+    }
+
+    fn insert_digest(&mut self, field: IdField, digest: IdDigest) {
+        let index = self.get_digests().iter().position(|other| *other == digest);
+        let index = index.map_or(self.count, |index| index as u8);
+        self.digests[usize::from(index)] = digest;
+        self.count = self.count.max(index + 1);
+        self.digest_indexes[field as usize] = Some(index);
+    }
+
+    #[inline]
+    pub fn get_digests(&self) -> &[IdDigest] {
+        &self.digests[..usize::from(self.count)]
+    }
+}
+
+fn iter_text_ids(header: &PaymentHeader) -> impl Iterator<Item = (IdField, &Reference)> {
+    let fields = [
+        (IdField::Reference, &header.reference),
+        (IdField::InstructionId, &header.instruction_id),
+    ];
+    fields
+        .into_iter()
+        .filter_map(|(field, text)| Some((field, text.as_ref()?)))
+}
+
+impl Transaction {
+    /// Returns the distinct digests of the ids. If there is none, the transaction claims its sequence.
+    #[inline]
+    pub fn get_id_digests(&self) -> &[IdDigest] {
+        self.get_claimed_ids().map_or(&[], ClaimedIds::get_digests)
+    }
+
+    #[inline]
+    pub fn has_ids(&self) -> bool {
+        !self.get_id_digests().is_empty()
+    }
+
+    /// Returns the digest that the transaction claims for `field`. Two fields can have the same one.
+    #[inline]
+    pub fn get_id_digest(&self, field: IdField) -> Option<IdDigest> {
+        let ids = self.get_claimed_ids()?;
+        Some(ids.digests[usize::from(ids.digest_indexes[field as usize]?)])
+    }
+
+    /// Iterates over the fields that have an id, each with its digest.
+    #[inline]
+    pub fn iter_id_fields(&self) -> impl Iterator<Item = (IdField, IdDigest)> {
+        let fields = IdField::ALL.into_iter();
+        fields.filter_map(|field| Some((field, self.get_id_digest(field)?)))
+    }
+
+    /// Iterates over the text fields that encode a UUID, each with the digest under which a version below 6
+    /// claimed that text.
+    #[inline]
+    pub fn iter_legacy_digests(&self) -> impl Iterator<Item = (IdField, IdDigest)> {
+        let has_uuid_text = self.get_claimed_ids().is_some_and(|ids| ids.has_uuid_text);
+        let header = self.get_payment_header().filter(|_| has_uuid_text);
+        header.into_iter().flat_map(|header| {
+            iter_text_ids(header)
+                .filter(|(_, text)| text.parse_uetr().is_some())
+                .map(|(field, text)| (field, text.compute_digest(header.member)))
+        })
+    }
+
+    /// Returns whether `other`, of any version, claims the id in this transaction's `field`.
+    pub fn shares_id(&self, field: IdField, other: &Self) -> bool {
+        let mut digests = self.iter_id_fields().chain(self.iter_legacy_digests());
+        digests.any(|(own_field, digest)| {
+            own_field == field && other.get_id_digests().contains(&digest)
+        })
+    }
+
+    /// Returns whether both are of version 6, with the same member, id fields and business date.
+    pub fn has_same_identity(&self, other: &Self) -> bool {
+        let headers = self.get_payment_header().zip(other.get_payment_header());
+        self.is_version_6()
+            && other.is_version_6()
+            && self.get_business_date() == other.get_business_date()
+            && headers.is_some_and(|(own, other)| {
+                (own.member, own.uetr) == (other.member, other.uetr)
+                    && own.reference == other.reference
+                    && own.instruction_id == other.instruction_id
+            })
+    }
+
+    /// Returns the date under which a transaction of version 6 claims its ids in a block with
+    /// `timestamp_ms`. No horizon ends the resendings of an undated payment, so its claims never expire.
+    #[inline]
+    pub fn compute_claim_date(&self, timestamp_ms: u64) -> Day {
+        let today = Day::from_timestamp_ms(timestamp_ms);
+        self.get_business_date()
+            .map_or(Day::MAX, |date| date.max(today))
+    }
+}
