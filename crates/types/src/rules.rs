@@ -1,0 +1,169 @@
+//! Protocol versions, and the ledger rules that an epoch selects; see `docs/upgrades.md`.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockHeader, Change, ChangeError, Day, Genesis, Height, VersionedAction};
+
+/// Under version 1, a payment could have tomorrow's business date, and need not record all its ids.
+const MAX_ACTIVATION_DELAY_DAYS: u16 = 2;
+const MAX_ID_WINDOW_DAYS: u16 = 3_660;
+
+/// Selects the rules for the validity of batches, for execution and for consensus.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(transparent)]
+pub struct ProtocolVersion(pub u16);
+
+impl ProtocolVersion {
+    /// The rules of the releases 0.1.0 to 0.5.0.
+    pub const INITIAL: Self = Self(1);
+    /// One transaction claims all ids of a payment.
+    pub const PAYMENT_IDS: Self = Self(2);
+    /// The highest version that this release implements.
+    pub const LATEST: Self = Self::PAYMENT_IDS;
+
+    #[must_use]
+    pub const fn get_successor(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Default for ProtocolVersion {
+    fn default() -> Self {
+        Self::INITIAL
+    }
+}
+
+impl fmt::Display for ProtocolVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The rules of one epoch. They follow from the genesis file and the certified changes alone.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Rules {
+    pub protocol_version: ProtocolVersion,
+    /// From [`ProtocolVersion::PAYMENT_IDS`] on, the id window W. Before it, the genesis file's
+    /// `id_retention_days`. `None` is unlimited.
+    pub id_window_days: Option<u16>,
+    /// The horizon at the start of the epoch.
+    pub min_id_horizon: Day,
+    /// The first block under [`ProtocolVersion::PAYMENT_IDS`], if a change has activated that version.
+    pub activation_height: Option<Height>,
+}
+
+impl Rules {
+    /// Returns the rules of epoch 0.
+    pub(crate) fn from_genesis(genesis: &Genesis) -> Self {
+        Self {
+            protocol_version: match genesis.version {
+                ..=4 => ProtocolVersion::INITIAL,
+                5.. => ProtocolVersion::PAYMENT_IDS,
+            },
+            id_window_days: genesis.parameters.id_retention_days.0,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the rule of [`ProtocolVersion::PAYMENT_IDS`] is in force.
+    #[inline]
+    pub fn has_payment_ids(&self) -> bool {
+        self.protocol_version >= ProtocolVersion::PAYMENT_IDS
+    }
+
+    /// Returns the earliest business date that a block of this epoch on `day` accepts. It never
+    /// decreases along the log.
+    #[inline]
+    pub fn compute_id_horizon(&self, day: Day) -> Day {
+        let window_days = self.id_window_days.unwrap_or(u16::MAX);
+        Day(day.0.saturating_sub(window_days)).max(self.min_id_horizon)
+    }
+
+    /// Returns the rules after `change`, without what [`Self::apply_boundary`] adds.
+    ///
+    /// The present version alone decides whether `change` is valid, so a node that lacks the next
+    /// version still executes the whole epoch.
+    pub(crate) fn apply_change(&self, change: &Change) -> Result<Self, ChangeError> {
+        let mut next = *self;
+        for action in change.iter_versioned_actions() {
+            match *action {
+                VersionedAction::SetProtocolVersion { version, .. } => {
+                    let expected = self.protocol_version.get_successor();
+                    if version != expected || next.protocol_version == expected {
+                        return Err(ChangeError::WrongProtocolVersion {
+                            actual: version,
+                            current: next.protocol_version,
+                        });
+                    }
+                    next.protocol_version = version;
+                    if version == ProtocolVersion::PAYMENT_IDS {
+                        // Version 1 remembers an id for this long.
+                        next.id_window_days = self.id_window_days.map(|days| 2 * days + 2);
+                    }
+                }
+                VersionedAction::SetLastLegacyDate { .. } => {
+                    if self.has_payment_ids() || !next.has_payment_ids() {
+                        return Err(ChangeError::UnexpectedLegacyDate);
+                    }
+                }
+                VersionedAction::SetIdWindow { days } => {
+                    if !next.has_payment_ids() {
+                        return Err(ChangeError::InactiveAction {
+                            required: ProtocolVersion::PAYMENT_IDS,
+                        });
+                    }
+                    if let Some(days) = days {
+                        let maximum = MAX_ID_WINDOW_DAYS.into();
+                        crate::genesis::check_range("id_retention_days", days.into(), 1, maximum)?;
+                    }
+                    next.id_window_days = days;
+                }
+                VersionedAction::Unknown { .. } => return Err(ChangeError::UnknownAction),
+            }
+        }
+        Ok(next)
+    }
+
+    /// Completes the result of [`Self::apply_change`] with the block that ends the epoch of `previous`.
+    pub(crate) fn apply_boundary(
+        &mut self,
+        previous: &Self,
+        change: &Change,
+        boundary: &BlockHeader,
+    ) {
+        let day = Day::from_timestamp_ms(boundary.timestamp_ms);
+        if previous.has_payment_ids() {
+            self.min_id_horizon = previous.compute_id_horizon(day);
+        } else if self.has_payment_ids() {
+            self.min_id_horizon = compute_first_horizon(day, change.get_last_legacy_date());
+            self.activation_height = Some(boundary.height + 1);
+        }
+    }
+}
+
+/// Returns the first date, from `activation_day` on, that no payment under version 1 can have had.
+fn compute_first_horizon(activation_day: Day, last_legacy_date: Option<Day>) -> Day {
+    let latest = activation_day.add_days(MAX_ACTIVATION_DELAY_DAYS);
+    last_legacy_date.map_or(latest, |date| date.add_days(1).clamp(activation_day, latest))
+}
+
+/// Returns how many of `validator_count` validators an activation requires by default. The others
+/// then take at most a quarter of the tolerated faults.
+pub fn compute_default_ready_count(validator_count: usize) -> usize {
+    validator_count - validator_count.saturating_sub(1) / 8
+}
