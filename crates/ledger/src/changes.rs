@@ -54,7 +54,8 @@ impl Ledger {
         let approved = self.network.approved.take();
         let approved = approved.expect("the caller has compared the boundary's digest");
         let (change, mut genesis) = Arc::unwrap_or_clone(approved);
-        genesis.substitute_names(&change, boundary.get_hash());
+        let previous = self.network.get_genesis().expect("a change was approved");
+        genesis.apply_boundary(previous, &change, boundary);
         self.set_network(&genesis);
         let select_name = |name| match change.substitutes_name(name) {
             true => genesis.resolve_name(name),

@@ -1,12 +1,13 @@
 //! Changes of a network's members, keys, parameters and currencies; see `docs/epochs.md`.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlockHeader, CurrencyCode, Digest, Parameters, PublicKey, ResultCertificate,
+    AccountId, BlockHeader, CurrencyCode, Day, Digest, Parameters, ProtocolVersion, PublicKey,
+    ResultCertificate, decode, encode,
 };
 
 /// An encoded change fits the transaction that approves it.
@@ -122,6 +123,61 @@ pub enum ChangeAction {
         /// no account has; see [`crate::Genesis::resolve_name`].
         substituted_names: Vec<AccountId>,
     },
+    /// The last tag: every later action is a [`VersionedAction`].
+    Versioned(
+        #[borsh(
+            serialize_with = "VersionedAction::write_envelope",
+            deserialize_with = "VersionedAction::read_envelope"
+        )]
+        VersionedAction,
+    ),
+}
+
+/// An action that is encoded with its length, so that a release can decode and hash the changes of all
+/// later ones.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(tag = "name", rename_all = "snake_case", deny_unknown_fields)]
+pub enum VersionedAction {
+    /// Activates the successor of the present version. `min_ready_count` validators of the next
+    /// committee, and at least its quorum, must have declared their readiness for it.
+    SetProtocolVersion {
+        version: ProtocolVersion,
+        min_ready_count: u16,
+    },
+    /// Follows the activation of [`ProtocolVersion::PAYMENT_IDS`]. The members state that no earlier
+    /// payment has a business date after `date`, so the first horizon need not exclude those dates.
+    SetLastLegacyDate { date: Day },
+    /// `None` is unlimited.
+    SetIdWindow { days: Option<u16> },
+    /// Any other bytes. A change with this action is invalid in every version of this release.
+    #[serde(skip)]
+    Unknown {
+        #[borsh(skip)]
+        bytes: Vec<u8>,
+    },
+}
+
+impl VersionedAction {
+    fn write_envelope(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        match self {
+            Self::Unknown { bytes } => BorshSerialize::serialize(bytes, writer),
+            known => BorshSerialize::serialize(&encode(known), writer),
+        }
+    }
+
+    fn read_envelope(reader: &mut impl io::Read) -> io::Result<Self> {
+        let bytes = Vec::deserialize_reader(reader)?;
+        Ok(match decode(&bytes) {
+            Ok(Self::Unknown { .. }) | Err(_) => Self::Unknown { bytes },
+            Ok(known) => known,
+        })
+    }
+}
+
+impl From<VersionedAction> for ChangeAction {
+    fn from(action: VersionedAction) -> Self {
+        Self::Versioned(action)
+    }
 }
 
 /// What a majority of the members approves. Its actions apply in order, and take effect together.
@@ -152,6 +208,35 @@ impl Change {
             true => crate::Operation::ApproveExtendedChange,
             false => crate::Operation::ApproveChange,
         }
+    }
+
+    pub fn iter_versioned_actions(&self) -> impl Iterator<Item = &VersionedAction> {
+        self.actions.iter().filter_map(|action| match action {
+            ChangeAction::Versioned(action) => Some(action),
+            _ => None,
+        })
+    }
+
+    /// Returns the protocol version that the change activates, and its `min_ready_count`.
+    pub fn get_activation(&self) -> Option<(ProtocolVersion, usize)> {
+        self.iter_versioned_actions()
+            .find_map(|action| match *action {
+                VersionedAction::SetProtocolVersion {
+                    version,
+                    min_ready_count,
+                } => Some((version, min_ready_count.into())),
+                _ => None,
+            })
+    }
+
+    pub fn get_last_legacy_date(&self) -> Option<Day> {
+        let dates = self
+            .iter_versioned_actions()
+            .filter_map(|action| match *action {
+                VersionedAction::SetLastLegacyDate { date } => Some(date),
+                _ => None,
+            });
+        dates.max()
     }
 
     pub fn protects_names(&self) -> bool {

@@ -68,3 +68,5 @@ impl fmt::Display for Day {
             .fmt(formatter)
     }
 }
+
+crate::crypto::implement_serde_as_text!(Day);

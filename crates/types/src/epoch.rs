@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 
 use crate::{
-    AccountId, CertificateError, CertifiedChange, Change, ChangeAction, Committee, Currency,
-    DecodeError, Digest, Genesis, GenesisError, Height, MAX_CHANGE_BYTES, MemberStatus, PublicKey,
-    Validator, ValidatorIndex, decode, encode, reserved_names::ReservedNames,
+    AccountId, BlockHeader, CertificateError, CertifiedChange, Change, ChangeAction, Committee,
+    Currency, DecodeError, Digest, Genesis, GenesisError, Height, MAX_CHANGE_BYTES, MemberStatus,
+    ProtocolVersion, PublicKey, Rules, Validator, ValidatorIndex, decode, encode,
+    reserved_names::ReservedNames,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +45,43 @@ pub enum ChangeError {
         quorum: usize,
         unchanged_count: usize,
     },
+    #[error(
+        "the change activates protocol version {actual}, but the network is at version {current}; \
+         a change can only activate the next version"
+    )]
+    WrongProtocolVersion {
+        actual: ProtocolVersion,
+        current: ProtocolVersion,
+    },
+    #[error(
+        "min_ready_count is {actual}, expected {quorum} to {validator_count}: from a quorum of the \
+         next committee to all of it"
+    )]
+    InvalidReadyCount {
+        actual: usize,
+        quorum: usize,
+        validator_count: usize,
+    },
+    #[error(
+        "an action of the change requires protocol version {required}; activate it with \
+         `vatrena change propose --protocol-version {required}`"
+    )]
+    InactiveAction { required: ProtocolVersion },
+    #[error(
+        "the last legacy date can only follow the activation of protocol version 2, in one change"
+    )]
+    UnexpectedLegacyDate,
+    #[error("the change has an action that the network's protocol version does not define")]
+    UnknownAction,
+    #[error(
+        "epoch {epoch} requires protocol {required}, but this release supports only versions up to \
+         {supported}; install a newer release"
+    )]
+    UnsupportedProtocol {
+        epoch: u64,
+        required: ProtocolVersion,
+        supported: ProtocolVersion,
+    },
     #[error("the resulting network is invalid: {0}")]
     InvalidResult(Box<GenesisError>),
     #[error("the certificate of epoch {0} is not for a boundary block with that change")]
@@ -72,6 +110,8 @@ pub struct Epoch {
     quotas_mib_s: BTreeMap<ValidatorIndex, u32>,
     retired_keys: Vec<(PublicKey, ValidatorIndex)>,
     pub(crate) names: ReservedNames,
+    /// Absent in epoch 0.
+    rules: Option<Rules>,
     /// Absent in epoch 0, and in the result of [`Genesis::preview_change`].
     history: Option<Arc<History>>,
 }
@@ -122,6 +162,13 @@ struct ChangeTable {
 impl Genesis {
     pub fn get_epoch(&self) -> u64 {
         self.epoch.number
+    }
+
+    /// Returns the rules of this epoch. Those of a block are `find_epoch(height).get_rules()`.
+    pub fn get_rules(&self) -> Rules {
+        self.epoch
+            .rules
+            .unwrap_or_else(|| Rules::from_genesis(self))
     }
 
     pub fn get_member_status(&self, member: ValidatorIndex) -> MemberStatus {
@@ -208,19 +255,30 @@ impl Genesis {
         Ok(())
     }
 
-    /// Returns the network that `change` would make of this one. The result has no history, no
-    /// committee and no new substitutes of names. Every node decides alike, whichever addresses its genesis file has.
+    /// Returns the network that `change` would make of this one, without a history, a committee and
+    /// what [`Self::apply_boundary`] adds. Every node decides alike, whichever addresses its genesis file has.
     pub fn preview_change(&self, change: &Change) -> Result<Self, ChangeError> {
         self.check_envelope(change)?;
         let mut next = self.clone();
         (next.epoch.number, next.epoch.chain_id) = (change.epoch, Some(change.chain_id));
         next.epoch.history = None;
+        next.epoch.rules = Some(self.get_rules().apply_change(change)?);
         for action in &change.actions {
             next.apply_action(action)?;
         }
         next.validate_fields()?;
         next.check_substituted_names(change)?;
-        let quorum = next.iter_active_members().count() / 2 + 1;
+        let validator_count = next.iter_active_members().count();
+        let quorum = validator_count / 2 + 1;
+        if let Some((_, actual)) = change.get_activation()
+            && !(quorum..=validator_count).contains(&actual)
+        {
+            return Err(ChangeError::InvalidReadyCount {
+                actual,
+                quorum,
+                validator_count,
+            });
+        }
         let unchanged_count = self.iter_unchanged_members(&next, change).count();
         if unchanged_count < quorum {
             return Err(ChangeError::NoQuorum {
@@ -229,6 +287,14 @@ impl Genesis {
             });
         }
         Ok(next)
+    }
+
+    /// Completes the result of `previous.preview_change(change)`, once the boundary block is known.
+    pub fn apply_boundary(&mut self, previous: &Self, change: &Change, boundary: &BlockHeader) {
+        self.substitute_names(change, boundary.get_hash());
+        let mut rules = self.get_rules();
+        rules.apply_boundary(&previous.get_rules(), change, boundary);
+        self.epoch.rules = Some(rules);
     }
 
     /// Iterates over the active members of `next` whose nodes need no new key or address for `change`.
@@ -347,6 +413,8 @@ impl Genesis {
                 issuer_key,
             }),
             ChangeAction::ProtectNames { .. } => self.epoch.names.is_protected = true,
+            // `Rules::apply_change` has applied it.
+            ChangeAction::Versioned(_) => {}
         }
         Ok(())
     }
@@ -410,9 +478,19 @@ impl Genesis {
         self.check_envelope(change)?;
         (certificate.verify_quorum(&committee))
             .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
+        let supported = ProtocolVersion::LATEST;
+        if let Some((required, _)) = change.get_activation()
+            && required > supported
+        {
+            return Err(ChangeError::UnsupportedProtocol {
+                epoch,
+                required,
+                supported,
+            });
+        }
         // This checks every key, so a single peer must not be able to cause it.
         let mut next = self.preview_change(change)?;
-        next.substitute_names(change, boundary.get_hash());
+        next.apply_boundary(self, change, boundary);
         let keys = ValidatorIndex::enumerate(&next.validators)
             .map(|(member, validator)| next.is_active_member(member).then_some(validator.key));
         let committee = committee.create_successor(certified.clone(), keys.collect());

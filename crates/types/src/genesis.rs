@@ -16,8 +16,9 @@ use crate::{
 };
 
 /// Version 1 has `commit_rule`, and no directory of members. Version 2 has the fields of version 3; see
-/// [`Genesis::has_only_checked_ids`]. Version 4 adds transport keys.
-pub const GENESIS_VERSION: u32 = 4;
+/// [`Genesis::has_only_checked_ids`]. Version 4 adds transport keys. Version 5 has the same fields, and
+/// starts in [`crate::ProtocolVersion::PAYMENT_IDS`].
+pub const GENESIS_VERSION: u32 = 5;
 
 const MAX_DECIMALS: u8 = 9;
 const MAX_DURATION_MS: u64 = 3_600_000;
@@ -97,7 +98,7 @@ pub struct Parameters {
     pub availability_ttl_ms: u64,
     /// The bound on the difference between two wall clocks. Agreement does not depend on it.
     pub max_clock_skew_ms: u64,
-    /// If present, ids are forgotten after this many days, and older payments are refused.
+    /// The value of epoch 0. [`crate::Rules::id_window_days`] has the one in force.
     #[serde(default, skip_serializing_if = "IdRetention::is_unlimited")]
     #[borsh(skip)]
     pub id_retention_days: IdRetention,
@@ -457,7 +458,7 @@ fn is_valid_address(address: &str) -> bool {
         .is_some_and(|(host, port)| is_valid_host(host) && port.parse::<NonZeroU16>().is_ok())
 }
 
-fn check_range(
+pub(crate) fn check_range(
     name: &'static str,
     value: u64,
     minimum: u64,

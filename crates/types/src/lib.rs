@@ -36,6 +36,7 @@ mod payment_ids;
 mod receipt;
 mod reserved_names;
 mod retention;
+mod rules;
 mod sequence_pages;
 mod sequences;
 mod short_hash;
@@ -61,6 +62,7 @@ pub use block::{
 pub use certificate::{Certificate, CertificateError, Collection, SignatureCollector};
 pub use change::{
     CertifiedChange, Change, ChangeAction, MAX_CHANGE_BYTES, MemberStatus, ParameterName,
+    VersionedAction,
 };
 pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, StatementScope};
 pub use crypto::{Digest, MessageSigner, PublicKey, SecretKey, Signature, SigningError};
@@ -94,6 +96,7 @@ pub use receipt::{
     SettlementReceipt,
 };
 pub use retention::{BusinessDateError, IdRetention};
+pub use rules::{ProtocolVersion, Rules, compute_default_ready_count};
 pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
 pub use signature_batch::{
     BatchBackend, SignatureCheck, find_invalid_signatures, verify_signatures,

@@ -159,7 +159,9 @@ impl Rules {
 /// Returns the first date, from `activation_day` on, that no payment under version 1 can have had.
 fn compute_first_horizon(activation_day: Day, last_legacy_date: Option<Day>) -> Day {
     let latest = activation_day.add_days(MAX_ACTIVATION_DELAY_DAYS);
-    last_legacy_date.map_or(latest, |date| date.add_days(1).clamp(activation_day, latest))
+    last_legacy_date.map_or(latest, |date| {
+        date.add_days(1).clamp(activation_day, latest)
+    })
 }
 
 /// Returns how many of `validator_count` validators an activation requires by default. The others

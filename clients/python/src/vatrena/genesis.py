@@ -14,7 +14,7 @@ from .crypto import hash_message
 from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize_routing_id
 from .errors import FormatError
 
-_VERSIONS = (1, 2, 3, 4)
+_VERSIONS = (1, 2, 3, 4, 5)
 _MAX_AMOUNT = 2**63 - 1
 # The values of version 1's `commit_rule`, in tag order. Only the chain id depends on it.
 _COMMIT_RULES = ("adaptive", "wide", "narrow", "alter_bft")

@@ -1,6 +1,8 @@
 //! What a change does, in the words that a member reads before it signs.
 
-use vatrena_types::{AccountId, Change, ChangeAction, Genesis, MemberStatus, ValidatorIndex};
+use vatrena_types::{
+    AccountId, Change, ChangeAction, Genesis, MemberStatus, ValidatorIndex, VersionedAction,
+};
 
 use super::Proposal;
 use crate::output::format_timestamp;
@@ -92,6 +94,7 @@ fn describe_action(action: &ChangeAction, genesis: &Genesis) -> String {
         } => format!(
             "add currency {code} with {decimals} decimals, which account {issuer} issues with key {issuer_key}"
         ),
+        ChangeAction::Versioned(action) => describe_versioned_action(action),
         ChangeAction::ProtectNames { substituted_names } => {
             let mut text =
                 "credit no account that has the name of another member's settlement account"
@@ -155,4 +158,26 @@ pub(super) fn describe_exposure(exposed: &Genesis, later: &Genesis) -> String {
         names.len() + 1 - quorum,
         names.join(", ")
     )
+}
+
+fn describe_versioned_action(action: &VersionedAction) -> String {
+    match action {
+        VersionedAction::SetProtocolVersion {
+            version,
+            min_ready_count,
+        } => format!(
+            "Activate protocol version {version}, if at least {min_ready_count} validators are ready \
+             for it. This cannot be undone, and nodes and clients without that version stop"
+        ),
+        VersionedAction::SetLastLegacyDate { date } => format!(
+            "State that no payment before the activation has a business date after {date}. \
+             If one has, its resending can be paid again"
+        ),
+        VersionedAction::SetIdWindow { days: Some(days) } => format!(
+            "Set id_retention_days to {days}: a payment with an id needs a business date, \
+             and older dates are refused"
+        ),
+        VersionedAction::SetIdWindow { days: None } => "Set id_retention_days to unlimited".into(),
+        VersionedAction::Unknown { bytes } => format!("Unknown action of {} bytes", bytes.len()),
+    }
 }
