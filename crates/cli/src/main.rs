@@ -156,11 +156,24 @@ fn print_with_timeout(line: String) {
 /// TLS handshake at that moment aborts the process.
 fn exit_process(exit: Exit) -> ! {
     let _ = std::io::stdout().flush();
+    vatrena_keys::close_token_sessions();
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(exit as i32) }
 }
 
+/// Ends the process as the default action of `signal` would, after releasing what outlives it.
+fn terminate_process(signal: i32) -> ! {
+    vatrena_keys::close_token_sessions();
+    // SAFETY: these calls have no preconditions. `raise` returns only in the first process of a container.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+        libc::_exit(128 + signal)
+    }
+}
+
 fn run_command(command: Command) -> Result<Exit> {
+    vatrena_node::signals::install_default_handler(terminate_process)?;
     match command {
         Command::Demo => run_async(commands::demo::run_command()),
         Command::Devnet(arguments) => run_async(commands::devnet::run_command(arguments)),

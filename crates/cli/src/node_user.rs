@@ -2,12 +2,14 @@
 //!
 //! That user controls the node's directory, so root trusts no link or directory that it may have placed.
 
+use std::ffi::CString;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use nix::unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid};
 use vatrena_node::config::NodeDirectory;
 use vatrena_storage::sync_directory;
 
@@ -54,18 +56,19 @@ pub fn switch_to_node_user(node: &NodeDirectory, output_directory: &Path) -> Res
         let path = output_directory.display();
         format!("cannot create {path} for user {user_id}")
     })?;
-    // SAFETY: the list of groups is empty, so its pointer is not read.
-    let is_switched = unsafe {
-        libc::setgroups(0, std::ptr::null()) == 0
-            && libc::setgid(group_id) == 0
-            && libc::setuid(user_id) == 0
-    };
-    ensure!(
-        is_switched,
-        "cannot switch to user {user_id}: {}",
-        io::Error::last_os_error()
-    );
+    switch_user(user_id.into(), group_id.into())
+        .with_context(|| format!("cannot switch to user {user_id}"))?;
     Ok(user_id)
+}
+
+/// Takes the ids, and the further groups that the user database lists for that user.
+fn switch_user(user_id: Uid, group_id: Gid) -> Result<()> {
+    match User::from_uid(user_id)? {
+        Some(user) => initgroups(&CString::new(user.name)?, user.gid)?,
+        None => setgroups(&[])?,
+    }
+    setgid(group_id)?;
+    Ok(setuid(user_id)?)
 }
 
 /// Creates the missing directories of `path` for a user. It does nothing if anyone but root could

@@ -39,8 +39,16 @@ pub fn convert_stdout_error(error: io::Error) -> anyhow::Error {
     }
 }
 
-/// Prints a result line to standard output.
+/// Prints a result line to standard output. A closed pipe is no error, so it cannot change the exit code.
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
+    match print_stream_line(line) {
+        Err(error) if error.is::<ClosedOutput>() => Ok(()),
+        result => result,
+    }
+}
+
+/// Like [`print_line`], for a command that has only output, and ends successfully when its reader leaves.
+pub fn print_stream_line(line: impl Display) -> anyhow::Result<()> {
     writeln!(io::stdout().lock(), "{line}").map_err(convert_stdout_error)
 }
 

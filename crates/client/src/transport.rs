@@ -2,6 +2,8 @@
 
 use std::{
     error::Error,
+    io,
+    net::SocketAddr,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -10,13 +12,17 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use hyper::{
     body::Incoming,
     client::conn::http2::{self, SendRequest},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::sleep,
+};
 use tokio_rustls::TlsConnector;
 use tonic::{
     body::Body,
@@ -37,10 +43,15 @@ pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 
 /// Covers name resolution and the TCP, TLS and HTTP/2 handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection fails when the peer's kernel acknowledges nothing for this long.
+/// The time after which the next address of a name is tried as well (RFC 8305, section 5).
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// A connection fails when the peer's kernel acknowledges nothing for this long. That replaces the count
+/// of keepalive probes, and includes the idle time, so it leaves room for five probes.
 #[cfg(target_os = "linux")]
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(10);
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
+const UNACKNOWLEDGED_TIMEOUT: Duration =
+    KEEPALIVE_IDLE_TIME.saturating_add(KEEPALIVE_INTERVAL.saturating_mul(5));
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// HTTP/2 receive windows. They are large so that window updates are rare, and a log reader that
 /// stalls leaves room for the connection's other streams.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -57,7 +68,33 @@ pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
     let socket = SockRef::from(stream);
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
+    socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))
+}
+
+/// Connects to `host:port`. An address of the host that drops packets does not hide its other addresses.
+pub async fn connect_by_name(name: &str) -> io::Result<TcpStream> {
+    race_addresses(lookup_host(name).await?).await
+}
+
+async fn race_addresses(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut attempts) = (addresses.peekable(), FuturesUnordered::new());
+    let mut last_error = io::Error::other("the name has no address");
+    loop {
+        if let Some(address) = addresses.next() {
+            attempts.push(async move { (address, TcpStream::connect(address).await) });
+        }
+        tokio::select! {
+            attempt = attempts.next() => match attempt {
+                Some((_, Ok(stream))) => return Ok(stream),
+                Some((address, Err(error))) => {
+                    last_error = io::Error::new(error.kind(), format!("{error} at {}", address.ip()));
+                }
+                None => return Err(last_error),
+            },
+            () = sleep(CONNECTION_ATTEMPT_DELAY), if addresses.peek().is_some() => {}
+        }
+    }
 }
 
 /// How to reach and authenticate one node.
@@ -120,7 +157,7 @@ impl Endpoint {
     }
 
     async fn perform_handshakes(&self) -> Result<Http2Channel, Box<dyn Error + Send + Sync>> {
-        let stream = TcpStream::connect(&self.address).await?;
+        let stream = connect_by_name(&self.address).await?;
         configure_socket(&stream)?;
         let connector = self.connector.get_or_init(|| {
             let mut config = match self.is_pinned {
@@ -170,5 +207,41 @@ impl Service<http::Request<Body>> for Http2Channel {
     fn call(&mut self, request: http::Request<Body>) -> Self::Future {
         self.has_new_call.store(true, Relaxed);
         Box::pin(self.sender.send_request(request))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn address_that_drops_packets_does_not_hide_the_next_one() {
+        // A listener with a full backlog drops every further SYN.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let full_listener = socket.listen(0).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&full_listener, &listener].map(|listener| listener.local_addr().unwrap());
+        let _queued_stream = TcpStream::connect(addresses[0]).await.unwrap();
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, race_addresses(addresses.into_iter()));
+        assert_eq!(
+            stream.await.unwrap().unwrap().peer_addr().unwrap(),
+            addresses[1]
+        );
+    }
+
+    #[tokio::test]
+    async fn idle_connection_survives_several_lost_probes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        configure_socket(&stream).unwrap();
+        let socket = SockRef::from(&stream);
+        let third_probe_delay =
+            socket.tcp_keepalive_time().unwrap() + 2 * socket.tcp_keepalive_interval().unwrap();
+        assert!(socket.tcp_user_timeout().unwrap() > Some(third_probe_delay));
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod file;
 mod token;
+mod token_session;
 
 use std::{path::Path, sync::Arc};
 
@@ -12,7 +13,7 @@ use anyhow::{Context, Result};
 use vatrena_types::{MessageSigner, PublicKey, SecretKey, Signature, SigningError};
 
 use self::file::KeyFile;
-pub use self::token::Token;
+pub use self::{token::Token, token_session::close_token_sessions};
 
 /// A key in memory or in a token. Cloning is cheap, and `Debug` shows no secret.
 #[derive(Debug, Clone)]

@@ -1,39 +1,28 @@
 //! Ed25519 keys in a PKCS#11 token, through the mechanism `CKM_EDDSA`.
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use cryptoki::{
-    context::{CInitializeArgs, CInitializeFlags, Pkcs11},
-    error::{Error, RvError},
     mechanism::{
         Mechanism,
         eddsa::{EddsaParams, EddsaSignatureScheme},
     },
-    object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle},
-    session::{Session, UserType},
-    types::AuthPin,
+    object::{Attribute, AttributeType, ObjectClass, ObjectHandle},
+    session::Session,
 };
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vatrena_types::{MessageSigner, PublicKey, Signature, SigningError};
 
-use crate::file::read_private_file;
+use crate::{file::read_private_file, token_session::TokenSession};
 
 /// The DER of the object identifier of Ed25519 (RFC 8410, section 3).
 const ED25519_PARAMETERS: &[u8] = b"\x06\x03\x2b\x65\x70";
 /// The DER header of an octet string of 32 bytes, which some modules put before `CKA_EC_POINT`.
 const POINT_PREFIX: &[u8] = b"\x04\x20";
-
-type SharedSession = Arc<Mutex<Session>>;
-
-/// The result of the login to each token. A failure is kept too, since repeating a wrong PIN locks a token.
-static SESSIONS: Mutex<BTreeMap<Token, Result<SharedSession, String>>> =
-    Mutex::new(BTreeMap::new());
 
 /// The content of a token file.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,8 +47,8 @@ pub(crate) struct KeyReference {
 
 #[derive(Debug)]
 pub(crate) struct TokenKey {
-    session: SharedSession,
-    handle: ObjectHandle,
+    session: Arc<TokenSession>,
+    id: Vec<u8>,
     public_key: PublicKey,
 }
 
@@ -82,7 +71,7 @@ impl Token {
     }
 
     pub fn check_login(&self) -> Result<()> {
-        self.get_session().map(drop)
+        TokenSession::get_shared(self).run_operation(|_| Ok(()))
     }
 
     /// Generates a key pair whose private key cannot leave the token.
@@ -102,28 +91,30 @@ impl Token {
             Attribute::Extractable(false),
             Attribute::Sign(true),
         ];
-        let session = self.get_session()?;
-        let session = session.lock();
-        let (public_handle, _) = session
-            .generate_key_pair(
-                &Mechanism::EccEdwardsKeyPairGen,
-                &[&shared[..], &public].concat(),
-                &[&shared[..], &private].concat(),
-            )
-            .with_context(|| format!("token {:?} cannot generate an Ed25519 key", self.label))?;
-        self.build_reference(&session, public_handle)
+        TokenSession::get_shared(self).run_operation(|login| {
+            let (public_handle, _) = login
+                .session
+                .generate_key_pair(
+                    &Mechanism::EccEdwardsKeyPairGen,
+                    &[&shared[..], &public].concat(),
+                    &[&shared[..], &private].concat(),
+                )
+                .with_context(|| {
+                    format!("token {:?} cannot generate an Ed25519 key", self.label)
+                })?;
+            self.build_reference(&login.session, public_handle)
+        })
     }
 
     pub(crate) fn find_key(&self, label: &str) -> Result<KeyReference> {
-        let session = self.get_session()?;
-        let session = session.lock();
-        let handle = find_object(
-            &session,
-            ObjectClass::PUBLIC_KEY,
-            Attribute::Label(label.into()),
-        )
-        .with_context(|| format!("cannot find label {label:?} in token {:?}", self.label))?;
-        self.build_reference(&session, handle)
+        TokenSession::get_shared(self).run_operation(|login| {
+            let handle = login
+                .find_object(ObjectClass::PUBLIC_KEY, Attribute::Label(label.into()))
+                .with_context(|| {
+                    format!("cannot find label {label:?} in token {:?}", self.label)
+                })?;
+            self.build_reference(&login.session, handle)
+        })
     }
 
     fn build_reference(&self, session: &Session, handle: ObjectHandle) -> Result<KeyReference> {
@@ -144,76 +135,22 @@ impl Token {
             token: self.clone(),
         })
     }
-
-    fn get_session(&self) -> Result<SharedSession> {
-        let mut sessions = SESSIONS.lock();
-        let result = sessions.entry(self.clone()).or_insert_with(|| {
-            let session = self.open_session().map_err(|error| format!("{error:#}"))?;
-            Ok(Arc::new(Mutex::new(session)))
-        });
-        (result.clone())
-            .map_err(|cause| anyhow!("cannot log in to token {:?}: {cause}", self.label))
-    }
-
-    fn open_session(&self) -> Result<Session> {
-        let module = Pkcs11::new(&self.module)
-            .with_context(|| format!("cannot load module {}", self.module.display()))?;
-        match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            result => result?,
-        }
-        let mut slots = Vec::new();
-        for slot in module.get_slots_with_initialized_token()? {
-            if module.get_token_info(slot)?.label() == self.label {
-                slots.push(slot);
-            }
-        }
-        let [slot] = slots[..] else {
-            bail!("{} tokens have that label, expected 1", slots.len());
-        };
-        let session = module.open_rw_session(slot)?;
-        match session.login(UserType::User, Some(&self.read_pin()?)) {
-            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
-            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => bail!("the PIN is incorrect"),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    fn read_pin(&self) -> Result<AuthPin> {
-        let pin = match &self.pin_file {
-            Some(path) => read_private_file(path)
-                .with_context(|| format!("cannot use pin_file {}", path.display()))?,
-            None => rpassword::prompt_password(format!("PIN of token {:?}: ", self.label))
-                .context("it has no pin_file, and the PIN cannot be read from a terminal")?,
-        };
-        Ok(pin.trim_end_matches(['\r', '\n']).into())
-    }
 }
 
 impl KeyReference {
     pub fn open_key(&self) -> Result<TokenKey> {
-        let (id, label) = (&self.id, &self.token.label);
-        let selector = Attribute::Id(hex::decode(id).context("id is not hexadecimal")?);
-        let session = self.token.get_session()?;
-        let handle = find_object(&session.lock(), ObjectClass::PRIVATE_KEY, selector)
-            .with_context(|| format!("cannot find id {id} in token {label:?}"))?;
+        let id = hex::decode(&self.id).context("id is not hexadecimal")?;
+        let session = TokenSession::get_shared(&self.token);
+        session.run_operation(|login| {
+            login.find_private_key(&id).with_context(|| {
+                format!("cannot find id {} in token {:?}", self.id, self.token.label)
+            })
+        })?;
         Ok(TokenKey {
             session,
-            handle,
+            id,
             public_key: self.public_key,
         })
-    }
-}
-
-fn find_object(session: &Session, class: ObjectClass, selector: Attribute) -> Result<ObjectHandle> {
-    let template = [
-        Attribute::Class(class),
-        Attribute::KeyType(KeyType::EC_EDWARDS),
-        selector,
-    ];
-    match session.find_objects(&template)?[..] {
-        [handle] => Ok(handle),
-        ref handles => bail!("{} Ed25519 keys match, expected 1", handles.len()),
     }
 }
 
@@ -231,8 +168,11 @@ impl MessageSigner for TokenKey {
         let domain_length = u8::try_from(domain.len()).expect("a domain is a short constant");
         let input = [&[domain_length], domain.as_bytes(), message].concat();
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let bytes = (self.session.lock().sign(&mechanism, self.handle, &input))
-            .map_err(|error| create_error(error.to_string()))?;
+        let result = self.session.run_operation(|login| {
+            let handle = login.find_private_key(&self.id)?;
+            Ok(login.session.sign(&mechanism, handle, &input)?)
+        });
+        let bytes = result.map_err(|error| create_error(format!("{error:#}")))?;
         (bytes.try_into().ok().map(Signature))
             .filter(|signature| self.public_key.verify_message(domain, message, signature))
             .ok_or_else(|| create_error("the token's signature is not valid for it".to_owned()))

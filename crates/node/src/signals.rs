@@ -1,5 +1,6 @@
 //! SIGINT and SIGTERM.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{thread, time::Duration};
 
 use anyhow::{Context as _, Result};
@@ -9,11 +10,41 @@ use tokio::{sync::oneshot, time::timeout};
 /// How long the threads may take to stop after a signal. It is below the service's `TimeoutStopSec`.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
+/// Whether some part of the process has taken charge of the signals.
+static IS_HANDLED: AtomicBool = AtomicBool::new(false);
+
+/// Starts a permanent thread that calls `terminate` with the number of a signal that arrives before any
+/// [`StopSignals::install_handlers`]. Without a handler, the first process of a container ignores both signals.
+pub fn install_default_handler(terminate: fn(i32) -> !) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_io()
+        .build()?;
+    let mut signals = runtime.block_on(async { StopSignals::register_signals() })?;
+    let thread = thread::Builder::new()
+        .name("signals".to_owned())
+        .spawn(move || {
+            loop {
+                let kind = runtime.block_on(signals.receive_signal());
+                if !IS_HANDLED.load(Ordering::SeqCst) {
+                    terminate(kind.as_raw_value());
+                }
+            }
+        })?;
+    std::mem::forget(thread);
+    Ok(())
+}
+
 /// From its creation, the two signals no longer terminate the process, and none is missed.
 pub struct StopSignals([Signal; 2]);
 
 impl StopSignals {
     pub fn install_handlers() -> std::io::Result<Self> {
+        let signals = Self::register_signals()?;
+        IS_HANDLED.store(true, Ordering::SeqCst);
+        Ok(signals)
+    }
+
+    fn register_signals() -> std::io::Result<Self> {
         Ok(Self([
             signal(SignalKind::interrupt())?,
             signal(SignalKind::terminate())?,
@@ -43,10 +74,14 @@ impl StopSignals {
     }
 
     pub async fn wait_for_signal(&mut self) {
+        self.receive_signal().await;
+    }
+
+    async fn receive_signal(&mut self) -> SignalKind {
         let [interrupt, terminate] = &mut self.0;
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            _ = interrupt.recv() => SignalKind::interrupt(),
+            _ = terminate.recv() => SignalKind::terminate(),
         }
     }
 }

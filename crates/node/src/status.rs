@@ -101,6 +101,8 @@ pub struct Status {
     pub is_log_incomplete: AtomicBool,
     /// Whether a sync in the data directory has been open for the progress timeout.
     pub is_store_blocked: AtomicBool,
+    /// See [`StatusReport::is_lagging`](crate::operator::StatusReport::is_lagging).
+    pub is_lagging: AtomicBool,
     // Scan threads.
     pub scan: Mutex<crate::scan::ScanReport>,
     /// Whether a batch or a header of a missing segment is not yet fetched again.

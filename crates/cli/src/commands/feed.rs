@@ -5,7 +5,7 @@ use serde_json::json;
 use vatrena_types::{AccountId, FeedCursor, FeedSubject, Genesis, Outcome, SettlementReceipt};
 
 use crate::describe::{convert_settlement_to_json, describe_details, describe_settlement};
-use crate::output::{Exit, print_diagnostic, print_line};
+use crate::output::{Exit, print_diagnostic, print_stream_line};
 use crate::session::{ConnectionArguments, Session};
 
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             .map(|entry| format_entry(&session.genesis, entry, arguments.json))
             .collect();
         if !lines.is_empty() {
-            print_line(lines.join("\n"))?;
+            print_stream_line(lines.join("\n"))?;
         }
         if page.is_at_head() && !arguments.follow {
             print_diagnostic(format_args!(

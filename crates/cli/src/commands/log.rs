@@ -8,7 +8,7 @@ use vatrena_types::Genesis;
 use crate::describe::{
     convert_transaction_to_json, describe_claims, describe_details, describe_transaction,
 };
-use crate::output::{Exit, format_timestamp, print_diagnostic, print_line};
+use crate::output::{Exit, format_timestamp, print_diagnostic, print_stream_line};
 use crate::session::{ConnectionArguments, Session};
 
 #[derive(clap::Args)]
@@ -60,13 +60,13 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             session.save_high_water_mark();
         }
         if arguments.json {
-            print_line(convert_block_to_json(
+            print_stream_line(convert_block_to_json(
                 &session.genesis,
                 &block,
                 arguments.transactions,
             ))?;
         } else {
-            print_line(describe_block(&session.genesis, &block))?;
+            print_stream_line(describe_block(&session.genesis, &block))?;
         }
     }
     Ok(Exit::Success)

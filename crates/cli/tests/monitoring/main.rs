@@ -21,6 +21,7 @@ mod payments;
 mod peers;
 mod storage;
 mod timing;
+mod tolerance;
 
 use vatrena_node::operator::FindingCode;
 
@@ -35,6 +36,7 @@ fn every_finding_is_awaited_by_a_test() {
         include_str!("payments.rs"),
         include_str!("peers.rs"),
         include_str!("timing.rs"),
+        include_str!("tolerance.rs"),
     ];
     let source = sources.concat();
     let calls = source.split("wait_for_finding(").skip(1);

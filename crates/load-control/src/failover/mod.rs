@@ -161,6 +161,10 @@ impl FailoverPolicy {
         now: Duration,
     ) {
         let excess = self.progress[stage as usize].record_completion(started_at, now);
+        // The failure of one connection says nothing about those that stay open.
+        if started_at >= self.scoreboard.entries[usize::from(index)].unreachable_since {
+            self.scoreboard.set_reachable(index, true, now);
+        }
         if stage == Stage::Commit {
             self.probe_tokens =
                 (self.probe_tokens + PROBES_PER_COMMIT).min(self.scoreboard.entries.len() as f64);

@@ -35,7 +35,7 @@ pub enum ValidatorHealth {
     Healthy,
     /// It accepts connections, but was slow or wrong.
     Suspect,
-    /// Its last connection failed.
+    /// A connection to it has failed, and it has answered nothing that was sent since.
     Unreachable,
 }
 
@@ -50,6 +50,8 @@ pub(super) struct Entry {
     /// When the newest copy that it has settled was committed.
     pub settled_until: Duration,
     pub last_loss_at: Duration,
+    /// When it last became unreachable.
+    pub unreachable_since: Duration,
     pub score: f32,
     weight: f32,
     sampled_at: Duration,
@@ -116,6 +118,7 @@ impl Scoreboard {
             committed_until: Duration::ZERO,
             settled_until: Duration::ZERO,
             last_loss_at: Duration::ZERO,
+            unreachable_since: Duration::ZERO,
             score: 0.0,
             weight: INITIAL_WEIGHT,
             sampled_at: Duration::ZERO,
@@ -200,6 +203,9 @@ impl Scoreboard {
     pub fn set_reachable(&mut self, index: NodeIndex, is_reachable: bool, now: Duration) {
         let entry = &mut self.entries[usize::from(index)];
         if !is_reachable {
+            if entry.health != ValidatorHealth::Unreachable {
+                entry.unreachable_since = now;
+            }
             entry.demote_validator(ValidatorHealth::Unreachable, now);
         } else if entry.health == ValidatorHealth::Unreachable && entry.is_active {
             entry.health = ValidatorHealth::Suspect;

@@ -250,3 +250,29 @@ fn first_copies_avoid_the_latest_leader_while_another_validator_is_usable() {
     }
     assert_eq!(count_kept_routes(&mut policy, 2), 1_000);
 }
+
+#[test]
+fn backlog_drains_after_one_failed_connection_to_each_validator() {
+    let (mut policy, mut now) = create_trained_policy(3);
+    (0..3).for_each(|index| policy.record_connection_failure(index, now));
+    let (mut backlog, mut indexes) = (Backlog::default(), (0..3).cycle());
+    (0..10_000).for_each(|_| backlog.push_entry(now, ()));
+    let deadline = now + Duration::from_secs(3);
+    while now < deadline {
+        now += RELEASE_INTERVAL;
+        // The group's shared connections stay open, so no new connection reports an expected delay.
+        for () in backlog.release_entries(&mut policy, RELEASE_INTERVAL, now, |()| false) {
+            policy.record_completion(indexes.next().unwrap(), Stage::Commit, now - LATENCY, now);
+        }
+    }
+    assert!(backlog.is_empty());
+    assert!((0..3).all(|index| policy.get_health(index) == ValidatorHealth::Healthy));
+}
+
+#[test]
+fn commit_of_a_copy_from_before_a_failure_does_not_make_its_validator_reachable() {
+    let (mut policy, now) = create_trained_policy(3);
+    policy.record_connection_failure(0, now);
+    policy.record_completion(0, Stage::Commit, now - LATENCY, now);
+    assert_eq!(policy.get_health(0), ValidatorHealth::Unreachable);
+}

@@ -65,14 +65,23 @@ pub struct StorageFaults {
     /// A write or sync of blocks, batches or results has been open for the progress timeout.
     #[serde(default)]
     pub is_store_blocked: bool,
+    /// The validator is behind in storing or executing the finalized blocks, so it signs no current results.
+    #[serde(default)]
+    pub is_lagging: bool,
 }
 
 impl StorageFaults {
+    /// Returns whether there is a fault besides a lag.
+    pub fn has_disk_fault(self) -> bool {
+        self.is_wal_blocked || self.is_log_incomplete || self.is_store_blocked
+    }
+
     /// Returns one byte of flags, or `None` without a fault.
     pub(crate) fn encode_flags(self) -> Option<u8> {
         let flags = u8::from(self.is_wal_blocked)
             | u8::from(self.is_log_incomplete) << 1
-            | u8::from(self.is_store_blocked) << 2;
+            | u8::from(self.is_store_blocked) << 2
+            | u8::from(self.is_lagging) << 3;
         (flags != 0).then_some(flags)
     }
 
@@ -83,6 +92,7 @@ impl StorageFaults {
             is_wal_blocked: flags & 1 != 0,
             is_log_incomplete: flags & 2 != 0,
             is_store_blocked: flags & 4 != 0,
+            is_lagging: flags & 8 != 0,
         }
     }
 }

@@ -64,6 +64,15 @@ impl OperatorContext {
         (self.committee.get_last_change()).map_or(Height(1), |change| change.boundary.height + 2)
     }
 
+    fn list_suspended_members(&self) -> Vec<String> {
+        ValidatorIndex::enumerate(&self.genesis.validators)
+            .filter(|&(member, _)| {
+                self.genesis.get_member_status(member) == MemberStatus::Suspended
+            })
+            .map(|(_, validator)| validator.name.to_string())
+            .collect()
+    }
+
     fn describe_membership(&self) -> Option<Membership> {
         let member = self.member?;
         Some(Membership {
@@ -182,6 +191,7 @@ impl StatusCollector {
             chain_id: context.committee.get_chain_id(),
             epoch: context.committee.get_epoch(),
             own_index: context.role.get_validator_index(),
+            suspended_members: context.list_suspended_members(),
             membership: context.describe_membership(),
             transport_key: Some(context.transport_key.get_public_key()),
             open_sync: open_sync.map(|(path, wait)| OpenSync {
@@ -249,6 +259,9 @@ impl StatusCollector {
             report.upstreams = self.list_upstreams(&bulk_links);
         }
         self.trends.lock().apply_trends(&mut report, Instant::now());
+        status
+            .is_lagging
+            .store(report.is_lagging(), Ordering::Relaxed);
         (status.is_store_blocked).store(report.find_blocked_sync().is_some(), Ordering::Relaxed);
         report
     }

@@ -22,6 +22,7 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
+use vatrena_client::transport::connect_by_name;
 use vatrena_network::{Challenge, ListenerIdentity, Plane};
 use vatrena_types::{Digest, MemberStatus, SecretKey, Validator, ValidatorIndex};
 
@@ -211,7 +212,7 @@ async fn measure_round_trip(
     epoch_id: Digest,
 ) -> io::Result<(Duration, ListenerIdentity)> {
     let challenge = Challenge::new(Plane::Control, epoch_id, rand::random());
-    let mut stream = TcpStream::connect(&validator.control_address).await?;
+    let mut stream = connect_by_name(&validator.control_address).await?;
     let (started_at, mut response) = (Instant::now(), Vec::new());
     stream.write_all(challenge.get_request()).await?;
     let mut reader = stream.take(Challenge::RESPONSE_BYTES as u64);
@@ -240,7 +241,7 @@ mod tests {
         tokio::spawn(async move { answer_probes(listener, epoch_id, &key, Duration::MAX).await });
         let mut idle_streams = Vec::new();
         for _ in 0..2 * MAX_CONNECTION_COUNT {
-            idle_streams.push(TcpStream::connect(address).await.unwrap());
+            idle_streams.push(tokio::net::TcpStream::connect(address).await.unwrap());
         }
         let (_, identity) = measure_round_trip(&validator, epoch_id).await.unwrap();
         assert_eq!(identity, ListenerIdentity::Proven);

@@ -89,6 +89,7 @@ declare_enumeration! {
         ValidatorsAbsent,
         ValidatorStall,
         ValidatorStorage,
+        ValidatorLag,
         DeltaBreach,
         DeltaMargin,
         ClockOffset,
@@ -128,6 +129,10 @@ declare_enumeration! {
         /// late, it applies to them and to this node.
         #[default]
         Unknown,
+        /// By its own report, it is behind in storing or executing the finalized blocks.
+        Lagging,
+        /// Connected on the control port only.
+        BulkDown,
         Abstaining,
         /// By its own report, one of its syncs is blocked or its log is incomplete.
         StorageFault,

@@ -107,8 +107,9 @@ fn build_router(collector: Arc<StatusCollector>) -> Router {
         )
         .route("/status", get(get_status))
         .route("/metrics", get(get_metrics))
-        .route("/health", get(get_health))
-        .route("/ready", get(get_readiness))
+        // `OPTIONS` is the default method of HAProxy's checks.
+        .route("/health", get(get_health).options(get_health))
+        .route("/ready", get(get_readiness).options(get_readiness))
         .with_state(collector)
 }
 

@@ -5,7 +5,8 @@
 use std::{io::ErrorKind, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::{net::TcpStream, task::JoinSet, time::timeout};
+use tokio::{task::JoinSet, time::timeout};
+use vatrena_client::transport::connect_by_name;
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use super::collector::OperatorContext;
@@ -32,7 +33,7 @@ impl PortProbe {
                 if is_timed_out(link) && Some(peer) > context.member {
                     let address = context.genesis.validators[peer].control_address.clone();
                     probes.spawn(async move {
-                        let result = timeout(PROBE_INTERVAL, TcpStream::connect(address)).await;
+                        let result = timeout(PROBE_INTERVAL, connect_by_name(&address)).await;
                         matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
                             .then_some(peer)
                     });

@@ -126,6 +126,9 @@ pub struct StatusReport {
     pub control: Option<ControlReport>,
     /// By validator index.
     pub members: Vec<MemberReport>,
+    /// The names of the members that are missing from `members` until a change resumes them.
+    #[serde(default)]
+    pub suspended_members: Vec<String>,
     /// Empty on a validator.
     pub upstreams: Vec<UpstreamReport>,
     /// Newest first.
@@ -179,6 +182,18 @@ impl StatusReport {
     /// idle one proposes every second, and is blamed after 1 s + 14Δ without finality.
     pub fn get_progress_timeout_ms(&self) -> u64 {
         compute_progress_timeout_ms(self.delta_ms, self.block_interval_ms)
+    }
+
+    /// Returns whether this node has executed too little of the finalized log to help settle a new payment.
+    pub fn is_lagging(&self) -> bool {
+        let timeout_ms = self.get_progress_timeout_ms();
+        let wait_ms = self.waits.assembly_ms + self.waits.execution_ms;
+        // After a restart, the waits start from zero however old the executed block is.
+        let lag_ms = self
+            .finalized
+            .timestamp_ms
+            .saturating_sub(self.executed.timestamp_ms);
+        wait_ms > timeout_ms || (wait_ms > 0 && lag_ms > timeout_ms && !self.is_entering_epoch)
     }
 
     /// Returns the open sync if it has lasted the progress timeout. A shorter one is only slow.
@@ -248,14 +263,14 @@ pub struct Tolerance {
     /// f.
     pub tolerated_count: usize,
     pub down_count: usize,
-    /// Late, stalling, not voting, or with a wrong clock or a storage fault.
+    /// Those in any other faulty state.
     pub untimely_count: usize,
     pub byzantine_count: usize,
     /// Those that this node can call neither faulty nor timely.
     pub unknown_count: usize,
     /// How many more may fail, even if all unknown ones are faulty.
     pub spare_count: usize,
-    /// The largest [`MemberReport::worst_delay_us`].
+    /// The largest [`MemberReport::worst_delay_us`] of a validator that is not down.
     pub worst_delay_us: Option<u64>,
     /// The same within the fastest quorum. Safety needs it to stay within Δ.
     pub quorum_delay_us: Option<u64>,

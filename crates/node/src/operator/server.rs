@@ -58,6 +58,7 @@ pub(super) async fn serve_connections(
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(REQUEST_TIMEOUT)
+            .half_close(true)
             .max_buf_size(MAX_BUFFER_BYTES)
             .serve_connection(
                 TokioIo::new(stream),

@@ -82,10 +82,7 @@ impl Diagnosis<'_> {
         let percent = control
             .bulk_egress_percent
             .min(control.bulk_ingress_percent);
-        let absent = self.select_peers(|index, member| {
-            (control.links[index].is_live && !member.is_bulk_connected)
-                .then(|| (0, member.last_error.clone().unwrap_or_default()))
-        });
+        let absent = self.select_without_bulk_link();
         let finding = Finding::new_degraded(
             Code::BulkAbsent,
             "These validators are connected on the control port, but not on the bulk port.",

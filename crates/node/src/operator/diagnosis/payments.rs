@@ -25,13 +25,16 @@ const FINALITY_CAUSES: [Code; 12] = [
     Code::SlowDisk,
 ];
 /// Ordering needs bulk links to a quorum, and polls whose timestamps a quorum accepts.
-const ORDERING_CAUSES: [Code; 5] = [
+const ORDERING_CAUSES: [Code; 6] = [
     Code::BulkAbsent,
+    Code::ValidatorLag,
     Code::OwnClockOffset,
     Code::ClockOffset,
     Code::SlowBulk,
     Code::BulkBackoff,
 ];
+/// Settlement needs a quorum that stores and executes the blocks, and exchanges its signatures.
+const SETTLEMENT_CAUSES: [Code; 3] = [Code::ValidatorLag, Code::BulkAbsent, Code::ValidatorStorage];
 
 impl Diagnosis<'_> {
     pub(super) fn check_payments(&mut self) {
@@ -88,7 +91,11 @@ impl Diagnosis<'_> {
         let down_count = (report.tolerance.as_ref()).map_or(0, |tolerance| tolerance.down_count);
         match cause.code {
             Code::OwnStall => 2 * report.own_stall_ms > report.finality_age_ms,
-            Code::UpstreamsAbsent => !cause.impact.is_ready(),
+            // The upstreams of a member's node are all validators.
+            Code::UpstreamsAbsent => {
+                !cause.impact.is_ready()
+                    || (report.membership.is_some() && cause.parties.len() > spare_count)
+            }
             Code::OwnClockOffset => 2 * skewed_count > offsets_ms.count(),
             Code::ClockOffset => {
                 let leader_offset_ms = (report.leader)
@@ -96,8 +103,14 @@ impl Diagnosis<'_> {
                 skewed_count + down_count > spare_count
                     || leader_offset_ms.as_ref().is_some_and(is_skewed)
             }
-            Code::BulkAbsent | Code::SlowBulk | Code::ValidatorStorage => {
-                cause.parties.len() + down_count > spare_count
+            Code::SlowBulk => cause.parties.len() + down_count > spare_count,
+            Code::BulkAbsent | Code::ValidatorLag | Code::ValidatorStorage => {
+                use MemberState::{BulkDown, Lagging, StorageFault};
+                let states = report.members.iter().map(|member| member.state);
+                let blocked_count = states
+                    .filter(|state| matches!(state, BulkDown | Lagging | StorageFault))
+                    .count();
+                blocked_count.max(cause.parties.len()) + down_count > spare_count
             }
             _ => true,
         }
@@ -105,13 +118,21 @@ impl Diagnosis<'_> {
 
     fn report_no_finality(&mut self) {
         let report = &*self.report;
+        // A node that has just started knows only from its last block how long the outage has lasted.
+        let stored_block = report
+            .recent_blocks
+            .first()
+            .filter(|_| !report.has_finalized);
+        let block_age_ms = stored_block.map_or(0, |block| {
+            report.unix_time_ms.saturating_sub(block.timestamp_ms)
+        });
         let mut finding = Finding::new(
             Code::NoFinality,
             Verdict::Stopped,
             format!(
                 "No block was finalized after height {} for {}.",
                 report.finalized.height,
-                format_milliseconds(report.finality_age_ms)
+                format_milliseconds(report.finality_age_ms.max(block_age_ms))
             ),
             "Compare with the status of other members' validators, and check their disks. A faulty leader is replaced automatically.",
         );
@@ -228,15 +249,17 @@ impl Diagnosis<'_> {
         }
         // Without a quorum, or while this node is behind, missing certificates say nothing new.
         if certification_ms > timeout_ms && self.is_ready_so_far() {
-            self.add_finding(Finding::new(
+            let mut finding = Finding::new(
                 Code::PaymentsNotSettled,
                 Verdict::Stopped,
                 format!(
-                    "Payments commit, but a block that this node executed has had no result certificate for {}.",
+                    "Payments do not settle: a block that this node executed has had no result certificate for {}.",
                     format_milliseconds(certification_ms)
                 ),
                 "Ask the members whose validators report execution_lag or lane_lag to fix them: a certificate needs the same results from a majority.",
-            ));
+            );
+            self.attach_cause(&mut finding, &SETTLEMENT_CAUSES);
+            self.add_finding(finding);
         }
     }
 
@@ -253,7 +276,11 @@ impl Diagnosis<'_> {
         {
             let action = "Send clients to another node. If this lasts, act on the other findings.";
             let mut finding = Finding::new(Code::ApiRefusing, Verdict::NotServing, message, action);
-            self.attach_cause(&mut finding, &[Code::OwnClockOffset, Code::OwnStall]);
+            let own_causes = [Code::OwnClockOffset, Code::OwnStall];
+            self.attach_cause(
+                &mut finding,
+                &[&own_causes[..], &SETTLEMENT_CAUSES].concat(),
+            );
             self.add_finding(finding);
         }
     }

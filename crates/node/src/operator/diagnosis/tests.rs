@@ -363,3 +363,51 @@ fn peers_that_leave_a_finished_epoch_first_are_not_down() {
         }
     }
 }
+
+#[test]
+fn outage_names_the_validator_that_lags_or_has_no_bulk_link() {
+    let faults: [fn(&mut StatusReport); 2] = [
+        |report| report.members[1].is_bulk_connected = false,
+        |report| {
+            report.control.as_mut().unwrap().links[1]
+                .storage_faults
+                .is_lagging = true
+        },
+    ];
+    for add_fault in faults {
+        let mut report = create_report(4);
+        add_fault(&mut report);
+        let mut outage = report.clone();
+        diagnose_status(&mut report);
+        assert_eq!(report.tolerance.unwrap().spare_count, 0);
+
+        disconnect_peer(&mut outage, 2);
+        outage.waits.certification_ms = 60_000;
+        assert_eq!(list_findings(&mut outage)[0], "payments_not_settled bank-1");
+        let finding = outage.get_finding(FindingCode::ToleranceExceeded).unwrap();
+        assert!(!finding.message.contains("fork"), "{finding}");
+    }
+}
+
+#[test]
+fn restarted_node_reports_the_outage_since_its_last_block() {
+    let mut report = create_report(4);
+    (
+        report.has_finalized,
+        report.finality_age_ms,
+        report.unix_time_ms,
+    ) = (false, 10_800, 43_000);
+    report.recent_blocks.push(crate::operator::BlockReport {
+        height: vatrena_types::Height(7),
+        hash: vatrena_types::Digest::ZERO,
+        view: 0,
+        timestamp_ms: 1_000,
+        batch_count: 0,
+    });
+    diagnose_status(&mut report);
+    assert!(
+        report.findings[0].message.contains("for 42.0 s"),
+        "{}",
+        report.findings[0]
+    );
+}

@@ -49,7 +49,7 @@ impl Diagnosis<'_> {
     }
 }
 
-/// Counts the validators whose only fault is a blocked sync, which affects liveness but not safety.
+/// Counts the validators whose only fault is a blocked sync, a lag or a bulk link, which affects liveness but not safety.
 fn count_only_blocked(report: &StatusReport) -> usize {
     let Some(control) = &report.control else {
         return 0;
@@ -60,8 +60,10 @@ fn count_only_blocked(report: &StatusReport) -> usize {
             true => (control.storage_faults, control.phase != Phase::Abstaining),
             false => (link.storage_faults, link.is_live && !link.is_abstaining),
         };
-        report.members[index].state == MemberState::StorageFault
-            && is_voting
+        matches!(
+            report.members[index].state,
+            MemberState::StorageFault | MemberState::Lagging | MemberState::BulkDown
+        ) && is_voting
             && !faults.is_log_incomplete
     };
     (0..report.members.len())
@@ -119,7 +121,11 @@ fn measure_tolerance(report: &StatusReport) -> Tolerance {
         byzantine_count,
         unknown_count,
         spare_count,
-        worst_delay_us: delays_us.last().copied(),
+        worst_delay_us: members
+            .clone()
+            .filter(|member| member.state != MemberState::Down)
+            .filter_map(|member| member.worst_delay_us)
+            .max(),
         // This validator is one of the quorum.
         quorum_delay_us: (report.quorum.checked_sub(2))
             .and_then(|index| delays_us.get(index).copied()),

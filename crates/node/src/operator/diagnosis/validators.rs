@@ -24,6 +24,7 @@ impl Diagnosis<'_> {
         if self.report.control.is_some() {
             self.check_presence();
             self.check_storage();
+            self.check_data_path();
             self.check_delays();
         }
         self.check_own_stall();
@@ -110,7 +111,7 @@ impl Diagnosis<'_> {
             .control
             .as_ref()
             .map(|control| control.storage_faults);
-        if own_faults.is_some_and(|faults| faults != StorageFaults::default()) {
+        if own_faults.is_some_and(StorageFaults::has_disk_fault) {
             self.raise_own_state(MemberState::StorageFault);
         }
         let parties = self.select_peers(|index, _| {
@@ -136,6 +137,37 @@ impl Diagnosis<'_> {
             "Stop no other validator until this has ended. Ask these members for their status.",
         );
         self.add_about(parties, finding);
+    }
+
+    /// A validator that votes in time is still no part of a quorum that stores and settles payments, unless
+    /// it has a bulk link and is current. The finding `bulk_absent` describes the links.
+    fn check_data_path(&mut self) {
+        if self.report.is_lagging() {
+            self.raise_own_state(MemberState::Lagging);
+        }
+        if !self.report.is_entering_epoch {
+            self.raise_states(&self.select_without_bulk_link(), MemberState::BulkDown);
+        }
+        let lagging = self.select_peers(|index, _| {
+            self.get_link(index)
+                .storage_faults
+                .is_lagging
+                .then(Default::default)
+        });
+        self.raise_states(&lagging, MemberState::Lagging);
+        let finding = Finding::new_degraded(
+            Code::ValidatorLag,
+            "These validators vote, but report that they have yet to catch up, so they settle no new payment.",
+            "Stop no other validator until they have caught up. If this lasts, ask these members to check their links and bulk_mbit_s.",
+        );
+        self.add_about(lagging, finding);
+    }
+
+    pub(super) fn select_without_bulk_link(&self) -> Vec<Party> {
+        self.select_peers(|index, member| {
+            (self.get_link(index).is_live && !member.is_bulk_connected)
+                .then(|| (0, member.last_error.clone().unwrap_or_default()))
+        })
     }
 
     /// Describes the validators that are down, and for which `has_timed_out` has the given value.

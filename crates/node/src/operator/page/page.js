@@ -18,6 +18,9 @@ const STATE_STYLES = {
   timely: "good",
   starting: "",
   unknown: "",
+  suspended: "",
+  lagging: "warning",
+  bulk_down: "critical",
   abstaining: "warning",
   storage_fault: "critical",
   clock_offset: "warning",
@@ -78,6 +81,11 @@ function setContent(id, ...children) {
 function setKey(key, element) {
   element.dataset.key = key;
   return element;
+}
+
+// Shows the parts of `text` between backticks as code.
+function createRichText(text) {
+  return text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
 }
 
 function formatCount(count) {
@@ -156,7 +164,7 @@ function renderFindings(report) {
       " ",
       createElement("code", "", code),
       createParties(parties),
-      createElement("p", "", createElement("b", "", "Action: "), action),
+      createElement("p", "", createElement("b", "", "Action: "), ...createRichText(action)),
     );
   const findings = report.findings.filter((finding, index) => !isRepeated(finding, index));
   setContent("findings", ...findings.map((finding) => setKey(finding.code, createItem(finding))));
@@ -182,7 +190,7 @@ function renderFigures(report) {
   const standing = report.membership?.standing ?? "active";
   const phase = report.control?.phase.replace("_", " ") ?? (standing === "active" ? "following" : standing);
   setContent("identity", getOwnName(report));
-  setContent("network", `${report.network_name} · ${phase} · chain ${report.chain_id.slice(0, 16)}`);
+  setContent("network", `${report.network_name} · epoch ${report.epoch} · ${phase} · chain ${report.chain_id.slice(0, 16)}`);
   setContent("height", formatCount(report.finalized.height));
   setContent("height-detail", `Settled to ${formatCount(report.certified_height)}`);
   setContent("finality", report.has_finalized ? `${(report.finality_age_ms / 1000).toFixed(1)} s ago` : "None since start");
@@ -191,7 +199,8 @@ function renderFigures(report) {
   // A follower knows only the view of its newest block.
   const isLeaderKnown = report.leader !== null;
   const view = `View ${report.view}${report.control ? "" : ", of the last block"} · quorum ${report.quorum} of ${report.members.length}`;
-  setContent("leader", isLeaderKnown ? report.members[report.leader].name : "Unknown");
+  const leader = report.members[report.leader];
+  setContent("leader", !isLeaderKnown ? "Unknown" : leader.state === "down" ? `None (${leader.name} is down)` : leader.name);
   setContent("leader-detail", isLeaderKnown ? view : "");
   setContent("throughput", formatCount(report.throughput_history.at(-1) ?? 0));
   const peak = Math.max(1, ...report.throughput_history);
@@ -237,7 +246,12 @@ function renderMembers(report) {
     const createCell = ({ createContent }, index) => createElement("td", getColumnClass(index), ...createContent(member, report));
     return setKey(member.name, createElement("tr", "", ...MEMBER_COLUMNS.map(createCell)));
   };
-  setContent("members", ...members.map(createRow));
+  const createSuspendedRow = (name) => {
+    const contents = [createName({ name }, report), createState({ state: "suspended" })];
+    const cells = MEMBER_COLUMNS.map((_, index) => createElement("td", getColumnClass(index), ...(contents[index] ?? ["–"])));
+    return setKey(name, createElement("tr", "", ...cells));
+  };
+  setContent("members", ...members.map(createRow), ...report.suspended_members.map(createSuspendedRow));
 }
 
 function createUpstreamRow({ name, address, is_connected, last_error }) {

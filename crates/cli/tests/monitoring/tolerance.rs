@@ -1,0 +1,68 @@
+//! The count of validators that may still fail must be safe to act on.
+
+use vatrena_node::operator::{FindingCode as Code, MemberState};
+
+use crate::harness::cluster::Cluster;
+use crate::harness::{Signal, reserve_ports};
+use crate::network::get_node_name;
+
+const VALIDATOR_COUNT: usize = 5;
+const FAULTY_INDEX: usize = VALIDATOR_COUNT - 1;
+const OBSERVER: &str = "validator-0";
+
+/// Stops as many timely validators as the status allows once one is in `state`, and makes a payment.
+fn assert_spare_count_is_safe(cluster: &mut Cluster, state: MemberState) {
+    let report = cluster.wait_for_report(OBSERVER, "only that fault", |report| {
+        let (faulty, others) = report.members.split_last().unwrap();
+        faulty.state == state
+            && others
+                .iter()
+                .all(|member| member.state == MemberState::Timely)
+    });
+    let spare_count = report.tolerance.unwrap().spare_count;
+    assert_eq!(spare_count, 1);
+    for index in 1..=spare_count {
+        cluster.stop_node(&get_node_name(index), Signal::TERM);
+    }
+    let mut payment = cluster.start_payment(0);
+    assert!(
+        payment.wait_for_exit().success(),
+        "{}",
+        payment.read_output()
+    );
+}
+
+#[test]
+fn payments_settle_after_the_allowed_stops_beside_a_stopped_validator() {
+    let mut cluster = Cluster::start_healthy(VALIDATOR_COUNT as u16);
+    cluster.stop_node(&get_node_name(FAULTY_INDEX), Signal::KILL);
+    assert_spare_count_is_safe(&mut cluster, MemberState::Down);
+}
+
+#[test]
+fn payments_settle_after_the_allowed_stops_beside_a_validator_without_a_bulk_link() {
+    let (mut cluster, name) = (
+        Cluster::start_healthy(VALIDATOR_COUNT as u16),
+        get_node_name(FAULTY_INDEX),
+    );
+    cluster.stop_node(&name, Signal::TERM);
+    cluster.edit_config(&name, |config| {
+        config.bulk_listen.set_port(reserve_ports(1))
+    });
+    cluster.start_node(&name);
+    assert_spare_count_is_safe(&mut cluster, MemberState::BulkDown);
+}
+
+#[test]
+fn payments_settle_after_the_allowed_stops_beside_a_lagging_validator() {
+    let (mut cluster, name) = (
+        Cluster::start_healthy(VALIDATOR_COUNT as u16),
+        get_node_name(FAULTY_INDEX),
+    );
+    cluster.stop_node(&name, Signal::TERM);
+    cluster.send_payments(5_000);
+    cluster.edit_config(&name, |config| config.bulk_mbit_s = 1);
+    cluster.start_node(&name);
+    cluster.wait_for_finding(OBSERVER, Code::ValidatorLag, &[FAULTY_INDEX]);
+    assert_spare_count_is_safe(&mut cluster, MemberState::Lagging);
+}

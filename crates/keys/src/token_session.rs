@@ -1,0 +1,163 @@
+//! The one PKCS#11 session that a process has with each token, which is reopened when the token drops it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use cryptoki::{
+    context::{CInitializeArgs, CInitializeFlags, Pkcs11},
+    error::{Error, RvError},
+    object::{Attribute, KeyType, ObjectClass, ObjectHandle},
+    session::{Session, UserType},
+    types::AuthPin,
+};
+use parking_lot::Mutex;
+
+use crate::{Token, file::read_private_file};
+
+/// How long an exit waits for a call that a token has not answered.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+static SESSIONS: Mutex<BTreeMap<Token, Arc<TokenSession>>> = Mutex::new(BTreeMap::new());
+
+/// Closes every token's session. A token has few of them, and may keep those of a process that has exited.
+pub fn close_token_sessions() {
+    for session in SESSIONS.lock().values() {
+        if let Some(mut state) = session.state.try_lock_for(CLOSE_TIMEOUT) {
+            state.login = None;
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct TokenSession {
+    token: Token,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    login: Option<Login>,
+    /// The PIN from the terminal, so that a new login needs no second prompt.
+    typed_pin: Option<AuthPin>,
+    /// Why the token has refused the PIN. Another attempt could lock the token.
+    pin_refusal: Option<&'static str>,
+}
+
+/// A session in which the user is logged in.
+#[derive(Debug)]
+pub(crate) struct Login {
+    pub session: Session,
+    /// By `CKA_ID`. A handle need not be valid in a later session.
+    private_keys: BTreeMap<Vec<u8>, ObjectHandle>,
+}
+
+impl TokenSession {
+    pub fn get_shared(token: &Token) -> Arc<Self> {
+        let create_session = || {
+            Arc::new(Self {
+                token: token.clone(),
+                state: Mutex::default(),
+            })
+        };
+        SESSIONS
+            .lock()
+            .entry(token.clone())
+            .or_insert_with(create_session)
+            .clone()
+    }
+
+    /// Runs `operation`, and once more in a new session if it fails in an existing one. Tokens report a
+    /// restart, a logout or an idle timeout with many different errors, or just hide their private keys.
+    pub fn run_operation<T>(&self, operation: impl Fn(&mut Login) -> Result<T>) -> Result<T> {
+        let mut state = self.state.lock();
+        if let Some(Ok(value)) = state.login.as_mut().map(&operation) {
+            return Ok(value);
+        }
+        state.login = None;
+        let login = self
+            .log_in(&mut state)
+            .with_context(|| format!("cannot log in to token {:?}", self.token.label))?;
+        operation(state.login.insert(login))
+    }
+
+    fn log_in(&self, state: &mut State) -> Result<Login> {
+        if let Some(refusal) = state.pin_refusal {
+            bail!(refusal);
+        }
+        let session = self.open_session()?;
+        let refusal = match session.login(UserType::User, Some(&self.read_pin(state)?)) {
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {
+                return Ok(Login {
+                    session,
+                    private_keys: BTreeMap::new(),
+                });
+            }
+            Err(Error::Pkcs11(
+                RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
+                _,
+            )) => "the PIN is incorrect",
+            Err(Error::Pkcs11(RvError::PinLocked, _)) => "the PIN is locked",
+            Err(error) => return Err(error.into()),
+        };
+        state.pin_refusal = Some(refusal);
+        bail!(refusal)
+    }
+
+    fn open_session(&self) -> Result<Session> {
+        let module = Pkcs11::new(&self.token.module)
+            .with_context(|| format!("cannot load module {}", self.token.module.display()))?;
+        match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
+            // An initialized module may run threads, so it stays loaded after its last session.
+            Ok(()) => std::mem::forget(module.clone()),
+            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let mut slots = Vec::new();
+        for slot in module.get_slots_with_initialized_token()? {
+            if module.get_token_info(slot)?.label() == self.token.label {
+                slots.push(slot);
+            }
+        }
+        let [slot] = slots[..] else {
+            bail!("{} tokens have that label, expected 1", slots.len());
+        };
+        Ok(module.open_rw_session(slot)?)
+    }
+
+    fn read_pin(&self, state: &mut State) -> Result<AuthPin> {
+        let parse_pin = |text: String| AuthPin::from(text.trim_end_matches(['\r', '\n']));
+        if let Some(path) = &self.token.pin_file {
+            let pin = read_private_file(path).map(parse_pin);
+            return pin.with_context(|| format!("cannot use pin_file {}", path.display()));
+        }
+        if let Some(pin) = &state.typed_pin {
+            return Ok(pin.clone());
+        }
+        let text = rpassword::prompt_password(format!("PIN of token {:?}: ", self.token.label))
+            .context("it has no pin_file, and the PIN cannot be read from a terminal")?;
+        Ok(state.typed_pin.insert(parse_pin(text)).clone())
+    }
+}
+
+impl Login {
+    pub fn find_private_key(&mut self, id: &[u8]) -> Result<ObjectHandle> {
+        if let Some(&handle) = self.private_keys.get(id) {
+            return Ok(handle);
+        }
+        let handle = self.find_object(ObjectClass::PRIVATE_KEY, Attribute::Id(id.into()))?;
+        self.private_keys.insert(id.into(), handle);
+        Ok(handle)
+    }
+
+    pub fn find_object(&self, class: ObjectClass, selector: Attribute) -> Result<ObjectHandle> {
+        let template = [
+            Attribute::Class(class),
+            Attribute::KeyType(KeyType::EC_EDWARDS),
+            selector,
+        ];
+        match self.session.find_objects(&template)?[..] {
+            [handle] => Ok(handle),
+            ref handles => bail!("{} Ed25519 keys match, expected 1", handles.len()),
+        }
+    }
+}

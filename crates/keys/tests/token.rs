@@ -1,0 +1,45 @@
+//! The session with a SoftHSM token.
+
+use std::process::Command;
+
+use cryptoki::context::Pkcs11;
+use vatrena_keys::{SigningKey, Token, close_token_sessions, file::write_private_file};
+use vatrena_types::MessageSigner;
+
+#[test]
+#[ignore = "needs Debian's softhsm2"]
+fn key_signs_again_after_its_login_or_its_session_has_ended() {
+    let directory = tempfile::tempdir().unwrap();
+    let [config_path, pin_path] = ["softhsm2.conf", "pin"].map(|name| directory.path().join(name));
+    let config = format!("directories.tokendir = {}", directory.path().display());
+    write_private_file(&config_path, &config).unwrap();
+    // SAFETY: this is the only test of its process.
+    unsafe { std::env::set_var("SOFTHSM2_CONF", config_path) };
+    let arguments = "--init-token --free --label bank --so-pin 000000 --pin 123456";
+    let output = Command::new("softhsm2-util")
+        .args(arguments.split(' '))
+        .output();
+    assert!(output.unwrap().status.success());
+    let token = Token {
+        module: "/usr/lib/softhsm/libsofthsm2.so".into(),
+        label: "bank".into(),
+        pin_file: Some(pin_path.clone()),
+    };
+    token
+        .check_login()
+        .expect_err("pin_file does not exist yet");
+    write_private_file(&pin_path, "123456").unwrap();
+    let key = SigningKey::generate_file(&directory.path().join("key"), Some(&token)).unwrap();
+
+    let module = Pkcs11::new(&token.module).unwrap();
+    let slot = module.get_slots_with_initialized_token().unwrap()[0];
+    module.open_ro_session(slot).unwrap().logout().unwrap();
+    key.try_sign_message("test", b"after a logout").unwrap();
+
+    close_token_sessions();
+    let session = module.open_ro_session(slot).unwrap();
+    session
+        .logout()
+        .expect_err("closing the last session ends the login");
+    key.try_sign_message("test", b"in a new session").unwrap();
+}
