@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use crate::{
-    AccountId, BatchId, BlockFields, BlockHeader, Certificate, Committee, Currency, CurrencyCode,
-    Digest, Genesis, Operation, Parameters, PaymentDetails, SecretKey, Signer, Statement,
-    Transaction, TransactionBody, Validator, VoteSetting,
+    AccountId, BatchId, BlockFields, BlockHeader, Certificate, CertifiedChange, Change,
+    ChangeAction, Committee, Currency, CurrencyCode, Digest, Genesis, Height, Operation,
+    Parameters, PaymentDetails, ResultHeader, SecretKey, Signer, Statement, Transaction,
+    TransactionBody, Validator, VoteSetting,
 };
 
 /// Derives a key from a label. An account's key is derived from its name.
@@ -92,6 +93,62 @@ impl TestNetwork {
             statement,
             signatures,
         }
+    }
+
+    /// Returns a change that begins the next epoch, and never expires.
+    pub fn create_change(&self, actions: Vec<ChangeAction>) -> Change {
+        Change {
+            chain_id: self.committee.get_chain_id(),
+            epoch: self.genesis.get_epoch() + 1,
+            expires_at_ms: u64::MAX,
+            actions,
+        }
+    }
+
+    /// Certifies `actions` with a boundary block at `height` and `timestamp_ms`, whose lanes are empty.
+    pub fn certify_change(
+        &self,
+        actions: Vec<ChangeAction>,
+        height: Height,
+        timestamp_ms: u64,
+    ) -> Arc<CertifiedChange> {
+        let change = self.create_change(actions);
+        let boundary = BlockHeader::new(BlockFields {
+            height,
+            timestamp_ms,
+            child_setting: VoteSetting::EndOfEpoch {
+                height,
+                change: change.compute_digest(),
+            },
+            ..BlockFields::clone(&extend_block(
+                &BlockHeader::create_genesis(&self.committee),
+                &[],
+            ))
+        });
+        let certificate = Arc::new(self.certify_statement(ResultHeader {
+            height,
+            block_hash: boundary.get_hash(),
+            timestamp_ms,
+            results_root: Digest::ZERO,
+        }));
+        Arc::new(CertifiedChange {
+            change,
+            boundary,
+            certificate,
+        })
+    }
+
+    /// Enters the epoch that [`Self::certify_change`] begins. The signers of retired keys are dropped.
+    pub fn apply_change(&mut self, actions: Vec<ChangeAction>, height: Height, timestamp_ms: u64) {
+        let certified = self.certify_change(actions, height, timestamp_ms);
+        self.genesis
+            .apply_changes(&[certified])
+            .expect("the change is valid");
+        self.committee = Arc::new(self.genesis.build_committee());
+        let keys = self.signers.drain(..).map(|signer| signer.secret_key);
+        self.signers = keys
+            .filter_map(|key| Signer::new(self.committee.clone(), key))
+            .collect();
     }
 
     /// Signs a transaction of version 1 that never expires.
