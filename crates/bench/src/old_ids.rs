@@ -45,7 +45,7 @@ pub fn prepare_old_ids(cache_directory: &Path, id_count: u64) -> Result<PathBuf>
             last_day: Day::MAX,
         })?;
     }
-    Ok(writer.finish_run()?)
+    Ok(writer.finish_run()?.to_path_buf())
 }
 
 /// Adds the run at `run_path` to the index of `node`, as a link, so that validators share the file.

@@ -12,10 +12,10 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use vatrena_api::SocketBudget;
-use vatrena_runtime::Supervisor;
+use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{
-    BatchStore, BlockStore, FinalizedLog, StorageError, read_checksummed, set_archive_timeout,
-    write_checksummed,
+    BatchStore, BlockStore, FinalizedLog, StorageError, disk::PinnedDirectories, read_checksummed,
+    set_archive_timeout, write_checksummed,
 };
 use vatrena_types::{Digest, Genesis};
 
@@ -53,6 +53,7 @@ pub struct Node {
     restart: Restart,
     log: Weak<FinalizedLog>,
     blocks: BlockStore,
+    pinned_directories: Arc<PinnedDirectories>,
 }
 
 impl Node {
@@ -82,6 +83,9 @@ impl Node {
             );
         }
         set_archive_timeout(ARCHIVE_TIMEOUT);
+        let pinned_directories = PinnedDirectories::pin_tree(&directory.get_data_directory())?;
+        // A volume may have been mounted since the first check.
+        ensure_no_fork(directory)?;
         let stores = open_stores(&identity)?;
         let supervisor = Supervisor::default();
         let node = Self {
@@ -89,9 +93,11 @@ impl Node {
             restart: Restart::new(supervisor.clone()),
             log: Arc::downgrade(&stores.log),
             blocks: stores.log.get_block_store().clone(),
+            pinned_directories: Arc::new(pinned_directories),
             supervisor,
             identity,
         };
+        node.watch_directories()?;
         let identity = &node.identity;
         if let Err(error) = start_subsystems(
             &node.supervisor,
@@ -114,6 +120,19 @@ impl Node {
             "the node has started"
         );
         Ok(node)
+    }
+
+    /// Stops the node if a directory of its data is mounted, unmounted or replaced.
+    fn watch_directories(&self) -> Result<()> {
+        let directories = self.pinned_directories.clone();
+        self.supervisor
+            .spawn_thread("directories", move |supervisor| {
+                while !supervisor.is_stopping() {
+                    directories.check_directories()?;
+                    std::thread::sleep(STOP_CHECK_INTERVAL);
+                }
+                Ok(())
+            })
     }
 
     pub fn get_status(&self) -> &Arc<Status> {

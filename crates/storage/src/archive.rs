@@ -14,10 +14,9 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::archive_loss::{get_marker_path, is_archived_segment_lost};
 use crate::bad_sector::check_file_readable;
+use crate::disk::{DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{
-    create_directory, evict_pages, replace_file, replace_shared_file, sync_directory,
-};
+use crate::files::{create_directory, replace_file, replace_shared_file, sync_directory};
 use crate::record_log::RecordReader;
 use crate::restart_set::RestartSet;
 use crate::{NodeDirectory, SEGMENT_DIRECTORY};
@@ -112,7 +111,7 @@ pub fn list_sealed_segments(directory: &Path, keep_count: usize) -> Result<Vec<S
         if metadata.is_file() {
             segments.push(SealedSegment {
                 number,
-                path,
+                path: path.to_path_buf(),
                 size_bytes: metadata.len(),
             });
         }
@@ -165,7 +164,9 @@ fn read_archive_link(path: &Path, number: u32) -> Option<(u32, PathBuf, PathBuf)
 }
 
 fn find_archive_error((archive, target): (PathBuf, PathBuf)) -> Option<(PathBuf, io::Error)> {
-    let result = File::open(target).and_then(|file| check_file_readable(&file));
+    let result = DiskPath::from(target)
+        .open_file(OpenMode::Read)
+        .and_then(|file| check_file_readable(&*file));
     Some((archive, result.err()?))
 }
 
@@ -280,7 +281,7 @@ pub fn check_archive_mounted(directory: &Path, archive_directory: &Path) -> Resu
     let files = RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files;
     let archive_directory = resolve_existing_prefix(archive_directory)?;
     let read_archive = |number| {
-        let target = fs::read_link(files.get_path(number)).ok()?;
+        let target = files.get_path(number).read_link().ok()?;
         Some((target.parent()?.to_owned(), number))
     };
     let newest_numbers =
@@ -353,9 +354,9 @@ pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Res
     let checksum = compute_checksum(&segment.path, u64::MAX)
         .map_err(|cause| StorageError::from_failed_read(&segment.path, cause))?;
     let target = archive_directory.join(format!("{:010}-{checksum:016x}.segment", segment.number));
-    replace_shared_file(&target, |temporary_path| {
+    replace_shared_file(&target.as_path().into(), |temporary_path| {
         let mut source = File::open(&segment.path).with_path("open", &segment.path)?;
-        let mut copy = File::create_new(temporary_path).with_path("create", temporary_path)?;
+        let mut copy = File::create_new(&**temporary_path).with_path("create", temporary_path)?;
         // The lock only keeps `remove_abandoned_copies` away. Without it, the rename may fail.
         _ = copy.try_lock();
         (source.metadata())
@@ -364,9 +365,9 @@ pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Res
             .with_path("copy a segment to", temporary_path)?;
         copy.sync_all().with_path("sync", temporary_path)?;
         // The comparison must read the archive's disk, and must not leave the copy in the cache.
-        evict_pages(&copy);
+        crate::files::evict_file(temporary_path);
         let is_equal = compare_files(&segment.path, temporary_path)?;
-        evict_pages(&copy);
+        crate::files::evict_file(temporary_path);
         is_equal.then_some(copy).ok_or_else(|| {
             StorageError::new_corrupt(temporary_path, "the copy differs from the segment")
         })
@@ -374,8 +375,8 @@ pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Res
     // It may exist already. Without it, only the node's other files show that the archive is mounted.
     _ = File::create_new(get_marker_path(&target));
     let create_link = || {
-        replace_file(&segment.path, |link_path| {
-            symlink(&target, link_path).with_path("create link", link_path)
+        replace_file(&segment.path.as_path().into(), |link_path| {
+            symlink(&target, &**link_path).with_path("create link", link_path)
         })
     };
     match segment.path.ancestors().nth(2) {
@@ -400,15 +401,18 @@ fn write_with_reserve(store_directory: &Path, write: impl Fn() -> Result<()>) ->
 
 /// Allocates the space that [`archive_segment`] needs on a full disk. Nothing else depends on it, and a
 /// failure is retried when the store is next opened.
-pub(crate) fn create_reserve(store_directory: &Path) {
+pub(crate) fn create_reserve(store_directory: impl Into<DiskPath>) {
+    let store_directory = &store_directory.into();
     let path = store_directory.join(RESERVE_FILE);
     if !path
-        .metadata()
-        .is_ok_and(|metadata| metadata.len() == RESERVE_BYTES)
+        .read_metadata()
+        .is_ok_and(|metadata| metadata.size_bytes == RESERVE_BYTES)
     {
         // A file system that compresses would allocate nothing for zeros.
         let contents: Vec<u8> = rand::random_iter().take(RESERVE_BYTES as usize).collect();
-        _ = fs::write(path, contents);
+        _ = path
+            .open_file(OpenMode::Truncate)
+            .and_then(|file| file.write_all_at(&contents, 0));
     }
 }
 

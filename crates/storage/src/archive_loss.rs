@@ -3,7 +3,6 @@
 //! Only a file to which this node links, or its marker, shows that the archive is mounted. A node without links
 //! cannot detect a missing mount, so its files may be below the mount point.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -83,7 +82,7 @@ pub fn remove_lost_link(store_directory: &Path, number: u32) -> Result<()> {
     let reader = RecordReader::new(&store_directory.join(SEGMENT_DIRECTORY));
     if is_archived_segment_lost(&reader, number) {
         let path = reader.files.get_path(number);
-        fs::remove_file(&path).with_path("remove", &path)?;
+        path.remove_file().with_path("remove", &path)?;
         tracing::info!(path = %path.display(), "removed the link to a lost file, whose records are repaired");
     }
     Ok(())

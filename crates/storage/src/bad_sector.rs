@@ -3,14 +3,13 @@
 //! A network file system reports a timeout as `EIO` too. So a page of an archived segment is bad only if its
 //! reads keep failing while those of another page keep succeeding.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use crate::disk::DiskFile;
 use crate::error::is_bad_sector;
-use crate::files::{evict_file, evict_pages};
+use crate::files::evict_file;
 
 /// The unit in which a bad sector makes a file unreadable.
 pub(crate) const PAGE_BYTES: u64 = 4096;
@@ -20,9 +19,9 @@ const CONFIRMATION_COUNT: usize = 8;
 pub(crate) type ReadExactAt<'a> = dyn Fn(&mut [u8], u64) -> io::Result<()> + 'a;
 
 /// Fails if no probed page of `file` can be read.
-pub(crate) fn check_file_readable(file: &File) -> io::Result<()> {
-    evict_pages(file);
-    let [first, middle, last] = list_probe_offsets(file.metadata()?.len());
+pub(crate) fn check_file_readable(file: &dyn DiskFile) -> io::Result<()> {
+    file.evict_pages();
+    let [first, middle, last] = list_probe_offsets(file.read_metadata()?.size_bytes);
     let read_byte = |offset| file.read_at(&mut [0], offset).map(drop);
     read_byte(first)
         .or_else(|_| read_byte(middle))
@@ -84,7 +83,7 @@ impl PageReader<'_> {
     }
 
     fn probe_offset(&self, offset: u64) -> io::Result<()> {
-        evict_file(self.path);
+        evict_file(&self.path.into());
         (self.read_exact_at)(&mut [0], offset)
     }
 }

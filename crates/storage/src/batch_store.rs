@@ -4,23 +4,23 @@
 //! covers its lane height it is *pending*. A checkpoint records the assembled height, the pending
 //! batches and the end of the log, so a restart reads only those and the records appended since.
 
+mod checkpointer;
 mod rebuild;
 mod search;
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, SyncSender};
-use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_types::{Batch, Height, SignedBatchHeader, ValidatorIndex};
 
+use self::checkpointer::Checkpointer;
 pub use self::search::BatchSearch;
 use crate::archive::create_reserve;
-use crate::error::{FailureLatch, IoContext, Result, StorageError};
+use crate::disk::DiskPath;
+use crate::error::{Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
 use crate::index::LocationIndex;
 use crate::record_log::{
@@ -31,9 +31,6 @@ use crate::{CHECKPOINT_FILE, DirectReader, LogGap, SEGMENT_DIRECTORY};
 
 /// Version 2 puts the index's number of interleaved lanes before the [`Checkpoint`].
 const CHECKPOINT_VERSION: u32 = 2;
-
-/// Sealed segments that stay in the page cache for slightly lagging readers.
-const CACHED_SEGMENT_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct PendingBatch {
@@ -51,7 +48,7 @@ struct Checkpoint {
 }
 
 /// Returns the checkpoint of the store in `directory`, and the index that it describes.
-fn read_indexed_checkpoint(directory: &Path) -> Result<Option<(LocationIndex, Checkpoint)>> {
+fn read_indexed_checkpoint(directory: &DiskPath) -> Result<Option<(LocationIndex, Checkpoint)>> {
     let path = directory.join(CHECKPOINT_FILE);
     let contents: Option<(u32, Checkpoint)> = match read_checkpoint(&path, CHECKPOINT_VERSION) {
         // With version 1, all lanes of the checkpoint are interleaved.
@@ -67,7 +64,7 @@ fn read_indexed_checkpoint(directory: &Path) -> Result<Option<(LocationIndex, Ch
 
 /// Like [`read_indexed_checkpoint`], for `lane_count` lanes. Returns `None` if the index is lost.
 fn read_plausible_checkpoint(
-    directory: &Path,
+    directory: &DiskPath,
     lane_count: usize,
     gap: &LogGap,
 ) -> Result<Option<(LocationIndex, Checkpoint)>> {
@@ -78,7 +75,7 @@ fn read_plausible_checkpoint(
     // A change can add lanes.
     if found > lane_count {
         return Err(StorageError::LaneCountMismatch {
-            path: directory.join(CHECKPOINT_FILE),
+            path: directory.join(CHECKPOINT_FILE).to_path_buf(),
             found,
             expected: lane_count,
         });
@@ -124,7 +121,7 @@ pub struct BatchStore;
 impl BatchStore {
     /// Opens or creates the store with segments of [`DEFAULT_SEGMENT_BYTES`].
     pub fn open(
-        directory: &Path,
+        directory: impl Into<DiskPath>,
         lane_count: usize,
     ) -> Result<(BatchWriter, BatchReader, Recovered)> {
         Self::open_with_segment_bytes(directory, lane_count, DEFAULT_SEGMENT_BYTES)
@@ -133,10 +130,11 @@ impl BatchStore {
     /// Opens or creates the store. Segments are sealed once they reach `segment_bytes`. A rebuild of the
     /// index fails with [`StorageError::ArchiveUnavailable`] while an archive is not mounted, or has only markers.
     pub fn open_with_segment_bytes(
-        directory: &Path,
+        directory: impl Into<DiskPath>,
         lane_count: usize,
         segment_bytes: u32,
     ) -> Result<(BatchWriter, BatchReader, Recovered)> {
+        let directory = &directory.into();
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
         // Assembly skips the blocks up to the gap's base, so only the backfill can index their batches.
@@ -164,11 +162,7 @@ impl BatchStore {
                 height: signed.header.height,
             });
         let writer = BatchWriter {
-            checkpointer: Checkpointer::start_thread(
-                shared.clone(),
-                log.get_latch(),
-                log.get_end(),
-            )?,
+            checkpointer: Checkpointer::new(shared.clone(), log.get_latch(), log.get_end())?,
             synced_end: log.get_end(),
             pending: pending.collect(),
             shared: shared.clone(),
@@ -187,7 +181,8 @@ impl BatchStore {
 
     /// Returns whether a segment is missing that may have held unordered batches of the store in `directory`.
     /// It must precede the opening of the store, whose next checkpoint forgets those batches.
-    pub fn lacks_pending_segment(directory: &Path) -> Result<bool> {
+    pub fn lacks_pending_segment(directory: impl Into<DiskPath>) -> Result<bool> {
+        let directory = &directory.into();
         let needed = read_restart_set(directory, &[])?;
         let numbers =
             (RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files).list_numbers()?;
@@ -198,7 +193,11 @@ impl BatchStore {
     }
 
     /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.
-    pub fn open_checkpointed(directory: &Path, lane_count: usize) -> Result<(BatchReader, Height)> {
+    pub fn open_checkpointed(
+        directory: impl Into<DiskPath>,
+        lane_count: usize,
+    ) -> Result<(BatchReader, Height)> {
+        let directory = &directory.into();
         let (shared, recovered, _) = Shared::load_checkpoint(directory, lane_count)?;
         let reader = BatchReader {
             shared: Arc::new(shared),
@@ -208,7 +207,11 @@ impl BatchStore {
     }
 
     /// Opens the store of a stopped node without modifying any file.
-    pub fn open_read_only(directory: &Path, lane_count: usize) -> Result<(BatchReader, Recovered)> {
+    pub fn open_read_only(
+        directory: impl Into<DiskPath>,
+        lane_count: usize,
+    ) -> Result<(BatchReader, Recovered)> {
+        let directory = &directory.into();
         let lock = Arc::new(DirectoryLock::acquire_shared(directory)?);
         let (mut shared, mut recovered, replay_from) =
             Shared::load_checkpoint(directory, lane_count)?;
@@ -231,7 +234,7 @@ impl BatchStore {
 /// Returns the segments that the store in `directory` reads when it opens, and those of the ordered
 /// batches above `executed_lane_heights`.
 pub(crate) fn read_restart_set(
-    directory: &Path,
+    directory: &DiskPath,
     executed_lane_heights: &[u64],
 ) -> Result<RestartSet> {
     let Some((index, checkpoint)) = read_indexed_checkpoint(directory)? else {
@@ -260,7 +263,7 @@ pub(crate) fn read_restart_set(
 
 #[derive(Debug)]
 struct Shared {
-    directory: PathBuf,
+    directory: DiskPath,
     records: RecordReader,
     index: LocationIndex,
     /// The lane heights of the last checkpoint: up to them, a missing index entry is corruption.
@@ -270,7 +273,10 @@ struct Shared {
 }
 
 impl Shared {
-    fn load_checkpoint(directory: &Path, lane_count: usize) -> Result<(Self, Recovered, Position)> {
+    fn load_checkpoint(
+        directory: &DiskPath,
+        lane_count: usize,
+    ) -> Result<(Self, Recovered, Position)> {
         let gap = LogGap::read_file(directory)?;
         let (index, checkpoint) = read_plausible_checkpoint(directory, lane_count, &gap)?
             .unwrap_or_else(|| {
@@ -330,7 +336,7 @@ impl Shared {
                 .lane_heights
                 .get(lane)
                 .ok_or_else(|| StorageError::LaneCountMismatch {
-                    path: self.directory.clone(),
+                    path: self.directory.to_path_buf(),
                     found: lane + 1,
                     expected: recovered.lane_heights.len(),
                 })?;
@@ -414,62 +420,6 @@ impl BatchWriter {
             pending: self.pending.clone(),
         });
         Ok(())
-    }
-}
-
-/// The thread that writes checkpoints. On a slow disk a newer one replaces the one that waits.
-#[derive(Debug)]
-struct Checkpointer {
-    latest: Arc<Mutex<Option<Checkpoint>>>,
-    thread: Option<(SyncSender<()>, JoinHandle<()>)>,
-}
-
-impl Checkpointer {
-    fn start_thread(shared: Arc<Shared>, latch: FailureLatch, log_end: Position) -> Result<Self> {
-        let latest = Arc::new(Mutex::new(None::<Checkpoint>));
-        let (wake_sender, wake_receiver) = mpsc::sync_channel(1);
-        let path = shared.directory.join(CHECKPOINT_FILE);
-        let thread_latest = latest.clone();
-        let write_checkpoints = move || {
-            let mut first_cached_segment = log_end.segment.saturating_sub(CACHED_SEGMENT_COUNT);
-            for () in wake_receiver {
-                let Some(checkpoint) = thread_latest.lock().take() else {
-                    continue;
-                };
-                // The latch hands a failure to the writer's next call.
-                let _ = latch.guard_write(|| write_checkpoint(&shared.index, &checkpoint));
-                while first_cached_segment + CACHED_SEGMENT_COUNT < checkpoint.replay_from.segment {
-                    shared.records.evict_segment(first_cached_segment);
-                    first_cached_segment += 1;
-                }
-                shared.records.files.close_expired();
-            }
-        };
-        let handle = thread::Builder::new()
-            .name("checkpoint".to_owned())
-            .spawn(write_checkpoints)
-            .with_path("start the thread that writes", &path)?;
-        Ok(Self {
-            latest,
-            thread: Some((wake_sender, handle)),
-        })
-    }
-
-    fn submit_checkpoint(&self, checkpoint: Checkpoint) {
-        *self.latest.lock() = Some(checkpoint);
-        if let Some((wake_sender, _)) = &self.thread {
-            // A full channel already holds a wake-up.
-            let _ = wake_sender.try_send(());
-        }
-    }
-}
-
-impl Drop for Checkpointer {
-    fn drop(&mut self) {
-        if let Some((wake_sender, handle)) = self.thread.take() {
-            drop(wake_sender);
-            let _ = handle.join();
-        }
     }
 }
 

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use vatrena_types::{FinalizedBlock, Height, HeightSet, decode, encode};
 
+use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::height_store::HeightStore;
 use crate::{DirectReader, LogGap};
@@ -31,21 +31,24 @@ pub struct BlockStore(Arc<Shared>);
 
 impl BlockStore {
     /// Opens or creates the store. A missing or damaged index is rebuilt from the segments.
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: impl Into<DiskPath>) -> Result<Self> {
         HeightStore::open(directory).map(Self::wrap_store)
     }
 
-    pub fn open_with_segment_bytes(directory: &Path, segment_bytes: u32) -> Result<Self> {
+    pub fn open_with_segment_bytes(
+        directory: impl Into<DiskPath>,
+        segment_bytes: u32,
+    ) -> Result<Self> {
         HeightStore::open_with_segment_bytes(directory, segment_bytes).map(Self::wrap_store)
     }
 
     /// Opens the store of a stopped node without modifying any file.
-    pub fn open_read_only(directory: &Path) -> Result<Self> {
+    pub fn open_read_only(directory: impl Into<DiskPath>) -> Result<Self> {
         HeightStore::open_read_only(directory).map(Self::wrap_store)
     }
 
     /// Opens a read-only view of the blocks that a possibly running node has stored so far.
-    pub fn open_unlocked(directory: &Path) -> Result<Self> {
+    pub fn open_unlocked(directory: impl Into<DiskPath>) -> Result<Self> {
         HeightStore::open_unlocked(directory).map(Self::wrap_store)
     }
 

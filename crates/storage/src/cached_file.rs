@@ -1,6 +1,5 @@
 //! A read-only descriptor whose drop never waits for an archive.
 
-use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::path::Path;
@@ -9,7 +8,7 @@ use std::thread;
 /// On a network file system `close` may never return. An archived file is therefore closed on a thread of
 /// its own, which nothing joins.
 #[derive(Debug)]
-pub(crate) struct CachedFile<F: Send + 'static = File> {
+pub(crate) struct CachedFile<F: Send + 'static = Box<dyn crate::disk::DiskFile>> {
     /// `None` only during the drop.
     file: Option<F>,
     is_archived: bool,
@@ -49,6 +48,7 @@ impl<F: Send + 'static> Drop for CachedFile<F> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
     use std::sync::mpsc;
     use std::thread::ThreadId;
 

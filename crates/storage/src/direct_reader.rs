@@ -2,16 +2,15 @@
 //! displace nothing.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use crc_fast::crc32_iscsi;
 
 use crate::archive_timeout::call_with_timeout;
+use crate::disk::{DiskPath, OpenMode};
 use crate::error::is_bad_sector;
-use crate::files::{evict_file, evict_pages};
+use crate::files::evict_file;
 use crate::index::{ENTRY_BYTES, Key, LocationIndex, decode_entry};
 use crate::record_log::{Location, RecordReader};
 use crate::segment::RECORD_HEADER_BYTES;
@@ -60,7 +59,7 @@ impl DirectReader {
     /// An error says nothing about the file.
     pub(crate) fn read_range(
         &mut self,
-        path: &Path,
+        path: &DiskPath,
         offset: u64,
         length: usize,
     ) -> io::Result<Option<Vec<u8>>> {
@@ -131,7 +130,7 @@ impl DirectReader {
 
     fn read_windows(
         &mut self,
-        path: &Path,
+        path: &DiskPath,
         offset: u64,
         length: usize,
         window_bytes: usize,
@@ -154,12 +153,14 @@ impl DirectReader {
 
     fn load_window(
         &mut self,
-        path: &Path,
+        path: &DiskPath,
         offset: u64,
         window_bytes: usize,
         is_direct: impl Fn() -> bool,
     ) -> io::Result<&[u8]> {
-        let is_match = |window: &Window| window.offset == offset && window.path.as_os_str() == path;
+        let is_match = |window: &Window| {
+            window.offset == offset && window.path.as_os_str() == path.as_os_str()
+        };
         let cached_index = self.windows.iter().position(is_match);
         let cached = cached_index.and_then(|index| self.windows.remove(index));
         let window = match cached {
@@ -178,7 +179,7 @@ impl DirectReader {
                     result => result?,
                 };
                 Window {
-                    path: path.to_owned(),
+                    path: path.to_path_buf(),
                     offset,
                     bytes,
                 }
@@ -194,18 +195,26 @@ impl DirectReader {
     }
 }
 
-fn read_window(path: &Path, offset: u64, length: usize, is_direct: bool) -> io::Result<Vec<u8>> {
+fn read_window(
+    path: &DiskPath,
+    offset: u64,
+    length: usize,
+    is_direct: bool,
+) -> io::Result<Vec<u8>> {
     let mut allocation = vec![0; length + ALIGNMENT_BYTES];
     let padding = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
     let buffer = &mut allocation[padding..padding + length];
-    let flags = if is_direct { libc::O_DIRECT } else { 0 };
-    let file = File::options().read(true).custom_flags(flags).open(path);
+    let file = path.open_file(if is_direct {
+        OpenMode::ReadDirect
+    } else {
+        OpenMode::Read
+    });
     let read_bytes = match file.and_then(|file| file.read_at(buffer, offset)) {
         // The file system has no direct IO.
         Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {
-            let file = File::open(path)?;
+            let file = path.open_file(OpenMode::Read)?;
             file.read_at(buffer, offset)
-                .inspect(|_| evict_pages(&file))?
+                .inspect(|_| file.evict_pages())?
         }
         result => result?,
     };

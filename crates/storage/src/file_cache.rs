@@ -1,8 +1,6 @@
 //! A bounded cache of read-only descriptors for a directory of numbered files.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::archive_timeout::call_with_timeout;
 use crate::cached_file::CachedFile;
+use crate::disk::{DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
 
 /// Open descriptors per directory, not counting those that reads in progress still hold.
@@ -28,14 +27,14 @@ struct OpenFile {
 /// The files `NUMBER.EXTENSION` of one directory.
 #[derive(Debug)]
 pub(crate) struct FileCache {
-    directory: PathBuf,
+    directory: DiskPath,
     extension: &'static str,
     /// Oldest first.
     open_files: Mutex<VecDeque<OpenFile>>,
 }
 
 impl FileCache {
-    pub(crate) fn new(directory: &Path, extension: &'static str) -> Self {
+    pub(crate) fn new(directory: &DiskPath, extension: &'static str) -> Self {
         Self {
             directory: directory.to_owned(),
             extension,
@@ -43,11 +42,11 @@ impl FileCache {
         }
     }
 
-    pub(crate) fn get_directory(&self) -> &Path {
+    pub(crate) fn get_directory(&self) -> &DiskPath {
         &self.directory
     }
 
-    pub(crate) fn get_path(&self, number: u32) -> PathBuf {
+    pub(crate) fn get_path(&self, number: u32) -> DiskPath {
         self.directory
             .join(format!("{number:010}.{}", self.extension))
     }
@@ -55,8 +54,11 @@ impl FileCache {
     /// Returns the numbers of the existing files in ascending order.
     pub(crate) fn list_numbers(&self) -> Result<Vec<u32>> {
         let mut numbers = Vec::new();
-        for entry in fs::read_dir(&self.directory).with_path("list", &self.directory)? {
-            let path = entry.with_path("list", &self.directory)?.path();
+        for path in self
+            .directory
+            .list_directory()
+            .with_path("list", &self.directory)?
+        {
             if path
                 .extension()
                 .is_some_and(|extension| extension == self.extension)
@@ -85,7 +87,8 @@ impl FileCache {
         let path = self.get_path(number);
         let opened_path = path.clone();
         let open_file = move || {
-            File::open(&opened_path)
+            opened_path
+                .open_file(OpenMode::Read)
                 .map_err(|cause| StorageError::from_failed_read(&opened_path, cause))
         };
         let file = call_with_timeout(&path, open_file)

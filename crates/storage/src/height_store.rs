@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use vatrena_types::{Height, HeightSet};
 
 use crate::archive::create_reserve;
+use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{
     DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
@@ -50,7 +51,7 @@ struct Checkpoint {
 /// Every method takes `&self`, and neither reads nor writes wait for a sync in progress.
 #[derive(Debug)]
 pub struct HeightStore {
-    directory: PathBuf,
+    directory: DiskPath,
     /// `None` if the store is read-only.
     log: Option<Mutex<RecordLog>>,
     reader: RecordReader,
@@ -67,11 +68,15 @@ pub struct HeightStore {
 
 impl HeightStore {
     /// Opens or creates the store. A missing or damaged index is rebuilt from the segments.
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: impl Into<DiskPath>) -> Result<Self> {
         Self::open_with_segment_bytes(directory, DEFAULT_SEGMENT_BYTES)
     }
 
-    pub fn open_with_segment_bytes(directory: &Path, segment_bytes: u32) -> Result<Self> {
+    pub fn open_with_segment_bytes(
+        directory: impl Into<DiskPath>,
+        segment_bytes: u32,
+    ) -> Result<Self> {
+        let directory = &directory.into();
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let (mut store, replay_from) = Self::load_checkpoint(directory, Some(lock))?;
         let (log, _) = RecordLog::open_with_tracking(
@@ -116,16 +121,18 @@ impl HeightStore {
     }
 
     /// Opens the store of a stopped node without modifying any file.
-    pub fn open_read_only(directory: &Path) -> Result<Self> {
+    pub fn open_read_only(directory: impl Into<DiskPath>) -> Result<Self> {
+        let directory = &directory.into();
         Self::scan_tail(directory, Some(DirectoryLock::acquire_shared(directory)?))
     }
 
     /// Opens a read-only view of the values that a possibly running node has stored so far.
-    pub(crate) fn open_unlocked(directory: &Path) -> Result<Self> {
+    pub(crate) fn open_unlocked(directory: impl Into<DiskPath>) -> Result<Self> {
+        let directory = &directory.into();
         Self::scan_tail(directory, None)
     }
 
-    fn scan_tail(directory: &Path, lock: Option<DirectoryLock>) -> Result<Self> {
+    fn scan_tail(directory: &DiskPath, lock: Option<DirectoryLock>) -> Result<Self> {
         let (mut store, replay_from) = Self::load_checkpoint(directory, lock)?;
         store.damage = store.reader.scan_records(replay_from, |location, record| {
             store.replay_record(location, record)
@@ -168,8 +175,8 @@ impl HeightStore {
             .get_entry(0, highest_height.0)
             .is_ok_and(|location| {
                 let Position { segment, offset } = location.position;
-                (&damage.path, damage.byte_range.start)
-                    < (&self.reader.files.get_path(segment), offset.into())
+                (&*damage.path, damage.byte_range.start)
+                    < (&*self.reader.files.get_path(segment), offset.into())
             });
         is_before_highest
             .then_some(())
@@ -267,7 +274,11 @@ impl HeightStore {
 
     /// Returns the segments that the store in `directory` reads when it opens, and those of the values
     /// from `first_height` on.
-    pub(crate) fn read_restart_set(directory: &Path, first_height: Height) -> Result<RestartSet> {
+    pub(crate) fn read_restart_set(
+        directory: impl Into<DiskPath>,
+        first_height: Height,
+    ) -> Result<RestartSet> {
+        let directory = &directory.into();
         let (store, replay_from) = Self::load_checkpoint(directory, None)?;
         let heights = store.get_heights();
         let numbers = Height::iter_range(first_height..=heights.get_highest_height())
@@ -418,7 +429,10 @@ impl HeightStore {
         &self.directory
     }
 
-    fn load_checkpoint(directory: &Path, lock: Option<DirectoryLock>) -> Result<(Self, Position)> {
+    fn load_checkpoint(
+        directory: &DiskPath,
+        lock: Option<DirectoryLock>,
+    ) -> Result<(Self, Position)> {
         let index = LocationIndex::new(directory, 1);
         let mut checkpoint: Checkpoint =
             read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?
@@ -467,7 +481,7 @@ impl HeightStore {
 
     fn lock_log(&self) -> Result<MutexGuard<'_, RecordLog>> {
         let log = self.log.as_ref().ok_or_else(|| StorageError::ReadOnly {
-            path: self.directory.clone(),
+            path: self.directory.to_path_buf(),
         })?;
         Ok(log.lock())
     }

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::archive::{TIMESTAMP_GRANULARITY, is_copy_complete};
 use crate::archive_timeout::call_with_timeout;
+use crate::disk::DiskPath;
 use crate::error::Result;
 use crate::files::{read_checksummed, remove_durably, write_checksummed};
 use crate::record_log::{Location, Position, RecordReader};
@@ -82,7 +83,7 @@ pub(crate) fn is_scan_complete(path: &Path, scan: &SegmentScan) -> bool {
 
 /// The list of one store. Only the process that has locked the store may write it.
 pub(crate) struct IncompleteSegments {
-    path: PathBuf,
+    path: DiskPath,
     reader: RecordReader,
     summaries: BTreeMap<u32, ScanSummary>,
     /// `None` if the file is corrupt.
@@ -91,7 +92,7 @@ pub(crate) struct IncompleteSegments {
 
 impl IncompleteSegments {
     /// If the file is corrupt, every archived segment counts as incomplete.
-    pub(crate) fn read_file(store_directory: &Path) -> Result<Self> {
+    pub(crate) fn read_file(store_directory: &DiskPath) -> Result<Self> {
         let path = store_directory.join(FILE_NAME);
         let reader = RecordReader::new(&store_directory.join(SEGMENT_DIRECTORY));
         let stored_summaries: Option<BTreeMap<_, _>> = match read_checksummed(&path, FORMAT_VERSION)
@@ -123,7 +124,7 @@ impl IncompleteSegments {
     ) -> Result<()> {
         if start == Position::START && !self.summaries.is_empty() {
             // An earlier checkpoint must not be used without the list of what it lacks.
-            remove_durably(&self.path.with_file_name(CHECKPOINT_FILE))?;
+            remove_durably(&self.path.get_parent().join(CHECKPOINT_FILE))?;
             self.summaries.clear();
         }
         self.summaries.extend(summaries);

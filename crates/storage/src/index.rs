@@ -14,15 +14,13 @@
 //! New entries stay in memory, visible to readers, until the owner's checkpoint flushes them.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use crc_fast::crc32_iscsi;
 use parking_lot::Mutex;
 
+use crate::disk::{DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::files::sync_directory;
@@ -64,7 +62,8 @@ pub(crate) struct LocationIndex {
 }
 
 impl LocationIndex {
-    pub(crate) fn new(directory: &Path, stream_count: usize) -> Self {
+    pub(crate) fn new(directory: impl Into<DiskPath>, stream_count: usize) -> Self {
+        let directory = &directory.into();
         Self {
             files: FileCache::new(directory, "index"),
             stream_count,
@@ -222,12 +221,9 @@ impl LocationIndex {
 
     fn write_runs(&self, number: u32, runs: &[Run]) -> Result<()> {
         let path = self.files.get_path(number);
-        let is_new = !path.exists();
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(&path)
+        let is_new = !path.try_exists().with_path("inspect", &path)?;
+        let file = path
+            .open_file(OpenMode::WriteOrCreate)
             .with_path("open", &path)?;
         for run in runs {
             file.write_all_at(&run.bytes, run.offset)
@@ -326,7 +322,7 @@ mod tests {
                 .unwrap()
         );
 
-        std::fs::remove_file(index.files.get_path(0)).unwrap();
+        index.files.get_path(0).remove_file().unwrap();
         let index = LocationIndex::new(directory.path(), 3);
         assert!(
             !index

@@ -32,6 +32,7 @@ mod block_store;
 mod bounded_read;
 mod cached_file;
 mod direct_reader;
+pub mod disk;
 mod error;
 pub mod feed_index;
 mod file_cache;

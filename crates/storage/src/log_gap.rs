@@ -3,18 +3,16 @@
 //! The file is an optimization. Without it the node takes the absent batches for corrupt ones, and
 //! executes from height 1.
 
-use std::{
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{BlockHeader, Height};
 
+use crate::disk::DiskPath;
 use crate::{
     NodeDirectory, RecordReader, Result, SEGMENT_DIRECTORY, create_directory,
     error::IoContext,
-    files::{read_checkpoint, sync_directory, write_checksummed},
+    files::{read_checkpoint, remove_durably, write_checksummed},
 };
 
 const FILE_NAME: &str = "gap";
@@ -65,23 +63,21 @@ impl LogGap {
             }
         }
         create_directory(&node.get_batches_directory())?;
-        Self::Undecided.write_file(&node.get_batches_directory())
+        Self::Undecided.write_file(&node.get_batches_directory().into())
     }
 
     /// Reads the gap of the batch store in `directory`.
-    pub fn read_file(directory: &Path) -> Result<Self> {
+    pub fn read_file(directory: impl Into<DiskPath>) -> Result<Self> {
+        let directory = &directory.into();
         Ok(read_checkpoint(&get_path(directory), FORMAT_VERSION)?.unwrap_or(Self::Absent))
     }
 
-    pub(crate) fn write_file(&self, directory: &Path) -> Result<()> {
+    pub(crate) fn write_file(&self, directory: &DiskPath) -> Result<()> {
         let path = get_path(directory);
         if *self != Self::Absent {
             return write_checksummed(&path, FORMAT_VERSION, self);
         }
-        if path.try_exists().with_path("inspect", &path)? {
-            std::fs::remove_file(&path).with_path("delete", &path)?;
-        }
-        sync_directory(directory)
+        remove_durably(&path)
     }
 
     /// Returns the height above which the node stores every block, or `None` while that is undecided.
@@ -106,12 +102,13 @@ impl LogGap {
     }
 }
 
-fn get_path(directory: &Path) -> PathBuf {
+fn get_path(directory: &DiskPath) -> DiskPath {
     directory.join(FILE_NAME)
 }
 
 /// Returns whether the store in `store_directory` has a segment, as it does once it has been opened.
-pub fn has_segments(store_directory: &Path) -> Result<bool> {
+pub fn has_segments(store_directory: impl Into<DiskPath>) -> Result<bool> {
+    let store_directory = &store_directory.into();
     let directory = store_directory.join(SEGMENT_DIRECTORY);
     Ok(directory.try_exists().with_path("inspect", &directory)?
         && !RecordReader::new(&directory)
@@ -121,7 +118,8 @@ pub fn has_segments(store_directory: &Path) -> Result<bool> {
 }
 
 /// Returns how many numbers below that of the store's last segment have neither a file nor a link.
-pub fn count_missing_segments(store_directory: &Path) -> Result<usize> {
+pub fn count_missing_segments(store_directory: impl Into<DiskPath>) -> Result<usize> {
+    let store_directory = &store_directory.into();
     let reader = RecordReader::new(&store_directory.join(SEGMENT_DIRECTORY));
     let numbers = reader.files.list_numbers()?;
     let expected_count = numbers.last().map_or(0, |&last| last as usize + 1);

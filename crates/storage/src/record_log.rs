@@ -1,7 +1,6 @@
 //! An append-only log of checksummed records in numbered segment files.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -13,9 +12,10 @@ use parking_lot::Mutex;
 
 use crate::archive_loss::check_segment_skippable;
 use crate::archive_timeout::call_with_timeout;
+use crate::disk::{DiskFile, DiskPath};
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
-use crate::files::{DirectoryLock, discard_cached_pages, evict_file, get_parent, sync_directory};
+use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
 use crate::incomplete_segments::{IncompleteSegments, ScanSummary, is_scan_complete};
 use crate::open_syncs::track_sync;
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
@@ -140,18 +140,19 @@ impl RecordLog {
     /// `replay_from` is [`Position::START`] or a saved result of [`Self::get_end`] that was synced.
     /// Every visited record is durable when this returns.
     pub fn open(
-        directory: &Path,
+        directory: impl Into<DiskPath>,
         segment_bytes: u32,
         replay_from: Position,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<(Self, Vec<Damage>)> {
+        let directory = &directory.into();
         Self::open_with_tracking(directory, segment_bytes, replay_from, false, visit)
     }
 
     /// Like [`Self::open`]. If `tracks_incomplete_segments`, the archived segments that were read incompletely
     /// are listed in a file beside `directory`.
     pub(crate) fn open_with_tracking(
-        directory: &Path,
+        directory: &DiskPath,
         segment_bytes: u32,
         replay_from: Position,
         tracks_incomplete_segments: bool,
@@ -164,7 +165,7 @@ impl RecordLog {
         let writable_number = last_number.filter(|&number| !reader.is_archived(number));
         if let Some(number) = writable_number {
             discard_cached_pages(
-                reader.files.open_file(number)?.as_ref(),
+                reader.files.open_file(number)?.as_ref().as_ref(),
                 &reader.files.get_path(number),
             )?;
         }
@@ -174,7 +175,7 @@ impl RecordLog {
             incomplete_segments,
         } = reader.scan_segments(replay_from, tracks_incomplete_segments, visit)?;
         if tracks_incomplete_segments {
-            IncompleteSegments::read_file(get_parent(directory))?
+            IncompleteSegments::read_file(&directory.get_parent())?
                 .record_scan(replay_from, incomplete_segments)?;
         }
         let last_segment = last_segment.filter(|(number, _)| Some(*number) == writable_number);
@@ -266,7 +267,7 @@ impl RecordLog {
     }
 }
 
-fn create_segment(path: &Path) -> Result<SegmentWriter> {
+fn create_segment(path: &DiskPath) -> Result<SegmentWriter> {
     SegmentWriter::create_file(path, std::iter::empty::<&[u8]>())
 }
 
@@ -274,8 +275,8 @@ fn create_segment(path: &Path) -> Result<SegmentWriter> {
 #[derive(Debug)]
 #[must_use = "nothing is durable before `complete_sync` returns"]
 pub struct PendingSync {
-    file: Arc<File>,
-    path: PathBuf,
+    file: Arc<dyn DiskFile>,
+    path: DiskPath,
     latch: FailureLatch,
     sync_mutex: Arc<Mutex<()>>,
 }
@@ -305,7 +306,8 @@ pub struct RecordReader {
 
 impl RecordReader {
     /// Returns a reader of the log in `directory`, without locking it.
-    pub fn new(directory: &Path) -> Self {
+    pub fn new(directory: impl Into<DiskPath>) -> Self {
+        let directory = &directory.into();
         Self {
             files: Arc::new(FileCache::new(directory, SEGMENT_EXTENSION)),
         }
@@ -364,9 +366,12 @@ impl RecordReader {
             Err(error) if error.is_corruption() => return Ok(()),
             file => file?,
         };
-        scan_segment(&file, &self.files.get_path(number), 0, |extent, payload| {
-            visit(Location::from_extent(number, extent), payload)
-        })
+        scan_segment(
+            &***file,
+            &self.files.get_path(number),
+            0,
+            |extent, payload| visit(Location::from_extent(number, extent), payload),
+        )
         .map(drop)
     }
 
@@ -380,11 +385,12 @@ impl RecordReader {
     /// file nor a link. It does not access the archive.
     pub(crate) fn is_entry_lost(&self, entry: Result<Location>) -> bool {
         match entry {
-            Ok(location) => (self
+            Ok(location) => self
                 .files
-                .get_path(location.position.segment)
-                .symlink_metadata())
-            .is_err_and(|error| error.kind() == ErrorKind::NotFound),
+                .get_directory()
+                .get_disk()
+                .read_link(&self.files.get_path(location.position.segment))
+                .is_err_and(|error| error.kind() == ErrorKind::NotFound),
             Err(error) => error.is_corruption(),
         }
     }
@@ -435,7 +441,7 @@ impl RecordReader {
                 }
                 file => file?,
             };
-            let mut scan = scan_segment(&file, &path, start_offset, |extent, payload| {
+            let mut scan = scan_segment(&***file, &path, start_offset, |extent, payload| {
                 let location = Location::from_extent(number, extent);
                 summary.add_record(location);
                 visit(location, payload)

@@ -34,9 +34,9 @@ impl RestartSet {
         // new log, and waits for the space that only archiving those can free.
         let has_lost_segment = (node.list_log_directories().iter())
             .any(|directory| count_missing_segments(directory).is_ok_and(|count| count > 0));
-        let height = snapshot_store::read_lowest_height(&node.get_snapshot_directory()).min(
+        let height = snapshot_store::read_lowest_height(&node.get_snapshot_directory().into()).min(
             sequence_index::read_covered_height(
-                &node.get_sequence_index_directory(),
+                &node.get_sequence_index_directory().into(),
                 base_height,
                 has_lost_segment,
             ),
@@ -50,7 +50,7 @@ impl RestartSet {
         let lane_heights: Vec<_> = block.header.lanes.iter().map(|lane| lane.height).collect();
         let [batches, blocks, results] = node.list_log_directories();
         Ok([
-            batch_store::read_restart_set(&batches, &lane_heights)?,
+            batch_store::read_restart_set(&batches.into(), &lane_heights)?,
             HeightStore::read_restart_set(&blocks, height)?,
             HeightStore::read_restart_set(&results, height)?,
         ])

@@ -1,12 +1,13 @@
 //! The outcomes and certificates of executed blocks.
 
-use std::{collections::VecDeque, path::Path, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vatrena_ledger::{BatchResults, Certificates, ResultRecord, SettledBlock};
 use vatrena_types::{Height, decode, encode};
 
+use crate::disk::DiskPath;
 use crate::{HeightStore, Result, StorageError};
 
 /// The first byte of a record.
@@ -48,11 +49,14 @@ pub struct ResultStore {
 }
 
 impl ResultStore {
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: impl Into<DiskPath>) -> Result<Self> {
         Self::open_with_segment_bytes(directory, crate::DEFAULT_SEGMENT_BYTES)
     }
 
-    pub fn open_with_segment_bytes(directory: &Path, segment_bytes: u32) -> Result<Self> {
+    pub fn open_with_segment_bytes(
+        directory: impl Into<DiskPath>,
+        segment_bytes: u32,
+    ) -> Result<Self> {
         Ok(Self {
             store: HeightStore::open_with_segment_bytes(directory, segment_bytes)?,
             recent: Mutex::default(),

@@ -11,11 +11,9 @@
 //! zeroed bytes are never a valid record either.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{self, ErrorKind, IoSlice, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,6 +22,7 @@ use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use crate::archive_timeout::call_with_timeout;
 use crate::bad_sector::{PAGE_BYTES, PageReader, ReadExactAt, iter_page_parts};
 use crate::cached_file::CachedFile;
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::files::{check_version, replace_file};
 use crate::open_syncs::track_sync;
@@ -51,8 +50,8 @@ pub(crate) struct Extent {
 /// Appends records to one segment file.
 #[derive(Debug)]
 pub(crate) struct SegmentWriter {
-    pub(crate) file: Arc<File>,
-    pub(crate) path: PathBuf,
+    pub(crate) file: Arc<dyn DiskFile>,
+    pub(crate) path: DiskPath,
     pub(crate) end_offset: u64,
     marker: Marker,
 }
@@ -60,18 +59,18 @@ pub(crate) struct SegmentWriter {
 impl SegmentWriter {
     /// Atomically and durably replaces the file at `path` with a segment that holds `records`.
     pub(crate) fn create_file(
-        path: &Path,
+        path: &DiskPath,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<Self> {
-        let marker: Marker = rand::random();
+        let marker: Marker = path.get_disk().generate_random().to_le_bytes();
         let mut header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &marker].concat();
         header.extend(crc32_iscsi(&header).to_le_bytes());
         replace_file(path, |temporary_path| {
-            let mut file =
-                track_sync(path, || File::create(temporary_path)).with_path("create", path)?;
-            track_sync(path, || file.write_all(&header)).with_path("write", path)?;
+            let file = track_sync(path, || temporary_path.open_file(OpenMode::Truncate))
+                .with_path("create", path)?;
+            track_sync(path, || file.write_all_at(&header, 0)).with_path("write", path)?;
             let mut segment = Self {
-                file: Arc::new(file),
+                file: Arc::from(file),
                 path: path.to_owned(),
                 end_offset: SEGMENT_HEADER_BYTES,
                 marker,
@@ -87,20 +86,16 @@ impl SegmentWriter {
     ///
     /// It syncs the file, because the records that a killed process left in the page cache look
     /// intact but are not durable. Returns `None` if the segment cannot take further records.
-    pub(crate) fn resume_file(path: &Path, scan: &SegmentScan) -> Result<Option<Self>> {
-        let mut file = File::options()
-            .write(true)
-            .open(path)
-            .with_path("open", path)?;
+    pub(crate) fn resume_file(path: &DiskPath, scan: &SegmentScan) -> Result<Option<Self>> {
+        let file = path.open_file(OpenMode::Write).with_path("open", path)?;
         // An unreadable page may hold intact records, and a write into it may fail.
         let marker = (scan.marker)
             .filter(|_| scan.end_offset <= scan.file_bytes && !scan.has_unreadable_page);
         if marker.is_some() {
-            file.set_len(scan.end_offset).with_path("truncate", path)?;
-            file.seek(SeekFrom::End(0)).with_path("seek in", path)?;
+            file.set_size(scan.end_offset).with_path("truncate", path)?;
         }
         track_sync(path, || file.sync_data()).with_path("sync", path)?;
-        let (file, path) = (Arc::new(file), path.to_owned());
+        let (file, path) = (Arc::from(file), path.to_owned());
         Ok(marker.map(|marker| Self {
             file,
             path,
@@ -129,34 +124,26 @@ impl SegmentWriter {
             &extent.checksum.to_le_bytes(),
         ]
         .concat();
-        let mut slices = vec![IoSlice::new(&header)];
-        slices.extend(parts.iter().map(|part| IoSlice::new(part)));
-        track_sync(&self.path, || write_slices(&self.file, &mut slices))
-            .with_path("write", &self.path)?;
+        let slices = [&[&header[..]], parts].concat();
+        track_sync(&self.path, || {
+            self.file.write_parts_at(&slices, self.end_offset)
+        })
+        .with_path("write", &self.path)?;
         self.end_offset += u64::from(record_bytes);
         Ok(extent)
     }
 
     /// Returns true if the file has no name any more, so that no reader could find a new record.
     pub(crate) fn is_deleted(&self) -> bool {
-        (self.file.metadata()).is_ok_and(|metadata| metadata.nlink() == 0) && !self.path.exists()
+        self.file
+            .read_metadata()
+            .is_ok_and(|metadata| metadata.is_deleted)
+            && matches!(self.path.try_exists(), Ok(false))
     }
 
     pub(crate) fn sync_file(&self) -> Result<()> {
         track_sync(&self.path, || self.file.sync_data()).with_path("sync", &self.path)
     }
-}
-
-fn write_slices(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
-    while !slices.is_empty() {
-        match file.write_vectored(slices) {
-            Ok(0) => return Err(ErrorKind::WriteZero.into()),
-            Ok(written_bytes) => IoSlice::advance_slices(&mut slices, written_bytes),
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }
 
 /// Reads the payload at `extent` of the segment at `path`. Returns `None` if it is truncated or altered, or has
@@ -206,7 +193,7 @@ fn fill_buffer(
 
 fn measure_file(file: &Arc<CachedFile>, path: &Path) -> io::Result<u64> {
     let file = file.clone();
-    Ok(call_with_timeout(path, move || file.metadata())??.len())
+    Ok(call_with_timeout(path, move || file.read_metadata())??.size_bytes)
 }
 
 /// Returns `None` if the range has a bad sector.
@@ -247,15 +234,21 @@ pub(crate) struct SegmentScan {
 
 /// Passes every intact record of `file` at or after `start_offset` to `visit`.
 pub(crate) fn scan_segment(
-    file: &File,
+    file: &dyn DiskFile,
     path: &Path,
     start_offset: u64,
     visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
-    let metadata = file.metadata();
+    let metadata = file.read_metadata();
     let metadata = metadata.map_err(|cause| StorageError::from_failed_read(path, cause))?;
     let read_exact_at = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
-    scan_contents(&read_exact_at, metadata.len(), path, start_offset, visit)
+    scan_contents(
+        &read_exact_at,
+        metadata.size_bytes,
+        path,
+        start_offset,
+        visit,
+    )
 }
 
 /// Like [`scan_segment`] from offset 0. Each system call has the timeout of [`crate::set_archive_timeout`].
@@ -450,6 +443,10 @@ pub(crate) fn copy_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N]
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+    use std::path::PathBuf;
+
     use super::*;
 
     const RECORD_COUNT: u8 = 20;
@@ -459,7 +456,7 @@ mod tests {
         let path = directory.join("segment");
         let payload_bytes = (RECORD_BYTES - RECORD_HEADER_BYTES) as usize;
         let records = (0..RECORD_COUNT).map(|number| vec![number; payload_bytes]);
-        SegmentWriter::create_file(&path, records).unwrap();
+        SegmentWriter::create_file(&path.as_path().into(), records).unwrap();
         path
     }
 
@@ -490,7 +487,11 @@ mod tests {
             let (numbers, scan) = scan_with_bad_range(&path, offset..offset + PAGE_BYTES).unwrap();
             let expected = (0..RECORD_COUNT).filter(|number| !lost_numbers.contains(number));
             assert_eq!(numbers, Vec::from_iter(expected));
-            assert!(SegmentWriter::resume_file(&path, &scan).unwrap().is_none());
+            assert!(
+                SegmentWriter::resume_file(&path.as_path().into(), &scan)
+                    .unwrap()
+                    .is_none()
+            );
             assert!(std::fs::read(&path).unwrap() == contents);
         }
     }
@@ -530,20 +531,41 @@ mod tests {
         }
     }
 
-    /// A full pipe blocks a write, as a frozen file system does.
+    /// Fails every call. A write's error names the open write below the directory.
+    #[derive(Debug)]
+    struct ProbingFile(PathBuf);
+
+    impl DiskFile for ProbingFile {
+        fn write_parts_at(&self, _: &[&[u8]], _: u64) -> io::Result<()> {
+            let open_path = crate::find_oldest_sync(&self.0).map(|(path, _)| path);
+            Err(io::Error::other(format!("{open_path:?}")))
+        }
+
+        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
+        fn sync_data(&self) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
+        fn set_size(&self, _: u64) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
+        fn read_metadata(&self) -> io::Result<crate::disk::FileMetadata> {
+            Err(ErrorKind::Unsupported.into())
+        }
+    }
+
     #[test]
-    fn a_write_that_blocks_is_listed_as_open() {
+    fn a_write_in_progress_is_listed_as_open() {
         let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("segment");
+        let path = DiskPath::from(directory.path()).join("segment");
         let mut segment = SegmentWriter::create_file(&path, [[0]]).unwrap();
-        let (mut reader, writer) = io::pipe().unwrap();
-        segment.file = Arc::new(std::os::fd::OwnedFd::from(writer).into());
-        let writer = std::thread::spawn(move || segment.append_record(&[&vec![0; 4 << 20]]));
-        io::Read::read_exact(&mut reader, &mut [0]).unwrap();
-        let open_path = crate::find_oldest_sync(directory.path()).map(|(path, _)| path);
-        drop(reader);
-        writer.join().unwrap().unwrap_err();
-        assert_eq!(open_path, Some(path));
+        segment.file = Arc::new(ProbingFile(directory.path().to_owned()));
+        let error = segment.append_record(&[&[0]]).unwrap_err().to_string();
+        assert!(error.ends_with(&format!("{:?}", Some(path))), "{error}");
     }
 
     #[test]

@@ -6,10 +6,7 @@
 //! ```
 
 use std::{
-    fs::File,
     io,
-    os::unix::fs::{FileExt, MetadataExt},
-    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -18,6 +15,7 @@ use crc_fast::crc32_iscsi;
 use vatrena_ledger::{AccountIndex, AccountState, MAX_CHUNK_ACCOUNTS, StateChunk, StateTree};
 use vatrena_types::{Height, StateCertificate, decode, encode, merkle::MerklePath};
 
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::snapshot_store::{CHECKSUM_BYTES, CURRENT_FILE, FORMAT_VERSION, PREVIOUS_FILE};
 
 /// A larger chunk is split, unless it is one account.
@@ -115,7 +113,7 @@ pub(crate) fn strip_table(body: &[u8]) -> Option<&[u8]> {
 }
 
 struct OpenSnapshot {
-    file: File,
+    file: Box<dyn DiskFile>,
     inode: u64,
     certificate: StateCertificate,
     entries: Vec<ChunkEntry>,
@@ -124,19 +122,21 @@ struct OpenSnapshot {
 
 impl OpenSnapshot {
     /// Returns `None` for a damaged table, and for a format without one.
-    fn open_file(path: &Path) -> Option<Self> {
-        let file = File::open(path).ok()?;
-        let metadata = file.metadata().ok()?;
-        let end = (metadata.len()).checked_sub((TRAILER_BYTES + CHECKSUM_BYTES) as u64)?;
-        (read_range(&file, 0, 1).ok()? == [FORMAT_VERSION]).then_some(())?;
+    fn open_file(path: &DiskPath) -> Option<Self> {
+        let file = path.open_file(OpenMode::Read).ok()?;
+        let metadata = file.read_metadata().ok()?;
+        let end = metadata
+            .size_bytes
+            .checked_sub((TRAILER_BYTES + CHECKSUM_BYTES) as u64)?;
+        (read_range(&*file, 0, 1).ok()? == [FORMAT_VERSION]).then_some(())?;
         let (length, checksum): (u32, u32) =
-            decode(&read_range(&file, end, TRAILER_BYTES).ok()?).ok()?;
-        let table = read_range(&file, end.checked_sub(length.into())?, length as usize).ok()?;
+            decode(&read_range(&*file, end, TRAILER_BYTES).ok()?).ok()?;
+        let table = read_range(&*file, end.checked_sub(length.into())?, length as usize).ok()?;
         (crc32_iscsi(&table) == checksum).then_some(())?;
         let (certificate, entries) = decode(&table).ok()?;
         Some(Self {
             file,
-            inode: metadata.ino(),
+            inode: metadata.inode,
             certificate,
             entries,
             read_at: Instant::now(),
@@ -144,21 +144,22 @@ impl OpenSnapshot {
     }
 }
 
-fn read_range(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+fn read_range(file: &dyn DiskFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }
 
 /// Reads the stored snapshots for peers.
 pub struct SnapshotSource {
-    directory: PathBuf,
+    directory: DiskPath,
     stored: Vec<OpenSnapshot>,
     /// At most one deleted file keeps its disk space.
     replaced: Option<OpenSnapshot>,
 }
 
 impl SnapshotSource {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(directory: impl Into<DiskPath>) -> Self {
+        let directory = directory.into();
         Self {
             directory,
             stored: Vec::new(),
@@ -187,7 +188,7 @@ impl SnapshotSource {
         open.read_at = Instant::now();
         let entry_count = (open.entries).partition_point(|entry| entry.path.index <= index);
         let entry = open.entries[..entry_count].last()?;
-        let accounts = read_range(&open.file, entry.offset, entry.length as usize).ok()?;
+        let accounts = read_range(&*open.file, entry.offset, entry.length as usize).ok()?;
         (crc32_iscsi(&accounts) == entry.checksum).then(|| StateChunk {
             path: entry.path.clone(),
             accounts: accounts.into(),
@@ -204,13 +205,13 @@ impl SnapshotSource {
         (self.replaced).take_if(|open| open.read_at.elapsed() > RETENTION_TIME);
     }
 
-    fn list_paths(&self) -> [PathBuf; 2] {
+    fn list_paths(&self) -> [DiskPath; 2] {
         [CURRENT_FILE, PREVIOUS_FILE].map(|name| self.directory.join(name))
     }
 }
 
-fn read_inode(path: &Path) -> Option<u64> {
-    Some(path.metadata().ok()?.ino())
+fn read_inode(path: &DiskPath) -> Option<u64> {
+    Some(path.read_metadata().ok()?.inode)
 }
 
 #[cfg(test)]

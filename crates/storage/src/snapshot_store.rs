@@ -4,10 +4,7 @@
 //! verifies the certificate and recomputes the state root; the checksum lets the scan do without that.
 
 use std::{
-    fs::{self, File},
-    io::{self, BufReader, ErrorKind, Write},
-    os::unix::fs::MetadataExt,
-    path::Path,
+    io::{self, ErrorKind},
     sync::Arc,
     time::Duration,
 };
@@ -18,9 +15,10 @@ use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use vatrena_ledger::{AccountState, Ledger, StateTree};
 use vatrena_types::{Committee, Height, StateCertificate, decode};
 
+use crate::disk::{DiskPath, OpenMode};
 use crate::{
     DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES,
-    files::measure_free_bytes, snapshot_chunks::strip_table, sync_directory,
+    snapshot_chunks::strip_table, sync_directory,
 };
 
 /// Version 2 adds the members' records; a file of version 1 is a valid one without any. Version 3
@@ -33,6 +31,7 @@ pub(crate) const CURRENT_FILE: &str = "current";
 pub(crate) const PREVIOUS_FILE: &str = "previous";
 const TEMPORARY_FILE: &str = "incomplete";
 
+const MAX_CERTIFICATE_BYTES: u64 = 1 << 20;
 /// Above the size of a typical encoded account.
 const ESTIMATED_ACCOUNT_BYTES: usize = 160;
 /// A snapshot is synced in small steps with pauses, so it never holds up the write-ahead log's sync.
@@ -51,13 +50,14 @@ pub struct Snapshot {
 
 /// Returns the newest valid snapshot at or below `max_height`.
 pub fn load_snapshot(
-    directory: &Path,
+    directory: impl Into<DiskPath>,
     committee: &Committee,
     max_height: Height,
 ) -> Option<Snapshot> {
+    let directory = &directory.into();
     [CURRENT_FILE, PREVIOUS_FILE].into_iter().find_map(|name| {
         let path = directory.join(name);
-        let snapshot = match fs::read(&path) {
+        let snapshot = match path.read_file(u64::MAX) {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             contents => contents
                 .map_err(Into::into)
@@ -139,10 +139,18 @@ pub fn encode_snapshot(
 }
 
 /// Returns the height of the oldest snapshot, at which a restart may resume, or 0. It verifies nothing.
-pub(crate) fn read_lowest_height(directory: &Path) -> Height {
+pub(crate) fn read_lowest_height(directory: &DiskPath) -> Height {
     let read_height = |name| {
-        let mut reader = BufReader::new(File::open(directory.join(name)).ok()?);
-        let (_, certificate) = <(u8, StateCertificate)>::deserialize_reader(&mut reader).ok()?;
+        let file = directory.join(name).open_file(OpenMode::Read).ok()?;
+        let mut prefix = vec![
+            0;
+            file.read_metadata()
+                .ok()?
+                .size_bytes
+                .min(MAX_CERTIFICATE_BYTES) as usize
+        ];
+        file.read_exact_at(&mut prefix, 0).ok()?;
+        let (_, certificate) = <(u8, StateCertificate)>::deserialize(&mut &prefix[..]).ok()?;
         Some(certificate.statement.height)
     };
     let heights = [PREVIOUS_FILE, CURRENT_FILE]
@@ -163,18 +171,23 @@ pub struct SnapshotFaults {
 
 /// Checks both snapshots on the disk. It stops early once `is_cancelled` returns true.
 pub fn verify_snapshots(
-    directory: &Path,
+    directory: impl Into<DiskPath>,
     reader: &mut DirectReader,
     is_cancelled: impl Fn() -> bool,
 ) -> SnapshotFaults {
+    let directory = &directory.into();
     let mut faults = SnapshotFaults::default();
     for name in [CURRENT_FILE, PREVIOUS_FILE] {
         let path = directory.join(name);
         // While the file is open, no other file gets its inode.
-        let Ok((metadata, _file)) = File::open(&path).and_then(|file| Ok((file.metadata()?, file)))
+        let Ok((metadata, _file)) = path
+            .open_file(OpenMode::Read)
+            .and_then(|file| Ok((file.read_metadata()?, file)))
         else {
-            faults.lacks_current |=
-                name == CURRENT_FILE && !directory.join(TEMPORARY_FILE).exists() && !path.exists();
+            faults.lacks_current |= name == CURRENT_FILE
+                && [directory.join(TEMPORARY_FILE), path]
+                    .iter()
+                    .all(|path| path.read_metadata().is_err());
             continue;
         };
         reader.clear_windows();
@@ -187,14 +200,18 @@ pub fn verify_snapshots(
                 continue;
             }
         }
-        let Ok(is_intact) = verify_checksum(&path, metadata.len(), reader, &is_cancelled) else {
+        let Ok(is_intact) = verify_checksum(&path, metadata.size_bytes, reader, &is_cancelled)
+        else {
             continue;
         };
-        let is_same_file = || path.metadata().is_ok_and(|now| now.ino() == metadata.ino());
+        let is_same_file = || {
+            path.read_metadata()
+                .is_ok_and(|now| now.inode == metadata.inode)
+        };
         if !is_intact && !is_cancelled() && is_same_file() {
             tracing::warn!(path = %path.display(), "deleting a corrupt snapshot");
             // If it stays, the next snapshots replace it.
-            _ = fs::remove_file(&path);
+            _ = path.remove_file();
             faults.corrupt_count += 1;
         }
     }
@@ -202,7 +219,7 @@ pub fn verify_snapshots(
 }
 
 fn verify_checksum(
-    path: &Path,
+    path: &DiskPath,
     file_bytes: u64,
     reader: &mut DirectReader,
     is_cancelled: impl Fn() -> bool,
@@ -225,15 +242,17 @@ fn verify_checksum(
 
 /// Returns whether the disk has space for a snapshot of `size_bytes`. If it is short of space, this deletes
 /// the previous snapshot, which the new one would replace.
-pub fn free_snapshot_space(directory: &Path, size_bytes: u64) -> Result<bool> {
+pub fn free_snapshot_space(directory: impl Into<DiskPath>, size_bytes: u64) -> Result<bool> {
+    let directory = &directory.into();
     create_directory(directory)?;
     let measure_free = || {
-        measure_free_bytes(directory)
+        directory
+            .measure_free_bytes()
             .with_context(|| format!("cannot measure the free space of {}", directory.display()))
     };
-    if size_bytes > measure_free()? / 2 && directory.join(CURRENT_FILE).exists() {
+    if size_bytes > measure_free()? / 2 && directory.join(CURRENT_FILE).try_exists()? {
         for name in [TEMPORARY_FILE, PREVIOUS_FILE] {
-            _ = fs::remove_file(directory.join(name));
+            _ = directory.join(name).remove_file();
         }
         sync_directory(directory)?;
     }
@@ -242,10 +261,11 @@ pub fn free_snapshot_space(directory: &Path, size_bytes: u64) -> Result<bool> {
 
 /// Durably replaces the current snapshot with `contents`. It stops pausing once `is_urgent` returns true.
 pub fn write_snapshot(
-    directory: &Path,
+    directory: impl Into<DiskPath>,
     contents: &[u8],
     is_urgent: impl Fn() -> bool,
 ) -> Result<()> {
+    let directory = &directory.into();
     create_directory(directory)?;
     replace_files(directory, contents, is_urgent)
         .with_context(|| format!("cannot write a snapshot in {}", directory.display()))?;
@@ -253,24 +273,24 @@ pub fn write_snapshot(
 }
 
 fn replace_files(
-    directory: &Path,
+    directory: &DiskPath,
     contents: &[u8],
     is_urgent: impl Fn() -> bool,
 ) -> io::Result<()> {
     let [temporary, current, previous] =
         [TEMPORARY_FILE, CURRENT_FILE, PREVIOUS_FILE].map(|name| directory.join(name));
-    let mut file = File::create(&temporary)?;
-    for step in contents.chunks(WRITE_STEP_BYTES) {
-        file.write_all(step)?;
+    let file = temporary.open_file(OpenMode::Truncate)?;
+    for (index, step) in contents.chunks(WRITE_STEP_BYTES).enumerate() {
+        file.write_all_at(step, (index * WRITE_STEP_BYTES) as u64)?;
         file.sync_data()?;
-        if !is_urgent() {
+        if !is_urgent() && directory.get_disk().allows_threads() {
             std::thread::sleep(WRITE_PAUSE);
         }
     }
-    if current.exists() {
-        fs::rename(&current, previous)?;
+    if current.try_exists()? {
+        current.rename_file(&previous)?;
     }
-    fs::rename(temporary, current)
+    temporary.rename_file(&current)
 }
 
 #[cfg(test)]

@@ -1,13 +1,12 @@
 //! The write-ahead log of consensus: one segment file, replaced whole at each checkpoint.
 
-use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{FailureLatch, IoContext, Result};
 use crate::files::{DirectoryLock, discard_cached_pages, sync_directory};
 use crate::record_log::Damage;
@@ -24,7 +23,7 @@ const PAGE_BYTES: u64 = 4096;
 /// A write-ahead log. It locks its directory, and its first failure is permanent.
 #[derive(Debug)]
 pub struct Wal {
-    path: PathBuf,
+    path: DiskPath,
     segment: SegmentWriter,
     allocated_bytes: u64,
     damage: Vec<Damage>,
@@ -36,15 +35,16 @@ impl Wal {
     /// Opens or creates the log in `directory`, and returns its intact records, oldest first.
     ///
     /// A torn tail is truncated. Other damage is skipped and logged; see [`Self::get_damage`].
-    pub fn open(directory: &Path) -> Result<(Self, Vec<Bytes>)> {
+    pub fn open(directory: impl Into<DiskPath>) -> Result<(Self, Vec<Bytes>)> {
+        let directory = &directory.into();
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let path = directory.join(FILE_NAME);
         let (mut records, mut damage, mut resumed) = (Vec::new(), Vec::new(), None);
         if path.try_exists().with_path("inspect", &path)? {
-            let file = File::open(&path).with_path("open", &path)?;
-            discard_cached_pages(&file, &path)?;
+            let file = path.open_file(OpenMode::Read).with_path("open", &path)?;
+            discard_cached_pages(&*file, &path)?;
             let scan;
-            (records, scan) = scan_file(&file, &path)?;
+            (records, scan) = scan_file(&*file, &path)?;
             resumed = SegmentWriter::resume_file(&path, &scan)?;
             damage.extend(
                 scan.damaged
@@ -73,11 +73,12 @@ impl Wal {
     }
 
     /// Returns the intact records of the log in `directory`, if it has one. It modifies no file.
-    pub fn read_records(directory: &Path) -> Result<Vec<Bytes>> {
+    pub fn read_records(directory: impl Into<DiskPath>) -> Result<Vec<Bytes>> {
+        let directory = &directory.into();
         let path = directory.join(FILE_NAME);
-        match File::open(&path) {
+        match path.open_file(OpenMode::Read) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            file => Ok(scan_file(&file.with_path("open", &path)?, &path)?.0),
+            file => Ok(scan_file(&*file.with_path("open", &path)?, &path)?.0),
         }
     }
 
@@ -141,7 +142,7 @@ impl Wal {
     }
 }
 
-fn scan_file(file: &File, path: &Path) -> Result<(Vec<Bytes>, SegmentScan)> {
+fn scan_file(file: &dyn DiskFile, path: &Path) -> Result<(Vec<Bytes>, SegmentScan)> {
     let mut records = Vec::new();
     let scan = scan_segment(file, path, 0, |_, payload| {
         records.push(Bytes::copy_from_slice(payload));

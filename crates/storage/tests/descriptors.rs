@@ -18,7 +18,7 @@ fn a_file_that_cannot_be_opened_is_not_damaged() {
         [&[4], &checksum[..]].concat(),
     )
     .unwrap();
-    let index = FeedIndex::open(feeds.path().into(), Height(2)).unwrap();
+    let index = FeedIndex::open(feeds.path(), Height(2)).unwrap();
     index
         .fill_gap(Height(1), &[BlockPostings::default()])
         .unwrap();

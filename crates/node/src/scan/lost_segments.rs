@@ -26,9 +26,7 @@ pub(super) fn run_checks(context: &ScanContext) {
     let mut checked_counts = [0; 2];
     while !context.supervisor.is_stopping() {
         let started_at = Instant::now();
-        let counts = directories
-            .each_ref()
-            .map(|path| count_missing_segments(path));
+        let counts = directories.each_ref().map(count_missing_segments);
         let due_at = started_at + MIN_CHECK_INTERVAL.max(INTERVAL_MULTIPLE * started_at.elapsed());
         // The next check repeats a listing that has failed.
         if let [Ok(batch_count), Ok(header_count)] = counts

@@ -5,8 +5,6 @@
 //! wait in temporary files, and a block's digests alone select its batches.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +13,7 @@ use vatrena_types::{
 };
 
 use super::{BatchStore, Checkpoint, PendingBatch, read_plausible_checkpoint, write_checkpoint};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, remove_durably};
 use crate::index::LocationIndex;
@@ -32,10 +31,11 @@ impl BatchStore {
     /// Rebuilds the index and the checkpoint of the store in `directory` if either is lost, as far as
     /// `blocks` has the headers. [`Self::open`] then finds only the later batches pending.
     pub fn rebuild_lost_index(
-        directory: &Path,
+        directory: impl Into<DiskPath>,
         committee: &Committee,
         blocks: &BlockStore,
     ) -> Result<()> {
+        let directory = &directory.into();
         let lane_count = committee.get_size();
         let _lock = DirectoryLock::acquire_exclusive(directory)?;
         let gap = LogGap::read_file(directory)?;
@@ -215,7 +215,7 @@ struct Candidate {
 
 struct LaneFile {
     /// Has one [`Candidate`] per lane height.
-    file: File,
+    file: Box<dyn DiskFile>,
     /// The lane's height in the last stored block. Only its owner vouches for a greater height.
     max_height: u64,
     last_height: u64,
@@ -230,10 +230,19 @@ struct CandidateTable<'a> {
 }
 
 impl<'a> CandidateTable<'a> {
-    fn create(directory: &'a Path, lane_count: usize, last_header: &BlockHeader) -> Result<Self> {
+    fn create(
+        directory: &'a DiskPath,
+        lane_count: usize,
+        last_header: &BlockHeader,
+    ) -> Result<Self> {
         let lanes = ValidatorIndex::iter_below(lane_count).map(|lane| {
+            let path = directory.join("candidates.tmp");
+            let file = path
+                .open_file(OpenMode::Truncate)
+                .with_path("create", &path)?;
+            path.remove_file().with_path("delete", &path)?;
             Ok(LaneFile {
-                file: tempfile::tempfile_in(directory).with_path("create a file in", directory)?,
+                file,
                 max_height: last_header.get_lane_entry(lane).height,
                 last_height: 0,
             })

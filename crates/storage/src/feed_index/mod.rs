@@ -12,9 +12,7 @@ mod tests;
 use std::{
     cmp::Reverse,
     collections::VecDeque,
-    fs,
     ops::{Range, RangeInclusive},
-    path::PathBuf,
     sync::Arc,
 };
 
@@ -26,6 +24,7 @@ use self::{
     postings::sort_postings,
     run::{Posting, Run},
 };
+use crate::disk::DiskPath;
 use crate::{
     DirectReader, Result, StorageError, create_directory, error::IoContext,
     files::measure_merge_limit, sequence_index::ScanStep,
@@ -81,19 +80,19 @@ impl Contents {
 
 /// One thread may call [`Self::flush_blocks`], and one other [`Self::merge_runs`] and [`Self::fill_gap`].
 pub struct FeedIndex {
-    directory: PathBuf,
+    directory: DiskPath,
     contents: Mutex<Contents>,
 }
 
 impl FeedIndex {
     /// Opens the runs in `directory`. Execution resumes at `next_height`.
-    pub fn open(directory: PathBuf, next_height: Height) -> Result<Self> {
+    pub fn open(directory: impl Into<DiskPath>, next_height: Height) -> Result<Self> {
+        let directory = directory.into();
         create_directory(&directory)?;
         let mut candidates = Vec::new();
-        for entry in fs::read_dir(&directory).with_path("list", &directory)? {
-            let path = entry.with_path("list", &directory)?.path();
+        for path in directory.list_directory().with_path("list", &directory)? {
             if path.extension() == Some("tmp".as_ref()) {
-                fs::remove_file(&path).with_path("remove", &path)?;
+                path.remove_file().with_path("remove", &path)?;
             } else {
                 candidates.extend(Run::open(path)?);
             }
@@ -333,11 +332,10 @@ impl FeedIndex {
             return result.map(Some);
         };
         let mut contents = self.contents.lock();
-        if let Some(index) = contents.runs.iter().position(|run| run.path == path) {
+        if let Some(index) = contents.runs.iter().position(|run| *run.path == path) {
             tracing::warn!(path = %path.display(), reason, "a run of the feed index is damaged and will be rebuilt from the log");
             // The rebuilt run may get the same name, so this does not wait for the last reader.
-            _ = fs::remove_file(&path);
-            contents.runs.remove(index);
+            _ = contents.runs.remove(index).path.remove_file();
         }
         Ok(None)
     }

@@ -10,11 +10,8 @@
 //! page starts from zeros, so a lookup is a binary search of the file, and a run takes no memory.
 
 use std::{
-    fs::{self, File},
-    io::{ErrorKind, Write},
+    io::ErrorKind,
     ops::RangeInclusive,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
 
@@ -23,6 +20,7 @@ use prost::encoding::{decode_varint, encode_varint};
 use vatrena_types::{FeedCursor, Height, encode};
 
 use super::FeedKey;
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::{
     DirectReader, Result, StorageError, direct_reader::WINDOW_BYTES, error::IoContext,
     files::replace_file,
@@ -42,7 +40,7 @@ type Fields = [u64; 4];
 
 #[derive(Debug)]
 pub(super) struct Run {
-    pub path: PathBuf,
+    pub path: DiskPath,
     pub heights: RangeInclusive<Height>,
     /// How often its postings have been merged.
     pub tier: u8,
@@ -53,7 +51,7 @@ pub(super) struct Run {
 
 impl Run {
     /// Returns `None` if `path` does not have the name of a run. It verifies no page.
-    pub fn open(path: PathBuf) -> Result<Option<Self>> {
+    pub fn open(path: DiskPath) -> Result<Option<Self>> {
         let parse_name = || {
             let stem = path.file_name()?.to_str()?.strip_suffix(".run")?;
             let [first, last, tier] = stem.split('-').collect::<Vec<_>>()[..] else {
@@ -65,7 +63,7 @@ impl Run {
         let Some((heights, tier)) = parse_name() else {
             return Ok(None);
         };
-        let file_bytes = path.metadata().with_path("read", &path)?.len();
+        let file_bytes = path.read_metadata().with_path("read", &path)?.size_bytes;
         Ok(Some(Self {
             page_count: file_bytes.div_ceil(PAGE_BYTES as u64).max(1),
             path,
@@ -77,7 +75,7 @@ impl Run {
 
     /// Durably writes `postings`, which are sorted. The first error among them cancels the file.
     pub fn write_postings(
-        directory: &Path,
+        directory: &DiskPath,
         heights: RangeInclusive<Height>,
         tier: u8,
         postings: impl Iterator<Item = Result<Posting>>,
@@ -90,7 +88,9 @@ impl Run {
             is_merged: false.into(),
         };
         replace_file(&run.path.clone(), |path| {
-            let mut file = File::create(path).with_path("create", path)?;
+            let file = path
+                .open_file(OpenMode::Truncate)
+                .with_path("create", path)?;
             let mut postings = postings.peekable();
             let mut buffer = Vec::with_capacity(WRITE_STEP_BYTES);
             loop {
@@ -113,7 +113,9 @@ impl Run {
                 page[..4].copy_from_slice(&checksum);
                 run.page_count += 1;
                 if is_last || buffer.len() >= WRITE_STEP_BYTES {
-                    file.write_all(&buffer).with_path("write", path)?;
+                    let offset = run.get_size_bytes() - buffer.len() as u64;
+                    file.write_all_at(&buffer, offset)
+                        .with_path("write", path)?;
                     file.sync_data().with_path("sync", path)?;
                     buffer.clear();
                 }
@@ -135,20 +137,22 @@ impl Run {
 
     /// Iterates over the postings from `first` on.
     pub fn iter_postings(&self, first: Posting) -> Result<impl Iterator<Item = Result<Posting>>> {
-        let file = File::open(&self.path)
+        let file = self
+            .path
+            .open_file(OpenMode::Read)
             .map_err(|error| StorageError::from_failed_read(&self.path, error))?;
         // Finds the last page that starts at or before `first`.
         let (mut low, mut high) = (0, self.page_count);
         while high - low > 1 {
             let middle = low.midpoint(high);
-            if self.read_page(&file, middle, 1)?.first() <= Some(&first) {
+            if self.read_page(&*file, middle, 1)?.first() <= Some(&first) {
                 low = middle;
             } else {
                 high = middle;
             }
         }
         let postings = (low..self.page_count).flat_map(move |index| {
-            let (postings, error) = match self.read_page(&file, index, usize::MAX) {
+            let (postings, error) = match self.read_page(&*file, index, usize::MAX) {
                 Ok(postings) => (postings, None),
                 Err(error) => (Vec::new(), Some(error)),
             };
@@ -158,7 +162,7 @@ impl Run {
     }
 
     /// Verifies the page at `index`, and decodes its first `max_count` postings.
-    fn read_page(&self, file: &File, index: u64, max_count: usize) -> Result<Vec<Posting>> {
+    fn read_page(&self, file: &dyn DiskFile, index: u64, max_count: usize) -> Result<Vec<Posting>> {
         let mut page = [0; PAGE_BYTES];
         file.read_exact_at(&mut page, index * PAGE_BYTES as u64)
             .map_err(|error| match error.kind() {
@@ -245,7 +249,7 @@ impl Drop for Run {
     fn drop(&mut self) {
         if *self.is_merged.get_mut() {
             // If the file stays, the next start deletes it.
-            _ = fs::remove_file(&self.path);
+            _ = self.path.remove_file();
         }
     }
 }

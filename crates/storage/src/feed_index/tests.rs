@@ -1,3 +1,5 @@
+use std::fs;
+
 use std::path::Path;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -74,7 +76,7 @@ fn list_names(directory: &Path) -> Vec<String> {
 #[test]
 fn queries_agree_with_a_scan_across_memory_runs_merges_and_restarts() {
     let directory = tempfile::tempdir().unwrap();
-    let index = FeedIndex::open(directory.path().into(), Height(52)).unwrap();
+    let index = FeedIndex::open(directory.path(), Height(52)).unwrap();
     (0..17).for_each(|run| fill_heights(&index, 3 * run + 1..=3 * run + 3));
     for height in (52..=60).map(Height) {
         index.insert_block(height, create_block(height));
@@ -92,7 +94,7 @@ fn queries_agree_with_a_scan_across_memory_runs_merges_and_restarts() {
     // A crash left an input of the merge, and execution resumes below the last run.
     drop(index);
     fs::write(directory.path().join("4-6-0.run"), input).unwrap();
-    let index = FeedIndex::open(directory.path().into(), Height(50)).unwrap();
+    let index = FeedIndex::open(directory.path(), Height(50)).unwrap();
     assert_eq!(list_names(directory.path()).len(), 2);
     for height in (50..=55).map(Height) {
         index.insert_block(height, create_block(height));
@@ -103,7 +105,7 @@ fn queries_agree_with_a_scan_across_memory_runs_merges_and_restarts() {
 #[test]
 fn flush_moves_the_oldest_blocks_to_a_run() {
     let directory = tempfile::tempdir().unwrap();
-    let index = FeedIndex::open(directory.path().into(), Height(1)).unwrap();
+    let index = FeedIndex::open(directory.path(), Height(1)).unwrap();
     let mut height = Height(0);
     while !index.flush_blocks().unwrap() {
         for _ in 0..100 {
@@ -119,7 +121,7 @@ fn flush_moves_the_oldest_blocks_to_a_run() {
 #[test]
 fn range_with_an_uncovered_height_has_no_answer() {
     let directory = tempfile::tempdir().unwrap();
-    let index = FeedIndex::open(directory.path().into(), Height(10)).unwrap();
+    let index = FeedIndex::open(directory.path(), Height(10)).unwrap();
     fill_heights(&index, 3..=5);
     index.insert_block(Height(10), create_block(Height(10)));
     let expected_gaps = [Height(1)..=Height(2), Height(6)..=Height(9)];
@@ -147,7 +149,7 @@ fn damaged_run_is_never_an_answer_and_becomes_a_gap() {
         .flat_map(|damage| [(damage, false), (damage, true)])
     {
         let directory = tempfile::tempdir().unwrap();
-        let open_index = || FeedIndex::open(directory.path().into(), Height(21)).unwrap();
+        let open_index = || FeedIndex::open(directory.path(), Height(21)).unwrap();
         let list_feeds = |index: &FeedIndex| -> Vec<_> {
             (0..KEY_COUNT)
                 .map(|key| index.list_positions(FeedKey(key), create_range(1, 20), usize::MAX))
@@ -178,7 +180,7 @@ fn damaged_run_is_never_an_answer_and_becomes_a_gap() {
 #[test]
 fn a_merge_waits_for_free_space() {
     let directory = tempfile::tempdir().unwrap();
-    let index = FeedIndex::open(directory.path().into(), Height(17)).unwrap();
+    let index = FeedIndex::open(directory.path(), Height(17)).unwrap();
     (1..=16).for_each(|height| fill_heights(&index, height..=height));
     let entries = fs::read_dir(directory.path()).unwrap();
     let size_bytes: u64 = (entries.map(|entry| entry.unwrap().metadata().unwrap().len())).sum();

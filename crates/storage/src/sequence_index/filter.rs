@@ -6,7 +6,6 @@
 //!
 //! A key's page grows with the key, so the layers are written in the same pass as the entries.
 
-use std::fs::File;
 use std::hint::black_box;
 use std::io;
 
@@ -14,6 +13,7 @@ use memmap2::MmapMut;
 
 use super::Key;
 use super::paged_file::{PAGE_BYTES, Page, Section, SectionWriter};
+use crate::disk::DiskFile;
 
 pub const LAYER_COUNT: usize = 5;
 /// A layer passes one in this many absent keys.
@@ -133,7 +133,7 @@ impl FilterWriter {
     }
 
     #[inline]
-    pub fn push_key(&mut self, file: &File, key: Key) -> io::Result<()> {
+    pub fn push_key(&mut self, file: &dyn DiskFile, key: Key) -> io::Result<()> {
         let page_index = select_page(key, self.page_count);
         if self.page_index < page_index {
             self.write_pages(file, page_index)?;
@@ -146,12 +146,12 @@ impl FilterWriter {
         Ok(())
     }
 
-    pub fn finish_filter(&mut self, file: &File) -> io::Result<()> {
+    pub fn finish_filter(&mut self, file: &dyn DiskFile) -> io::Result<()> {
         self.write_pages(file, self.page_count)?;
         (self.layers.iter_mut()).try_for_each(|(_, writer)| writer.flush_buffer(file))
     }
 
-    fn write_pages(&mut self, file: &File, end_index: u64) -> io::Result<()> {
+    fn write_pages(&mut self, file: &dyn DiskFile, end_index: u64) -> io::Result<()> {
         for _ in self.page_index..end_index {
             for (page, writer) in self.layers.iter_mut() {
                 writer.push_page(file, std::mem::replace(page, [0; PAGE_BYTES]))?;

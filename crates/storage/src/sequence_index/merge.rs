@@ -8,13 +8,13 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 
 use vatrena_types::Day;
 
 use super::run::{Run, RunCursor};
 use super::{Entry, IndexError, Key, RunHeader, RunWriter, SequenceIndex, remove_file};
+use crate::disk::DiskPath;
 use crate::files::measure_merge_limit;
 
 /// Runs per merge of one tier.
@@ -40,7 +40,7 @@ pub(super) struct Merge {
 
 impl Merge {
     fn start(
-        directory: &Path,
+        directory: &DiskPath,
         inputs: &[Arc<Run>],
         first_kept_day: Day,
     ) -> Result<Self, IndexError> {

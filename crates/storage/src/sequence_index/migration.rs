@@ -3,10 +3,6 @@
 //! Such a file has a filter of 64 bytes per 32 ids, padded to a page; the pages of entries; the version
 //! and a Borsh footer; and the length and the CRC-32C of those two.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
 use borsh::BorshDeserialize;
 use crc_fast::crc32_iscsi;
 use vatrena_types::{Day, Height};
@@ -14,6 +10,7 @@ use vatrena_types::{Day, Height};
 use super::page::{decode_entries, read_height, read_integer, read_low_half};
 use super::paged_file::{CHECKSUM_BYTES, PAGE_BYTES, Page};
 use super::{Entry, IndexError, Key, Position, RunHeader, RunWriter};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 
 const TRAILER_BYTES: u64 = 8;
 const MAX_FOOTER_BYTES: u32 = 1 << 18;
@@ -45,14 +42,16 @@ impl<Fence, Count> Footer<Fence, Count> {
 
 /// Replaces the run at `path` if it has an intact footer of an earlier version. A crash leaves either
 /// the earlier or the current version.
-pub fn migrate_run(path: &Path) -> Result<(), IndexError> {
-    let file = File::open(path).map_err(IndexError::wrap_io(path))?;
-    let Some((header, page_count)) = read_footer(&file) else {
+pub fn migrate_run(path: &DiskPath) -> Result<(), IndexError> {
+    let file = path
+        .open_file(OpenMode::Read)
+        .map_err(IndexError::wrap_io(path))?;
+    let Some((header, page_count)) = read_footer(&*file) else {
         return Ok(());
     };
     tracing::info!(path = %path.display(), "converting an index run to the current format");
     let first_page_index = header.id_count.div_ceil(IDS_PER_FILTER_PAGE);
-    let mut writer = RunWriter::create(path.parent().unwrap_or(path), header)?;
+    let mut writer = RunWriter::create(path.get_parent(), header)?;
     let mut previous_key = Key::default();
     for page_index in first_page_index..first_page_index + page_count {
         let mut page = [0; PAGE_BYTES];
@@ -64,7 +63,7 @@ pub fn migrate_run(path: &Path) -> Result<(), IndexError> {
         let Some(entries) = entries else {
             writer.abandon_run()?;
             return Err(IndexError::Corrupt {
-                path: path.to_owned(),
+                path: path.to_path_buf(),
             });
         };
         previous_key = entries[entries.len() - 1].key;
@@ -75,8 +74,12 @@ pub fn migrate_run(path: &Path) -> Result<(), IndexError> {
     writer.finish_run().map(drop)
 }
 
-fn read_footer(file: &File) -> Option<(RunHeader, u64)> {
-    let trailer_offset = file.metadata().ok()?.len().checked_sub(TRAILER_BYTES)?;
+fn read_footer(file: &dyn DiskFile) -> Option<(RunHeader, u64)> {
+    let trailer_offset = file
+        .read_metadata()
+        .ok()?
+        .size_bytes
+        .checked_sub(TRAILER_BYTES)?;
     let mut trailer = [0; TRAILER_BYTES as usize];
     file.read_exact_at(&mut trailer, trailer_offset).ok()?;
     let (footer_bytes, checksum): (u32, u32) = borsh::from_slice(&trailer).ok()?;

@@ -24,11 +24,11 @@ mod tests;
 mod used_ids;
 
 use std::cmp::Reverse;
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,7 @@ pub(crate) use self::scan::read_covered_height;
 pub use self::scan::{ScanPosition, ScanStep};
 use self::table::Table;
 pub use self::used_ids::IdSearch;
+use crate::disk::DiskPath;
 
 /// The memory for filters unless a node sets another: all layers for 2.5 billion ids.
 pub const DEFAULT_FILTER_MIB: u64 = 6_144;
@@ -141,7 +142,7 @@ impl Contents {
 }
 
 pub struct SequenceIndex {
-    directory: PathBuf,
+    directory: DiskPath,
     contents: Mutex<Contents>,
     /// Notified when a table is frozen.
     table_frozen: Condvar,
@@ -156,17 +157,16 @@ impl SequenceIndex {
     /// Opens the runs in `directory`. Execution resumes at `next_height`, after a block of `day`.
     /// [`Self::perform_maintenance`] loads up to `filter_budget_bytes` of their filters.
     pub fn open(
-        directory: PathBuf,
+        directory: impl Into<DiskPath>,
         (next_height, day): (Height, Day),
         filter_budget_bytes: u64,
     ) -> Result<Self, IndexError> {
-        fs::create_dir_all(&directory).map_err(IndexError::wrap_io(&directory))?;
-        let paths = fs::read_dir(&directory)
-            .and_then(|entries| {
-                entries
-                    .map(|entry| Ok(entry?.path()))
-                    .collect::<io::Result<Vec<_>>>()
-            })
+        let directory = directory.into();
+        crate::create_directory(&directory)
+            .map_err(io::Error::other)
+            .map_err(IndexError::wrap_io(&directory))?;
+        let paths = directory
+            .list_directory()
             .map_err(IndexError::wrap_io(&directory))?;
         let repairs = Arc::<Mutex<Repairs>>::default();
         let mut candidates = Vec::new();
@@ -179,13 +179,15 @@ impl SequenceIndex {
             if extension != RUN_EXTENSION {
                 continue;
             }
-            match migration::migrate_run(&path).and_then(|()| Run::open(path, repairs.clone())) {
+            match migration::migrate_run(&path)
+                .and_then(|()| Run::open(path.clone(), repairs.clone()))
+            {
                 // Execution resumes on a day for which the run has dropped entries.
                 Ok(run) if run.get_metadata().first_complete_day > day => {
                     remove_file(run.get_path())?
                 }
                 Ok(run) => candidates.push(run),
-                Err(IndexError::Corrupt { path }) => remove_corrupt_file(&path)?,
+                Err(IndexError::Corrupt { .. }) => remove_corrupt_file(&path)?,
                 Err(error) => return Err(error),
             }
         }
@@ -208,6 +210,7 @@ impl SequenceIndex {
         }
         let active = Table::new(next_height.max(first_uncovered), 0);
         Ok(Self {
+            read_pool: ReadPool::new(directory.get_disk().allows_threads()),
             directory,
             contents: Mutex::new(Contents {
                 active,
@@ -219,7 +222,7 @@ impl SequenceIndex {
             table_frozen: Condvar::new(),
             merges: Mutex::default(),
             filter_budget_bytes,
-            read_pool: ReadPool::default(),
+
             repairs,
         })
     }
@@ -371,7 +374,7 @@ impl SequenceIndex {
         Ok(())
     }
 
-    fn open_run(&self, path: PathBuf) -> Result<Run, IndexError> {
+    fn open_run(&self, path: DiskPath) -> Result<Run, IndexError> {
         Run::open(path, self.repairs.clone())
     }
 
@@ -389,24 +392,22 @@ impl SequenceIndex {
             return result.map(Some);
         };
         let mut contents = self.contents.lock();
-        if let Some(index) = contents.runs.iter().position(|run| run.get_path() == path) {
-            contents.runs.remove(index);
-            remove_corrupt_file(&path)?;
+        if let Some(index) = contents
+            .runs
+            .iter()
+            .position(|run| **run.get_path() == path)
+        {
+            remove_corrupt_file(contents.runs.remove(index).get_path())?;
         }
         Ok(None)
     }
 }
 
-fn remove_corrupt_file(path: &Path) -> Result<(), IndexError> {
+fn remove_corrupt_file(path: &DiskPath) -> Result<(), IndexError> {
     tracing::warn!(path = %path.display(), "index run is damaged beyond its parity and will be rebuilt from the log");
     remove_file(path)
 }
 
-fn remove_file(path: &Path) -> Result<(), IndexError> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            Err(IndexError::wrap_io(path)(error))
-        }
-        _ => Ok(()),
-    }
+fn remove_file(path: &DiskPath) -> Result<(), IndexError> {
+    path.remove_file().map_err(IndexError::wrap_io(path))
 }

@@ -4,11 +4,8 @@
 //! its data pages, followed by those pages. A data page starts with a checksum of its other bytes and
 //! of its offset.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -17,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::IndexError;
 use crate::DirectReader;
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 
 pub const PAGE_BYTES: usize = 4096;
 pub const CHECKSUM_BYTES: usize = 4;
@@ -105,16 +103,16 @@ pub struct Repairs {
 }
 
 pub struct PagedFile {
-    path: PathBuf,
-    file: File,
+    path: DiskPath,
+    file: Box<dyn DiskFile>,
     /// Lets the first of several readers of a damaged page repair it.
     repair_lock: Mutex<()>,
     repairs: Arc<Mutex<Repairs>>,
 }
 
 impl PagedFile {
-    pub fn open(path: PathBuf, repairs: Arc<Mutex<Repairs>>) -> Result<Self, IndexError> {
-        let file = File::options().read(true).write(true).open(&path);
+    pub fn open(path: DiskPath, repairs: Arc<Mutex<Repairs>>) -> Result<Self, IndexError> {
+        let file = path.open_file(OpenMode::Write);
         Ok(Self {
             file: file.map_err(IndexError::wrap_io(&path))?,
             path,
@@ -123,18 +121,20 @@ impl PagedFile {
         })
     }
 
-    pub fn get_path(&self) -> &Path {
+    pub fn get_path(&self) -> &DiskPath {
         &self.path
     }
 
     pub fn read_size(&self) -> Result<u64, IndexError> {
-        let metadata = self.file.metadata();
-        Ok(metadata.map_err(IndexError::wrap_io(&self.path))?.len())
+        let metadata = self.file.read_metadata();
+        Ok(metadata
+            .map_err(IndexError::wrap_io(&self.path))?
+            .size_bytes)
     }
 
     pub fn report_corruption(&self) -> IndexError {
         IndexError::Corrupt {
-            path: self.path.clone(),
+            path: self.path.to_path_buf(),
         }
     }
 
@@ -200,8 +200,12 @@ impl PagedFile {
     }
 
     fn is_at_path(&self) -> bool {
-        let metadata = self.file.metadata().ok().zip(self.path.metadata().ok());
-        metadata.is_some_and(|(open, named)| open.ino() == named.ino())
+        let metadata = self
+            .file
+            .read_metadata()
+            .ok()
+            .zip(self.path.read_metadata().ok());
+        metadata.is_some_and(|(open, named)| open.inode == named.inode)
     }
 
     /// Restores the pages of a group, writes all of them again, and returns them.
@@ -256,7 +260,7 @@ impl SectionWriter {
     }
 
     /// Appends `page`, whose first [`CHECKSUM_BYTES`] are replaced.
-    pub fn push_page(&mut self, file: &File, mut page: Page) -> io::Result<()> {
+    pub fn push_page(&mut self, file: &dyn DiskFile, mut page: Page) -> io::Result<()> {
         if self.section.page_count.is_multiple_of(GROUP_PAGE_COUNT) {
             if self.buffer.len() * PAGE_BYTES >= SYNC_INTERVAL_BYTES {
                 self.flush_buffer(file)?;
@@ -273,7 +277,7 @@ impl SectionWriter {
     }
 
     /// Writes the buffered pages. Unless they end a group, no page may follow.
-    pub fn flush_buffer(&mut self, file: &File) -> io::Result<()> {
+    pub fn flush_buffer(&mut self, file: &dyn DiskFile) -> io::Result<()> {
         for group in self.buffer.chunks_mut(GROUP_PAGE_COUNT as usize + 1) {
             group[0] = compute_parity(&group[1..]);
         }

@@ -11,19 +11,26 @@ const THREAD_COUNT: usize = 32;
 const MIN_PARALLEL_READ_COUNT: usize = 4;
 
 /// Starts its threads at the first use, so a node with a small index has none.
-#[derive(Default)]
-pub struct ReadPool(OnceLock<ThreadPool>);
+pub struct ReadPool(Option<OnceLock<ThreadPool>>);
 
 impl ReadPool {
+    pub fn new(allows_threads: bool) -> Self {
+        Self(allows_threads.then(OnceLock::new))
+    }
+
     pub fn map_reads<T: Send, R: Send>(
         &self,
         requests: Vec<T>,
         read: impl Fn(T) -> R + Send + Sync,
     ) -> Vec<R> {
-        if requests.len() < MIN_PARALLEL_READ_COUNT {
+        let Some(pool) = self
+            .0
+            .as_ref()
+            .filter(|_| requests.len() >= MIN_PARALLEL_READ_COUNT)
+        else {
             return requests.into_iter().map(read).collect();
-        }
-        let pool = self.0.get_or_init(|| {
+        };
+        let pool = pool.get_or_init(|| {
             let builder = ThreadPoolBuilder::new().num_threads(THREAD_COUNT);
             (builder.thread_name(|_| "index-read".into()).build())
                 .expect("the process can start the index's threads")

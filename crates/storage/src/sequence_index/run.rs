@@ -5,7 +5,6 @@
 //! all sequences. Versions up to 0.4.0 left that byte at zero.
 
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +19,7 @@ use super::paged_file::{
 };
 use super::read_pool::ReadPool;
 use super::{Entry, IndexError, Key};
+use crate::disk::DiskPath;
 
 pub const RUN_EXTENSION: &str = "run";
 pub const FORMAT_VERSION: u16 = 3;
@@ -71,7 +71,7 @@ pub struct Run {
 
 impl Run {
     /// Reads the metadata, and nothing of the filter.
-    pub fn open(path: PathBuf, repairs: Arc<Mutex<Repairs>>) -> Result<Self, IndexError> {
+    pub fn open(path: DiskPath, repairs: Arc<Mutex<Repairs>>) -> Result<Self, IndexError> {
         let file = PagedFile::open(path, repairs)?;
         let read_section_before = |end_offset: u64, page_count| {
             let offset = end_offset.checked_sub(Section::compute_size(page_count));
@@ -112,7 +112,7 @@ impl Run {
         })
     }
 
-    pub fn get_path(&self) -> &Path {
+    pub fn get_path(&self) -> &DiskPath {
         self.file.get_path()
     }
 

@@ -1,9 +1,7 @@
 //! Writes a [run](super::run) under a temporary name, and renames it when it is complete and synced.
 
-use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
 
 use vatrena_types::{Day, Height};
 
@@ -12,6 +10,7 @@ use super::page::PageEncoder;
 use super::paged_file::{CHECKSUM_BYTES, PAGE_BYTES, SectionWriter};
 use super::run::{DayCount, FORMAT_VERSION, METADATA_BYTES_PER_PAGE, Metadata, RUN_EXTENSION};
 use super::{Entry, IndexError, Key};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 
 pub(super) const TEMPORARY_EXTENSION: &str = "tmp";
 /// Bounds the memory of a run's fences to 8 MiB. Tests use a low bound, so that small runs exercise the
@@ -29,8 +28,8 @@ pub struct RunHeader {
 }
 
 pub struct RunWriter {
-    temporary_path: PathBuf,
-    file: File,
+    temporary_path: DiskPath,
+    file: Box<dyn DiskFile>,
     filter: FilterWriter,
     encoder: PageEncoder,
     pages: SectionWriter,
@@ -42,13 +41,15 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn create(directory: &Path, header: RunHeader) -> Result<Self, IndexError> {
+    pub fn create(directory: impl Into<DiskPath>, header: RunHeader) -> Result<Self, IndexError> {
         let (first_height, last_height) = header.heights.into_inner();
         let name = format!("{first_height:020}-{last_height:020}.{TEMPORARY_EXTENSION}");
-        let temporary_path = directory.join(name);
+        let temporary_path = directory.into().join(name);
         let layer_page_count = filter::count_layer_pages(header.id_count);
         Ok(Self {
-            file: File::create(&temporary_path).map_err(IndexError::wrap_io(&temporary_path))?,
+            file: temporary_path
+                .open_file(OpenMode::Truncate)
+                .map_err(IndexError::wrap_io(&temporary_path))?,
             temporary_path,
             filter: FilterWriter::new(layer_page_count),
             encoder: PageEncoder::new(),
@@ -79,11 +80,11 @@ impl RunWriter {
     }
 
     /// Returns the path of the run. It replaces a run with the same heights.
-    pub fn finish_run(mut self) -> Result<PathBuf, IndexError> {
+    pub fn finish_run(mut self) -> Result<DiskPath, IndexError> {
         let path = self.temporary_path.with_extension(RUN_EXTENSION);
         self.write_remainder()
-            .and_then(|()| fs::rename(&self.temporary_path, &path))
-            .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
+            .and_then(|()| self.temporary_path.rename_file(&path))
+            .and_then(|()| path.get_disk().sync_directory(&path.get_parent()))
             .map_err(IndexError::wrap_io(&self.temporary_path))?;
         Ok(path)
     }
@@ -98,14 +99,15 @@ impl RunWriter {
         *entry_count += 1;
         if entry.key.is_id() {
             *id_count += 1;
-            self.filter.push_key(&self.file, entry.key)?;
+            self.filter.push_key(&*self.file, entry.key)?;
         }
         if self.encoder.is_empty() {
             self.start_page(entry.key);
         }
         self.encoder.push_entry(entry);
         if self.encoder.is_full() {
-            self.pages.push_page(&self.file, self.encoder.take_page())?;
+            self.pages
+                .push_page(&*self.file, self.encoder.take_page())?;
         }
         Ok(())
     }
@@ -126,11 +128,12 @@ impl RunWriter {
     }
 
     fn write_remainder(&mut self) -> io::Result<()> {
-        self.filter.finish_filter(&self.file)?;
+        self.filter.finish_filter(&*self.file)?;
         if !self.encoder.is_empty() {
-            self.pages.push_page(&self.file, self.encoder.take_page())?;
+            self.pages
+                .push_page(&*self.file, self.encoder.take_page())?;
         }
-        self.pages.flush_buffer(&self.file)?;
+        self.pages.flush_buffer(&*self.file)?;
         self.metadata.day_counts = (self.day_counts.iter().zip(0..=u16::MAX))
             .filter(|((entry_count, _), _)| *entry_count > 0)
             .map(|(&(entry_count, id_count), day)| DayCount {
@@ -151,9 +154,9 @@ impl RunWriter {
             for part in contents.chunks(METADATA_BYTES_PER_PAGE) {
                 let mut page = [0; PAGE_BYTES];
                 page[CHECKSUM_BYTES..][..part.len()].copy_from_slice(part);
-                writer.push_page(&self.file, page)?;
+                writer.push_page(&*self.file, page)?;
             }
-            writer.flush_buffer(&self.file)?;
+            writer.flush_buffer(&*self.file)?;
             offset = writer.get_section().get_end_offset();
         }
         self.file.sync_data()

@@ -1,7 +1,5 @@
 //! Examination of the run files from outside the index's own threads.
 
-use std::path::Path;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use vatrena_types::Height;
@@ -10,6 +8,7 @@ use super::merge::contains_run;
 use super::run::{RUN_EXTENSION, Run};
 use super::{IndexError, SequenceIndex};
 use crate::DirectReader;
+use crate::disk::DiskPath;
 
 const STEP_GROUP_COUNT: u64 = 64;
 
@@ -91,7 +90,7 @@ fn scan_groups(
 /// Returns the height up to which the run files in `directory` have no gap above `base_height`,
 /// judging by their names. If it `skips_gaps`, that is the height at which the last one ends.
 pub(crate) fn read_covered_height(
-    directory: &Path,
+    directory: &DiskPath,
     base_height: Height,
     skips_gaps: bool,
 ) -> Height {
@@ -100,9 +99,9 @@ pub(crate) fn read_covered_height(
         let (first, last) = stem.split_once('-')?;
         first.parse().ok().zip(last.parse().ok())
     };
-    let entries = directory.read_dir().into_iter().flatten().flatten();
+    let entries = directory.list_directory().into_iter().flatten();
     let mut ranges: Vec<_> = entries
-        .filter_map(|entry| parse_heights(entry.file_name().to_str()?))
+        .filter_map(|entry| parse_heights(entry.file_name()?.to_str()?))
         .collect();
     ranges.sort_unstable();
     ranges

@@ -3,6 +3,7 @@
 mod archive;
 mod batch_store;
 mod block_store;
+mod pinned_directories;
 mod rebuild;
 mod record_log;
 mod restored_segments;

@@ -243,6 +243,6 @@ proptest! {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_checksummed_file_with_a_bad_sector_is_corrupt() {
-    let error = read_checksummed::<u64>("/proc/self/mem".as_ref(), 1).unwrap_err();
+    let error = read_checksummed::<u64>("/proc/self/mem", 1).unwrap_err();
     assert!(error.is_corruption(), "{error}");
 }

@@ -1,6 +1,8 @@
 mod damage;
 mod ids;
 
+use std::fs;
+
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
