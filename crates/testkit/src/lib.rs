@@ -1,9 +1,13 @@
 //! Helpers for the tests that run real nodes. Networks with known keys are in `vatrena_types::testing`,
 //! behind that crate's `testing` feature.
 
+mod disk;
+
 use std::time::{Duration, Instant};
 
 use vatrena_runtime::ports::PortReservation;
+
+pub use self::disk::MemoryDisk;
 
 /// Bounds a hung test. It asserts nothing about speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
