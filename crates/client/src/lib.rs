@@ -21,6 +21,7 @@
 mod backlog;
 mod call_stream;
 mod certificates;
+pub mod change_check;
 mod client;
 mod clock;
 mod connection;

@@ -144,40 +144,24 @@ pub(super) fn describe_committee(genesis: &Genesis) -> String {
     text
 }
 
-/// `exposed` is one of the [exposed epochs](Genesis::iter_exposed_epochs) of `later`.
-pub(super) fn describe_exposure(exposed: &Genesis, later: &Genesis) -> String {
-    let quorum = exposed.iter_active_members().count() / 2 + 1;
-    let voters = exposed.iter_retained_voters(later);
-    let names = Vec::from_iter(voters.map(|validator| validator.name.as_str()));
-    format!(
-        "epoch {} is exposed: its quorum is {quorum}, and the {} faulty validators that epoch {} \
-         tolerates can continue it; replace (--validator-key) and destroy the voting keys of {} of {}",
-        exposed.get_epoch(),
-        (later.iter_active_members().count() - 1) / 2,
-        later.get_epoch(),
-        names.len() + 1 - quorum,
-        names.join(", ")
-    )
-}
-
 fn describe_versioned_action(action: &VersionedAction) -> String {
     match action {
         VersionedAction::SetProtocolVersion {
             version,
             min_ready_count,
         } => format!(
-            "Activate protocol version {version}, if at least {min_ready_count} validators are ready \
+            "activate protocol version {version}, if at least {min_ready_count} validators are ready \
              for it. This cannot be undone, and nodes and clients without that version stop"
         ),
         VersionedAction::SetLastLegacyDate { date } => format!(
-            "State that no payment before the activation has a business date after {date}. \
+            "state that no payment before the activation has a business date after {date}. \
              If one has, its resending can be paid again"
         ),
         VersionedAction::SetIdWindow { days: Some(days) } => format!(
-            "Set id_retention_days to {days}: a payment with an id needs a business date, \
+            "set id_retention_days to {days}: a payment with an id needs a business date, \
              and older dates are refused"
         ),
-        VersionedAction::SetIdWindow { days: None } => "Set id_retention_days to unlimited".into(),
-        VersionedAction::Unknown { bytes } => format!("Unknown action of {} bytes", bytes.len()),
+        VersionedAction::SetIdWindow { days: None } => "set id_retention_days to unlimited".into(),
+        VersionedAction::Unknown { bytes } => format!("an unknown action of {} bytes", bytes.len()),
     }
 }

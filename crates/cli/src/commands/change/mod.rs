@@ -2,19 +2,17 @@
 
 mod describe;
 mod propose;
-mod readiness;
 mod submit;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use vatrena_client::change_check::{Proposal, describe_exposure};
 use vatrena_keys::SigningKey;
-use vatrena_types::{
-    AccountId, Change, Genesis, ParameterName, Transaction, TransactionBody, decode, encode,
-};
+use vatrena_types::{AccountId, Change, Genesis, Transaction, TransactionBody, decode, encode};
 
-use self::describe::{describe_actions, describe_change, describe_committee, describe_exposure};
+use self::describe::{describe_actions, describe_change, describe_committee};
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::client_state::derive_first_sequence;
 use crate::known_changes::read_current_genesis;
@@ -76,108 +74,57 @@ struct ProposalFile {
     change: Change,
 }
 
-/// A change that is valid in the epoch of `current`.
-struct Proposal {
-    change: Change,
-    current: Genesis,
-    next: Genesis,
+/// `genesis` may be in any epoch.
+fn read_proposal(path: &Path, genesis: &Genesis) -> Result<Proposal> {
+    let parse_file = || {
+        let file: ProposalFile =
+            vatrena_types::parse_toml(&vatrena_storage::read_bounded_text(path)?)?;
+        let version = file.version;
+        ensure!(
+            version == PROPOSAL_VERSION,
+            "version is {version}, expected {PROPOSAL_VERSION}"
+        );
+        let decode_change = |text: &String| anyhow::Ok(decode(&hex::decode(text)?)?);
+        let history: Vec<_> = file
+            .history
+            .iter()
+            .map(decode_change)
+            .collect::<Result<_>>()?;
+        let mut genesis = genesis.clone();
+        genesis.apply_changes(&history)?;
+        let mut epochs = genesis.iter_epochs();
+        let current = epochs.find(|epoch| epoch.get_epoch() + 1 == file.change.epoch);
+        Ok(Proposal::new(
+            file.change,
+            current.unwrap_or(&genesis).clone(),
+        )?)
+    };
+    parse_file().with_context(|| format!("cannot use proposal {}", path.display()))
 }
 
-impl Proposal {
-    fn new(change: Change, current: Genesis) -> Result<Self> {
-        let next = current.preview_change(&change)?;
-        // A network that cannot meet one of these finalizes nothing until every operator intervenes.
-        for name in [ParameterName::DeltaMs, ParameterName::MaxClockSkewMs] {
-            let [value, next_value] = [&current, &next]
-                .map(|genesis| *name.select_field(&mut genesis.parameters.clone()));
-            ensure!(
-                2 * next_value >= value,
-                "the change lowers {name} from {value} to {next_value}, expected at least {}: a value \
-                 that the validators cannot meet stops the network, so halve it at \
-                 most, and check `vatrena status` before the next step",
-                value.div_ceil(2)
-            );
-        }
-        Ok(Self {
-            next,
-            change,
-            current,
-        })
-    }
+fn write_proposal(proposal: &Proposal, path: &Path) -> Result<()> {
+    let history = proposal.current.list_changes(0).into_iter();
+    let file = ProposalFile {
+        version: PROPOSAL_VERSION,
+        history: history.map(|change| hex::encode(encode(&change))).collect(),
+        change: proposal.change.clone(),
+    };
+    write_file(path, toml::to_string(&file)?.as_bytes())
+}
 
-    /// `genesis` may be in any epoch.
-    fn read_file(path: &Path, genesis: &Genesis) -> Result<Self> {
-        let parse_file = || {
-            let file: ProposalFile =
-                vatrena_types::parse_toml(&vatrena_storage::read_bounded_text(path)?)?;
-            let version = file.version;
-            ensure!(
-                version == PROPOSAL_VERSION,
-                "version is {version}, expected {PROPOSAL_VERSION}"
-            );
-            let decode_change = |text: &String| anyhow::Ok(decode(&hex::decode(text)?)?);
-            let history: Vec<_> = file
-                .history
-                .iter()
-                .map(decode_change)
-                .collect::<Result<_>>()?;
-            let mut genesis = genesis.clone();
-            genesis.apply_changes(&history)?;
-            let mut epochs = genesis.iter_epochs();
-            let current = epochs.find(|epoch| epoch.get_epoch() + 1 == file.change.epoch);
-            Self::new(file.change, current.unwrap_or(&genesis).clone())
-        };
-        parse_file().with_context(|| format!("cannot use proposal {}", path.display()))
-    }
-
-    fn write_file(&self, path: &Path) -> Result<()> {
-        let history = self.current.list_changes(0).into_iter();
-        let file = ProposalFile {
-            version: PROPOSAL_VERSION,
-            history: history.map(|change| hex::encode(encode(&change))).collect(),
-            change: self.change.clone(),
-        };
-        write_file(path, toml::to_string(&file)?.as_bytes())
-    }
-
-    /// Fails if the change lets the faults that its committee tolerates continue an ended epoch. The
-    /// ledger accepts such a change, since stored logs have them.
-    fn check_exposure(&self) -> Result<()> {
-        let Self { current, next, .. } = self;
-        let known_epochs =
-            Vec::from_iter(current.iter_exposed_epochs(current).map(Genesis::get_epoch));
-        let descriptions: Vec<_> = (current.iter_exposed_epochs(next))
-            .filter(|exposed| !known_epochs.contains(&exposed.get_epoch()))
-            .map(|exposed| describe_exposure(exposed, next))
-            .collect();
-        ensure!(
-            descriptions.is_empty(),
-            "after the change, {}; do that in this change or before it",
-            descriptions.join("; and ")
-        );
-        Ok(())
-    }
-
-    /// Fails if `genesis` is past the proposal's epoch, or the proposal has expired at `time_ms` or is unsafe.
-    fn check_open(&self, genesis: &Genesis, time_ms: u64) -> Result<()> {
-        let (epoch, expires_at_ms) = (self.change.epoch, self.change.expires_at_ms);
-        ensure!(
-            genesis.get_epoch() < epoch,
-            "epoch {epoch} has already begun; see `vatrena change list`"
-        );
-        ensure!(
-            time_ms < expires_at_ms,
-            "the proposal expired at {}",
-            format_timestamp(expires_at_ms)
-        );
-        // The ledger accepts such a change, since stored logs have them.
-        ensure!(
-            self.change.protects_names() || self.change.iter_new_accounts().next().is_none(),
-            "the proposal adds a member or a currency without the action protect_names, so another \
-             member could receive the payments to its settlement accounts; propose it again with this version"
-        );
-        self.check_exposure()
-    }
+/// Fails if `genesis` is past the proposal's epoch, or the proposal has expired at `time_ms` or is unsafe.
+fn check_open(proposal: &Proposal, genesis: &Genesis, time_ms: u64) -> Result<()> {
+    let (epoch, expires_at_ms) = (proposal.change.epoch, proposal.change.expires_at_ms);
+    ensure!(
+        genesis.get_epoch() < epoch,
+        "epoch {epoch} has already begun; see `vatrena change list`"
+    );
+    ensure!(
+        time_ms < expires_at_ms,
+        "the proposal expired at {}",
+        format_timestamp(expires_at_ms)
+    );
+    Ok(proposal.check_safety()?)
 }
 
 pub async fn run_command(command: Command) -> Result<Exit> {
@@ -185,7 +132,7 @@ pub async fn run_command(command: Command) -> Result<Exit> {
         Command::Propose(arguments) => propose::propose_change(*arguments).await?,
         Command::Inspect(arguments) => {
             let (_, genesis) = read_offline_config(&arguments.config)?;
-            let proposal = Proposal::read_file(&arguments.proposal, &genesis)?;
+            let proposal = read_proposal(&arguments.proposal, &genesis)?;
             print_line(describe_change(&proposal))?;
             if let Err(error) = proposal.check_exposure() {
                 print_line(format_args!("warning: {error}"))?;
@@ -227,8 +174,8 @@ fn read_offline_config(path: &Path) -> Result<(ClientConfig, Genesis)> {
 
 fn approve_change(arguments: ApproveArguments) -> Result<()> {
     let (config, genesis) = read_offline_config(&arguments.proposal.config)?;
-    let proposal = Proposal::read_file(&arguments.proposal.proposal, &genesis)?;
-    proposal.check_open(&genesis, vatrena_node::get_unix_time_ms())?;
+    let proposal = read_proposal(&arguments.proposal.proposal, &genesis)?;
+    check_open(&proposal, &genesis, vatrena_node::get_unix_time_ms())?;
     let (keys, current) = (KeyDirectory(config.key_directory), &proposal.current);
     let member = (arguments.member.or_else(|| keys.find_member(current)))
         .with_context(|| format!("{} has no key of a member bank", keys.0.display()))?;

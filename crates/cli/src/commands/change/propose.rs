@@ -10,7 +10,7 @@ use vatrena_types::{
     PublicKey,
 };
 
-use super::{Proposal, describe_change, open_current_session};
+use super::{Proposal, describe_change, open_current_session, write_proposal};
 use crate::commands::member::{derive_issuer_name, parse_currency};
 use crate::descriptor::Descriptor;
 use crate::output::{print_diagnostic, print_line};
@@ -230,7 +230,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     }
     let proposal = Proposal::new(change, genesis)?;
     proposal.check_exposure()?;
-    proposal.write_file(&arguments.output)?;
+    write_proposal(&proposal, &arguments.output)?;
     print_line(describe_change(&proposal))?;
     print_line(format_args!(
         "send {} to the members; each runs `vatrena change approve`",

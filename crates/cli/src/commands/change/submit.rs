@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
+use vatrena_client::change_check::{CheckOptions, check_change};
 use vatrena_types::{AccountId, ChangeAction, Outcome, Transaction};
 
-use super::readiness::check_readiness;
-use super::{Proposal, describe_committee, open_current_session, read_approval};
+use super::{
+    Proposal, check_open, describe_committee, open_current_session, read_approval, read_proposal,
+};
 use crate::commands::credential::{compute_current_revocation_delay, print_revocation_delay};
 use crate::output::{Exit, print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Session};
@@ -33,7 +35,7 @@ pub struct Arguments {
 pub(super) async fn submit_change(arguments: Arguments) -> Result<Exit> {
     let session = open_current_session(&arguments.connection).await?;
     session.check_can_submit()?;
-    let proposal = Proposal::read_file(&arguments.proposal, &session.genesis)?;
+    let proposal = read_proposal(&arguments.proposal, &session.genesis)?;
     let change = &proposal.change;
     let is_in_force = || {
         let changes = session.genesis.list_changes(change.epoch - 1);
@@ -42,16 +44,19 @@ pub(super) async fn submit_change(arguments: Arguments) -> Result<Exit> {
             .is_some_and(|certified| certified.change == *change)
     };
     if !is_in_force() {
-        proposal.check_open(&session.genesis, session.get_reader().get_ledger_time_ms())?;
+        check_open(
+            &proposal,
+            &session.genesis,
+            session.get_reader().get_ledger_time_ms(),
+        )?;
         let (approvals, quorum) = read_majority(&arguments.approvals, &proposal)?;
         check_own_credential(&session, &proposal)?;
-        check_readiness(
-            &session,
-            &proposal,
-            arguments.allow_full_disks,
-            arguments.allow_unreadable_blocks,
-        )
-        .await?;
+        let options = CheckOptions {
+            status_timeout: session.get_timeout() / 4,
+            allows_full_disks: arguments.allow_full_disks,
+            allows_unreadable_blocks: arguments.allow_unreadable_blocks,
+        };
+        check_change(session.get_reader(), &proposal, options).await?;
         let approvers = match send_approvals(&session, approvals, quorum).await {
             Err(exit) if !is_in_force() => return Ok(exit),
             result => result.unwrap_or_default(),

@@ -2,48 +2,82 @@
 //!
 //! The reports are not proven, so this foresees halts among correct validators only. A report
 //! can exclude only its own sender from a quorum, so a minority cannot prevent its removal.
-//! The exception is [`check_disk_space`], which the submitter can therefore skip. It can also skip
-//! [`check_log_retention`], since no report shows that damage is beyond repair.
+//! The exception is the check of disk space, which the submitter can therefore skip. It can also skip
+//! that of unreadable blocks, since no report shows that damage is beyond repair.
 
-use std::collections::BTreeMap;
+mod proposal;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use std::{collections::BTreeMap, time::Duration};
+
 use futures_util::future::join_all;
-use vatrena_client::{
-    Credential,
-    proto::{GetStatusRequest, GetStatusResponse, MemberLink, Readiness, RefusalCause},
+use vatrena_types::{
+    AccountId, ChangeAction, MemberStatus, ParameterName, Parameters, Validator, ValidatorIndex,
+};
+
+pub use self::proposal::{Proposal, describe_exposure};
+use crate::{
+    Client, Credential,
+    proto::{GetStatusRequest, MemberLink, Readiness},
     transport::Endpoint,
 };
-use vatrena_types::{
-    AccountId, ChangeAction, Genesis, MemberStatus, ParameterName, Parameters, Validator,
-    ValidatorIndex,
-};
 
-use super::Proposal;
-use crate::session::Session;
+/// Why a change must not be approved or submitted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ChangeRefusal(String);
 
-/// The statuses of the members' nodes that have answered.
-type Statuses = BTreeMap<AccountId, GetStatusResponse>;
+type Result<T> = std::result::Result<T, ChangeRefusal>;
 
-/// Fails if the reports of the validators show that the change would stop the network.
-pub(super) async fn check_readiness(
-    session: &Session,
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(ChangeRefusal(format!($($message)*)));
+        }
+    };
+}
+use ensure;
+
+#[derive(Debug, Clone, Copy)]
+pub struct CheckOptions {
+    /// A node that has not answered within this time counts as down.
+    pub status_timeout: Duration,
+    pub allows_full_disks: bool,
+    pub allows_unreadable_blocks: bool,
+}
+
+impl Default for CheckOptions {
+    fn default() -> Self {
+        Self {
+            status_timeout: Duration::from_secs(5),
+            allows_full_disks: false,
+            allows_unreadable_blocks: false,
+        }
+    }
+}
+
+/// The reports of the members' nodes that have answered.
+type Statuses = BTreeMap<AccountId, Readiness>;
+
+/// Fails if the change is unsafe, or the reports of the validators show that it would stop the network.
+/// Call it before submitting the approvals.
+pub async fn check_change(
+    client: &Client,
     proposal: &Proposal,
-    allows_full_disks: bool,
-    allows_unreadable_blocks: bool,
+    options: CheckOptions,
 ) -> Result<()> {
+    proposal.check_safety()?;
     let Proposal { current, next, .. } = proposal;
-    let credential = session.get_reader().get_group().get_credential();
+    let credential = client.get_group().get_credential();
     let validators = ValidatorIndex::enumerate(&current.validators)
         .filter(|&(member, _)| current.is_active_member(member) || next.is_active_member(member));
     let requests = validators.map(async |(_, validator)| {
         let status = fetch_status(validator, credential);
-        let result = tokio::time::timeout(session.get_timeout() / 4, status).await;
-        Some((validator.name, result.ok()?.ok()?))
+        let result = tokio::time::timeout(options.status_timeout, status).await;
+        Some((validator.name, result.ok()??))
     });
     let statuses: Statuses = join_all(requests).await.into_iter().flatten().collect();
-    check_statuses(proposal, statuses.clone(), allows_unreadable_blocks)?;
-    if !allows_full_disks {
+    check_statuses(proposal, statuses.clone(), options.allows_unreadable_blocks)?;
+    if !options.allows_full_disks {
         check_disk_space(proposal, &statuses)?;
     }
     Ok(())
@@ -53,13 +87,7 @@ pub(super) async fn check_readiness(
 fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     let accepts_payments = |name: &AccountId| {
         let status = statuses.get(name);
-        // A version before 0.5.0 reports a full disk only as this refusal.
-        let lacks_disk_space = status.is_some_and(|status| match &status.readiness {
-            Some(readiness) => readiness.lacks_disk_space,
-            None => (status.refusal.as_ref())
-                .is_some_and(|refusal| refusal.cause() == RefusalCause::Overloaded),
-        });
-        find_defect(status).is_none() && !lacks_disk_space
+        find_defect(status).is_none() && status.is_some_and(|status| !status.lacks_disk_space)
     };
     let [names, next_names] = [&proposal.current, &proposal.next].map(|genesis| {
         let names = genesis.iter_active_members().map(|(_, entry)| &entry.name);
@@ -79,42 +107,12 @@ fn check_disk_space(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     Ok(())
 }
 
-/// Discards the failures of probes that a node before 0.5.0 cannot avoid: it proves no key, and does
-/// not listen on its control port while it is suspended.
-fn discard_unanswerable_probes(current: &Genesis, statuses: &mut Statuses) {
-    for (member, Validator { name, .. }) in ValidatorIndex::enumerate(&current.validators) {
-        if (statuses.get(name)).is_some_and(|status| status.readiness.is_none()) {
-            (statuses
-                .values_mut()
-                .flat_map(|status| &mut status.readiness))
-            .flat_map(|readiness| &mut readiness.links)
-            .filter(|link| link.member == u32::from(member.0))
-            .filter(|link| link.is_listener_unproven || !current.is_active_member(member))
-            .for_each(|link| link.lacks_control = false);
-        }
-    }
-}
-
 fn check_statuses(
     proposal: &Proposal,
-    mut statuses: Statuses,
+    statuses: Statuses,
     allows_unreadable_blocks: bool,
 ) -> Result<()> {
-    let Proposal {
-        change,
-        current,
-        next,
-    } = proposal;
-    if change.protects_names() {
-        for (_, Validator { name, .. }) in next.iter_active_members() {
-            ensure!(
-                (statuses.get(name)).is_none_or(|status| status.readiness.is_some()),
-                "{name} runs a version before 0.5.0, which cannot execute this change; nothing was sent"
-            );
-        }
-        statuses.retain(|_, status| status.readiness.is_some());
-    }
-    discard_unanswerable_probes(current, &mut statuses);
+    let current = &proposal.current;
     check_next_quorum(proposal, &statuses)?;
     // Only a validator with the whole log signs the boundary (E4). The present bounds are not
     // checked, since the change may be what corrects them.
@@ -183,30 +181,26 @@ fn may_lose_log_copy(proposal: &Proposal) -> bool {
 
 /// Fails unless the next committee has a quorum without the nodes that report `has_unreadable_blocks`.
 fn check_log_retention(proposal: &Proposal, mut statuses: Statuses) -> Result<()> {
-    for readiness in (statuses.values_mut()).flat_map(|status| &mut status.readiness) {
+    for readiness in statuses.values_mut() {
         readiness.has_complete_log &= !readiness.has_unreadable_blocks;
     }
     check_next_quorum(proposal, &statuses).map_err(|error| {
-        anyhow!(
+        ChangeRefusal(format!(
             "{error}; a node that the change suspends, removes or replaces may have the only copy of \
              those blocks: mount the archives and wait for the repair, or submit with \
              --allow-unreadable-blocks and keep that node's data and archive"
-        )
+        ))
     })
 }
 
-async fn fetch_status(
-    validator: &Validator,
-    credential: Option<&Credential>,
-) -> Result<GetStatusResponse> {
+async fn fetch_status(validator: &Validator, credential: Option<&Credential>) -> Option<Readiness> {
     let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
     if let Some(credential) = credential {
         endpoint.set_credential(credential.clone());
     }
-    let status = (endpoint.connect().await?)
-        .get_status(GetStatusRequest {})
-        .await?;
-    Ok(status.into_inner())
+    let mut client = endpoint.connect().await.ok()?;
+    let status = client.get_status(GetStatusRequest {}).await.ok()?;
+    status.into_inner().readiness
 }
 
 /// Fails unless `quorum` of `validators` have no defect, and each has links within `bounds` to
@@ -228,7 +222,7 @@ fn check_quorum<'a>(
     // An excluded validator may be the one that another has needed, so this repeats.
     while ready.len() >= quorum {
         let isolated = Vec::from_iter(ready.iter().filter_map(|(&member, &name)| {
-            let readiness = statuses[name].readiness.as_ref()?;
+            let readiness = &statuses[name];
             let link_defects = ready.iter().filter_map(|(&peer, peer_name)| {
                 let link = readiness.links.iter().find(|link| link.member == peer)?;
                 let defect = find_link_defect(link, readiness, bounds)?;
@@ -248,23 +242,20 @@ fn check_quorum<'a>(
     }
     let names = Vec::from_iter(defects.keys().copied());
     let defects = Vec::from_iter((defects.iter()).map(|(name, defect)| format!("{name} {defect}")));
-    bail!(
+    Err(ChangeRefusal(format!(
         "the change leaves no live quorum: the {committee_name} committee needs {quorum} validators, \
          and only {} are ready without a new key or address, since these are not: {}; \
          nothing was sent ({})",
         ready.len(),
         names.join(", "),
         defects.join(", ")
-    )
+    )))
 }
 
 /// Returns why a node does not count toward a quorum.
-fn find_defect(status: Option<&GetStatusResponse>) -> Option<String> {
-    let Some(status) = status else {
+fn find_defect(status: Option<&Readiness>) -> Option<String> {
+    let Some(readiness) = status else {
         return Some("does not answer".to_owned());
-    };
-    let Some(readiness) = &status.readiness else {
-        return (!status.is_current).then(|| "is not current".to_owned());
     };
     let defects = [
         (readiness.lacks_key, "does not have its voting key"),
@@ -317,8 +308,9 @@ fn check_timing(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     let is_member =
         |link: &&MemberLink| (members.iter()).any(|(member, _)| u32::from(member.0) == link.member);
     for (_, Validator { name: member, .. }) in &members {
-        let readiness = (statuses.get(member)).and_then(|status| status.readiness.as_ref());
-        let links = (readiness.into_iter())
+        let links = statuses
+            .get(member)
+            .into_iter()
             .flat_map(|readiness| &readiness.links)
             .filter(is_member);
         let delays_ms = links.clone().map(|link| link.delay_ms);

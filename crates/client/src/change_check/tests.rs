@@ -1,7 +1,7 @@
 //! Reports that real processes cannot be made to send reliably.
 
 use vatrena_types::{
-    Change,
+    Change, Genesis,
     testing::{TestNetwork, derive_key},
 };
 
@@ -29,12 +29,7 @@ impl Fixture {
                 links: peers.map(create_link).collect(),
                 ..Readiness::default()
             };
-            let status = GetStatusResponse {
-                is_current: true,
-                readiness: Some(readiness),
-                ..GetStatusResponse::default()
-            };
-            (entry.name, status)
+            (entry.name, readiness)
         });
         Self {
             statuses: statuses.collect(),
@@ -42,13 +37,9 @@ impl Fixture {
         }
     }
 
-    fn get_status(&mut self, member: u32) -> &mut GetStatusResponse {
+    fn get_readiness(&mut self, member: u32) -> &mut Readiness {
         let name = self.network.genesis.validators[member as usize].name;
         self.statuses.get_mut(&name).unwrap()
-    }
-
-    fn get_readiness(&mut self, member: u32) -> &mut Readiness {
-        self.get_status(member).readiness.as_mut().unwrap()
     }
 
     /// Edits what `member` and `peer` report about each other.
@@ -206,13 +197,6 @@ fn byzantine_validator_cannot_prevent_its_removal() {
         });
     }
     fixture.check_removal(2, &lower_delta).unwrap();
-
-    let protect_names = [ChangeAction::ProtectNames {
-        substituted_names: Vec::new(),
-    }];
-    fixture.get_status(2).readiness = None;
-    fixture.check_removal(2, &protect_names).unwrap();
-    assert_refused(fixture.check_removal(0, &protect_names), "before 0.5.0");
 }
 
 #[test]
@@ -225,42 +209,6 @@ fn full_disks_prevent_only_the_removal_of_the_last_ready_validator_with_space() 
     fixture.check_removal(0, &[]).unwrap();
     fixture.get_readiness(3).lacks_disk_space = true;
     fixture.check_removal(3, &[]).unwrap();
-}
-
-#[test]
-fn failed_probes_of_a_suspended_node_count_only_if_its_version_answers_probes() {
-    let mut fixture = Fixture::new(3);
-    fixture.edit_links(1, 2, |link| link.lacks_control = true);
-    let suspension = ChangeAction::SetStatus {
-        member: fixture.network.genesis.validators[1].name,
-        status: MemberStatus::Suspended,
-    };
-    let genesis = fixture.propose_removal(0, &[suspension]).next;
-    let count_failures = |mut statuses: Statuses| {
-        discard_unanswerable_probes(&genesis, &mut statuses);
-        let readiness = statuses[&genesis.validators[2].name].readiness.as_ref();
-        let links = readiness.unwrap().links.iter();
-        links.filter(|link| link.lacks_control).count()
-    };
-    assert_eq!(count_failures(fixture.statuses.clone()), 1);
-    fixture.get_status(1).readiness = None;
-    assert_eq!(count_failures(fixture.statuses.clone()), 0);
-}
-
-#[test]
-fn unproven_listener_counts_only_for_a_validator_that_cannot_prove_its_key() {
-    let lacks_control = |is_listener_unproven, is_old_version: bool| {
-        let mut fixture = Fixture::new(2);
-        fixture.edit_links(0, 1, |link| {
-            (link.lacks_control, link.is_listener_unproven) = (true, is_listener_unproven);
-        });
-        fixture.get_status(0).readiness.take_if(|_| is_old_version);
-        discard_unanswerable_probes(&fixture.network.genesis, &mut fixture.statuses);
-        fixture.get_readiness(1).links[0].lacks_control
-    };
-    assert!(!lacks_control(true, true));
-    assert!(lacks_control(true, false));
-    assert!(lacks_control(false, true));
 }
 
 #[test]
