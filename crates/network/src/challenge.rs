@@ -6,7 +6,7 @@
 use vatrena_types::{Digest, PublicKey, SecretKey, Signature};
 
 use crate::config::Plane;
-use crate::preface::{ACCEPTED, PREFACE_BYTES, Refusal, encode_dialer_preface};
+use crate::preface::{ACCEPTED, PREFACE_BYTES, encode_dialer_preface};
 
 const DOMAIN: &str = "vatrena/1/listener";
 const CHALLENGE_TAG: [u8; 16] = *b"listener-proof-1";
@@ -15,15 +15,6 @@ const NONCE_BYTES: usize = 16;
 /// The encoded request for a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Challenge([u8; PREFACE_BYTES]);
-
-/// What a response shows about the listener.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ListenerIdentity {
-    /// It has the expected key, plane and chain id.
-    Proven,
-    /// It answers like a node before 0.5.0 with the expected plane and chain id, and any key.
-    Unproven,
-}
 
 impl Challenge {
     pub const REQUEST_BYTES: usize = PREFACE_BYTES;
@@ -55,17 +46,13 @@ impl Challenge {
         [&[ACCEPTED][..], &key.sign_message(DOMAIN, &self.0).0].concat()
     }
 
-    /// Returns `None` if the holder of `expected_key` would not send `response` in any version.
-    pub fn verify_response(
-        &self,
-        expected_key: &PublicKey,
-        response: &[u8],
-    ) -> Option<ListenerIdentity> {
-        if response == [Refusal::UnknownKey as u8] {
-            return Some(ListenerIdentity::Unproven);
-        }
-        let signature = Signature(response.strip_prefix(&[ACCEPTED])?.try_into().ok()?);
-        (expected_key.verify_message(DOMAIN, &self.0, &signature))
-            .then_some(ListenerIdentity::Proven)
+    /// Returns whether the listener has `expected_key`, and the plane and the chain id of the challenge.
+    #[must_use]
+    pub fn verify_response(&self, expected_key: &PublicKey, response: &[u8]) -> bool {
+        let signature = response
+            .strip_prefix(&[ACCEPTED])
+            .and_then(|bytes| bytes.try_into().ok());
+        signature
+            .is_some_and(|bytes| expected_key.verify_message(DOMAIN, &self.0, &Signature(bytes)))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use vatrena_types::{Digest, PublicKey, SecretKey};
@@ -60,6 +61,8 @@ pub struct MeshConfig {
     pub plane: Plane,
     pub chain_id: Digest,
     pub identity: Identity,
+    /// The versions of the chunk format and of the frames that this node offers.
+    pub transport_versions: RangeInclusive<u8>,
     /// `None` for a node that only dials.
     pub listen_address: Option<SocketAddr>,
     /// Entries with the node's own key are allowed, and never connect. Another key may have one
@@ -110,6 +113,8 @@ pub struct MeshConfig {
     pub dscp: u8,
 }
 
+/// A release keeps the highest version of its predecessor, so that the two can connect.
+const TRANSPORT_VERSIONS: RangeInclusive<u8> = 1..=1;
 /// Expedited Forwarding (RFC 3246).
 const CONTROL_DSCP: u8 = 46;
 /// [`MeshConfig::turn_budget_bytes`] of the control plane.
@@ -136,6 +141,7 @@ impl MeshConfig {
             plane: Plane::Bulk,
             chain_id,
             identity: Identity::new(secret_key),
+            transport_versions: TRANSPORT_VERSIONS,
             listen_address,
             peers,
             published_addresses: Vec::new(),

@@ -48,7 +48,9 @@ pub(crate) enum ConnectionError {
     #[error("{0}")]
     Io(#[from] io::Error),
     #[error("TLS failure: {0}")]
-    Tls(#[from] rustls::Error),
+    Tls(rustls::Error),
+    #[error("the two releases have no common transport version; upgrade the older one")]
+    NoCommonTransport,
     #[error("protocol violation: {0}")]
     Decode(#[from] DecodeError),
     #[error("protocol violation: a TLS record of {0} bytes has no data")]
@@ -75,6 +77,18 @@ pub(crate) enum ConnectionError {
     IdleTimeout(Duration),
     #[error("the socket stayed full for {0:?}")]
     WriteStall(Duration),
+}
+
+impl From<rustls::Error> for ConnectionError {
+    fn from(error: rustls::Error) -> Self {
+        match error {
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol) => {
+                Self::NoCommonTransport
+            }
+            error => Self::Tls(error),
+        }
+    }
 }
 
 impl ConnectionError {
@@ -108,6 +122,7 @@ impl ConnectionError {
         matches!(
             self,
             Self::Tls(_)
+                | Self::NoCommonTransport
                 | Self::HandshakeTooLong
                 | Self::Decode(_)
                 | Self::EmptyRecord(_)

@@ -47,7 +47,7 @@ mod usage;
 mod window_risk;
 
 pub use budget::ReceiveLimit;
-pub use challenge::{Challenge, ListenerIdentity};
+pub use challenge::Challenge;
 pub use config::{
     CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, MeshConfig, PeerConfig, Plane,
 };

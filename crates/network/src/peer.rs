@@ -28,6 +28,8 @@ pub struct PeerStatistics {
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub connection_count: u64,
+    /// The transport version that the last connection has negotiated.
+    pub transport_version: Option<u8>,
     /// Authenticated connections that were refused because the key was in use. A growing count
     /// means that two processes hold the peer's key.
     pub duplicate_count: u64,

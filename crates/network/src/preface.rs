@@ -2,7 +2,10 @@
 //!
 //! The dialer sends magic (7 bytes), wire version (1), plane (1), chain id (32) and its key (32).
 //! The acceptor answers with one verdict byte. The preface is not trusted: TLS proves the key, and
-//! the other fields are authenticated as the ALPN protocol name.
+//! the other fields are authenticated as the start of the ALPN protocol name.
+//!
+//! The preface is the same in all releases from 0.6.0 on. What follows the handshake has a transport
+//! version, which is the last byte of the ALPN name. The acceptor selects the highest common one.
 
 use thiserror::Error;
 use vatrena_types::{Digest, PublicKey};
@@ -10,8 +13,8 @@ use vatrena_types::{Digest, PublicKey};
 use crate::config::{MeshConfig, Plane};
 
 const MAGIC: &[u8; 7] = b"VATRENA";
-/// Version of the preface and of the chunk format.
-const WIRE_VERSION: u8 = 4;
+/// Version of the preface and of the handshake. Changing it prevents a rolling upgrade.
+const WIRE_VERSION: u8 = 5;
 const PROTOCOL_NAME_BYTES: usize = MAGIC.len() + 2 + 32;
 pub(crate) const PREFACE_BYTES: usize = PROTOCOL_NAME_BYTES + 32;
 /// The verdict byte that accepts a connection. Any other value is a [`Refusal`].
@@ -21,7 +24,9 @@ pub(crate) const ACCEPTED: u8 = 0;
 pub(crate) enum Refusal {
     #[error("one side does not speak the Vatrena peer protocol")]
     WrongProtocol = 1,
-    #[error("the wire versions differ; this node has version {WIRE_VERSION}")]
+    #[error(
+        "the wire versions differ; this node has version {WIRE_VERSION}, and releases before 0.6.0 have lower ones"
+    )]
     WrongVersion = 2,
     #[error("the control and bulk addresses are swapped")]
     WrongPlane = 3,
@@ -55,7 +60,16 @@ pub(crate) fn decode_verdict(verdict: u8) -> Result<(), Refusal> {
         .unwrap_or(WrongProtocol))
 }
 
-/// Returns the preface without the key, which is also the ALPN protocol name.
+/// Returns one ALPN name per transport version, the highest first.
+pub(crate) fn list_alpn_names(config: &MeshConfig) -> Vec<Vec<u8>> {
+    let prefix = encode_protocol_name(config);
+    let versions = config.transport_versions.clone().rev();
+    versions
+        .map(|version| [&prefix[..], &[version]].concat())
+        .collect()
+}
+
+/// Returns the preface without the key.
 pub(crate) fn encode_protocol_name(config: &MeshConfig) -> Vec<u8> {
     encode_preface(config)[..PROTOCOL_NAME_BYTES].to_vec()
 }

@@ -13,7 +13,6 @@ use std::{
 
 use parking_lot::Mutex;
 use vatrena_client::proto::{MemberLink, Readiness};
-use vatrena_network::ListenerIdentity;
 use vatrena_runtime::latency::LatencyStatistics;
 use vatrena_types::{MemberStatus, ValidatorIndex};
 
@@ -103,12 +102,7 @@ impl ReadinessReader {
         let links = links.chain(suspended_links).map(|(member, mut link)| {
             match collector.control_probe.get_result(member) {
                 Some(ProbeResult::Unreachable) => link.lacks_control = true,
-                Some(ProbeResult::Reachable {
-                    round_trip,
-                    identity,
-                }) => {
-                    link.is_listener_unproven = identity == ListenerIdentity::Unproven;
-                    link.lacks_control |= link.is_listener_unproven;
+                Some(ProbeResult::Reachable { round_trip }) => {
                     link.delay_ms = round_trip.as_micros().div_ceil(2_000) as u64;
                     link.is_late = link.delay_ms > report.delta_ms;
                 }

@@ -273,10 +273,10 @@ impl Handshake {
             .write_all(&preface::encode_preface(config))?;
         let mut tls_config =
             tls::build_mutual_client_config(&config.identity, &config.peers[peer].key);
-        tls_config.alpn_protocols = vec![
-            preface::encode_protocol_name(config),
-            encode_dial_proof(config, peer),
-        ];
+        tls_config.alpn_protocols = preface::list_alpn_names(config);
+        tls_config
+            .alpn_protocols
+            .push(encode_dial_proof(config, peer));
         let tls = ClientConnection::new(Arc::new(tls_config), tls::get_server_name())?;
         self.stage = Stage::AwaitingVerdict(Box::new(tls.into()));
         Ok(())
@@ -341,7 +341,7 @@ impl Handshake {
         self.open_link(now, config, link_layer, peer)?;
         let mut tls_config =
             tls::build_mutual_server_config(&config.identity, &config.peers[peer].key);
-        tls_config.alpn_protocols = vec![preface::encode_protocol_name(config)];
+        tls_config.alpn_protocols = preface::list_alpn_names(config);
         let tls = ServerConnection::new(Arc::new(tls_config))?;
         self.stage = Stage::Authenticating(Box::new(tls.into()));
         Ok(())

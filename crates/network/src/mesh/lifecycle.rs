@@ -143,6 +143,8 @@ impl Mesh {
     fn install_connection(&mut self, stream: Authenticated, now: Instant) {
         let peer = stream.peer;
         self.connection_limiters[peer].consume_tokens(self.shared.clock.get_elapsed(now), 1);
+        let alpn_name = stream.tls.alpn_protocol();
+        self.peers[peer].statistics.transport_version = alpn_name.and_then(<[u8]>::last).copied();
         self.peers[peer].connection = Some(Connection::new(stream, now, &self.shared));
         self.is_allocation_due = true;
         self.peers[peer].statistics.connection_count += 1;

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
-use vatrena_network::{Challenge, Event, ListenerIdentity, MeshHooks, Plane};
+use vatrena_network::{Challenge, Event, MeshHooks, Plane};
 use vatrena_types::Digest;
 
 use crate::raw_peer::{connect_peer, create_dialer, take_records};
@@ -245,20 +245,17 @@ fn response_to_a_challenge_proves_the_key_the_plane_the_chain_and_the_nonce() {
     let [key, other_key] = [0, 1].map(|index| create_key(index).get_public_key());
     let challenge = Challenge::new(Plane::Bulk, chain_id, [1; 16]);
     let response = fetch_response(&nodes[0], &challenge);
-    assert_eq!(
-        challenge.verify_response(&key, &response),
-        Some(ListenerIdentity::Proven)
-    );
-    assert_eq!(challenge.verify_response(&other_key, &response), None);
+    assert!(challenge.verify_response(&key, &response));
+    assert!(!challenge.verify_response(&other_key, &response));
     let later_challenge = Challenge::new(Plane::Bulk, chain_id, [2; 16]);
-    assert_eq!(later_challenge.verify_response(&key, &response), None);
+    assert!(!later_challenge.verify_response(&key, &response));
     for (plane, chain_id) in [
         (Plane::Control, chain_id),
         (Plane::Bulk, Digest([0xab; 32])),
     ] {
         let challenge = Challenge::new(plane, chain_id, [1; 16]);
         for response in [&response, &fetch_response(&nodes[0], &challenge)] {
-            assert_eq!(challenge.verify_response(&key, response), None);
+            assert!(!challenge.verify_response(&key, response));
         }
     }
 }
@@ -279,4 +276,45 @@ fn challenges_have_the_rate_limit_of_handshakes_and_never_reach_the_mesh() {
     let mut events = Vec::new();
     nodes[0].mesh.poll_events(Duration::ZERO, &mut events);
     assert!(events.is_empty());
+}
+
+#[test]
+fn peers_select_their_highest_common_transport_version() {
+    let ranges = [1..=3, 1..=2, 2..=4];
+    let mut nodes = start_nodes(3, |index, config, _| {
+        config.transport_versions = ranges[index].clone()
+    });
+    wait_until_connected(&mut nodes);
+    for (first, second, expected) in [(0, 1, 2), (0, 2, 3), (1, 2, 2)] {
+        for (node, peer) in [(first, second), (second, first)] {
+            assert_eq!(
+                nodes[node].mesh.get_statistics(peer).transport_version,
+                Some(expected)
+            );
+        }
+    }
+}
+
+#[test]
+fn peers_without_a_common_transport_version_name_the_cause() {
+    let ranges = [1..=1, 2..=3];
+    let mut nodes = start_nodes(2, |index, config, _| {
+        config.transport_versions = ranges[index].clone()
+    });
+    poll_until(&mut nodes, |nodes| {
+        nodes[1].has_error(0, "no common transport version")
+    });
+    assert!(!nodes[0].mesh.is_connected(1));
+}
+
+#[test]
+fn preface_of_release_0_5_0_is_refused_for_its_version() {
+    let nodes = start_nodes(1, |_, _, _| {});
+    let (mut preface, _) = create_dialer(Plane::Bulk, 1, 1, 0);
+    preface[b"VATRENA".len()] = 4;
+    let mut verdict = [0];
+    connect_stranger(&nodes[0], &preface)
+        .read_exact(&mut verdict)
+        .unwrap();
+    assert_eq!(verdict, [2]);
 }

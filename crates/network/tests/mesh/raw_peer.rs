@@ -17,11 +17,13 @@ pub fn create_dialer(
     key_index: usize,
     extra_name_count: usize,
 ) -> (Vec<u8>, ClientConnection) {
-    let protocol_name = [&b"VATRENA\x04"[..], &[plane as u8], &[7; 32]].concat();
+    let protocol_name = [&b"VATRENA\x05"[..], &[plane as u8], &[7; 32]].concat();
     let identity = tls::Identity::new(&create_key(key_index));
     let mut config = tls::build_mutual_client_config(&identity, &create_key(0).get_public_key());
     config.alpn_protocols = vec![vec![b'x']; extra_name_count];
-    config.alpn_protocols.push(protocol_name.clone());
+    config
+        .alpn_protocols
+        .push([&protocol_name[..], &[1]].concat());
     let preface = [&protocol_name[..], &create_key(peer).get_public_key().0].concat();
     (
         preface,

@@ -23,7 +23,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use vatrena_client::transport::connect_by_name;
-use vatrena_network::{Challenge, ListenerIdentity, Plane};
+use vatrena_network::{Challenge, Plane};
 use vatrena_types::{Digest, MemberStatus, SecretKey, Validator, ValidatorIndex};
 
 use super::collector::OperatorContext;
@@ -48,7 +48,6 @@ pub(crate) enum ProbeResult {
     Unreachable,
     Reachable {
         round_trip: Duration,
-        identity: ListenerIdentity,
     },
 }
 
@@ -190,14 +189,11 @@ async fn probe_validator(
     let (mut interval, mut round_trips) = (MIN_PROBE_INTERVAL, VecDeque::new());
     loop {
         let sample = timeout(probe_timeout, measure_round_trip(&validator, epoch_id)).await;
-        *result.lock() = if let Ok(Ok((round_trip, identity))) = sample {
+        *result.lock() = if let Ok(Ok(round_trip)) = sample {
             round_trips.push_front(round_trip);
             round_trips.truncate(SAMPLE_COUNT);
             let round_trip = round_trips.iter().copied().fold(round_trip, Duration::min);
-            ProbeResult::Reachable {
-                round_trip,
-                identity,
-            }
+            ProbeResult::Reachable { round_trip }
         } else {
             round_trips.clear();
             ProbeResult::Unreachable
@@ -207,10 +203,7 @@ async fn probe_validator(
     }
 }
 
-async fn measure_round_trip(
-    validator: &Validator,
-    epoch_id: Digest,
-) -> io::Result<(Duration, ListenerIdentity)> {
+async fn measure_round_trip(validator: &Validator, epoch_id: Digest) -> io::Result<Duration> {
     let challenge = Challenge::new(Plane::Control, epoch_id, rand::random());
     let mut stream = connect_by_name(&validator.control_address).await?;
     let (started_at, mut response) = (Instant::now(), Vec::new());
@@ -218,8 +211,10 @@ async fn measure_round_trip(
     let mut reader = stream.take(Challenge::RESPONSE_BYTES as u64);
     reader.read_to_end(&mut response).await?;
     let round_trip = started_at.elapsed();
-    let identity = challenge.verify_response(&validator.get_transport_key(), &response);
-    Ok((round_trip, identity.ok_or(io::ErrorKind::InvalidData)?))
+    let is_proven = challenge.verify_response(&validator.get_transport_key(), &response);
+    is_proven
+        .then_some(round_trip)
+        .ok_or(io::ErrorKind::InvalidData.into())
 }
 
 #[cfg(test)]
@@ -243,8 +238,7 @@ mod tests {
         for _ in 0..2 * MAX_CONNECTION_COUNT {
             idle_streams.push(tokio::net::TcpStream::connect(address).await.unwrap());
         }
-        let (_, identity) = measure_round_trip(&validator, epoch_id).await.unwrap();
-        assert_eq!(identity, ListenerIdentity::Proven);
+        measure_round_trip(&validator, epoch_id).await.unwrap();
         assert_eq!(idle_streams[0].read(&mut [0]).await.unwrap(), 0);
     }
 }
