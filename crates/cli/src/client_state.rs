@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, Once};
-use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 use vatrena_types::{AccountId, Digest};
 
 use crate::client_config::write_file;
@@ -78,7 +78,7 @@ fn open_lock_file(path: &Path) -> std::io::Result<File> {
 /// Fails after `timeout`, since the holder may be stopped.
 pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
     /// The lock files for which a thread is still queued after its timeout.
-    static OVERDUE_WAITERS: Mutex<Vec<(PathBuf, JoinHandle<()>)>> = Mutex::new(Vec::new());
+    static OVERDUE_WAITERS: Mutex<Vec<(PathBuf, ThreadHandle<()>)>> = Mutex::new(Vec::new());
 
     let lock_path = path.with_extension("lock");
     let lock_waiters = || {
@@ -100,8 +100,9 @@ pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
         }
         // Only a blocking call is queued. After the timeout, the thread drops the lock as soon as it gets it.
         let (sender, receiver) = std::sync::mpsc::channel();
-        let thread = std::thread::Builder::new()
-            .spawn(move || _ = sender.send(file.lock().map(|()| file)))?;
+        let thread = spawn_thread("lock-waiter", move || {
+            _ = sender.send(file.lock().map(|()| file))
+        })?;
         let Ok(result) = receiver.recv_timeout(timeout) else {
             lock_waiters().push((lock_path.clone(), thread));
             return Err(create_error());

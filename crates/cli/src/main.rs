@@ -33,6 +33,7 @@ use std::io::Write;
 use anyhow::Result;
 use clap::Parser;
 use vatrena_node::fork::ChainForked;
+use vatrena_runtime::spawn_thread;
 
 use crate::output::{ClosedOutput, Exit, UsageError, print_diagnostic};
 
@@ -143,7 +144,7 @@ fn print_with_timeout(line: String) {
             _ = sender.send(());
         }
     };
-    match std::thread::Builder::new().spawn(print_line) {
+    match spawn_thread("diagnostic", print_line) {
         Ok(_) => _ = receiver.recv_timeout(WRITE_TIMEOUT),
         Err(_) => print_diagnostic(line),
     }

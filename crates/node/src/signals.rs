@@ -1,11 +1,12 @@
 //! SIGINT and SIGTERM.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{thread, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::{sync::oneshot, time::timeout};
+use vatrena_runtime::spawn_thread;
 
 /// How long the threads may take to stop after a signal. It is below the service's `TimeoutStopSec`.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
@@ -20,16 +21,14 @@ pub fn install_default_handler(terminate: fn(i32) -> !) -> std::io::Result<()> {
         .enable_io()
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::register_signals() })?;
-    let thread = thread::Builder::new()
-        .name("signals".to_owned())
-        .spawn(move || {
-            loop {
-                let kind = runtime.block_on(signals.receive_signal());
-                if !IS_HANDLED.load(Ordering::SeqCst) {
-                    terminate(kind.as_raw_value());
-                }
+    let thread = spawn_thread("signals", move || {
+        loop {
+            let kind = runtime.block_on(signals.receive_signal());
+            if !IS_HANDLED.load(Ordering::SeqCst) {
+                terminate(kind.as_raw_value());
             }
-        })?;
+        }
+    })?;
     std::mem::forget(thread);
     Ok(())
 }
@@ -59,8 +58,7 @@ impl StopSignals {
         stop_threads: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<(T, bool)> {
         let (sender, mut receiver) = oneshot::channel();
-        let builder = thread::Builder::new().name("stop".to_owned());
-        builder.spawn(move || _ = sender.send(stop_threads()))?;
+        spawn_thread("stop", move || _ = sender.send(stop_threads()))?;
         if !is_signaled {
             tokio::select! {
                 () = self.wait_for_signal() => {}

@@ -15,6 +15,7 @@ mod queue;
 mod scheduling;
 pub mod stages;
 mod supervisor;
+mod thread;
 pub mod watch;
 
 use std::time::SystemTime;
@@ -22,6 +23,7 @@ use std::time::SystemTime;
 pub use gauge::{Gauge, GaugeWriter};
 pub use queue::{QueueFull, QueueReceiver, QueueSender, QueueStatistics};
 pub use supervisor::{STOP_CHECK_INTERVAL, Supervisor};
+pub use thread::{ThreadHandle, spawn_thread};
 pub use watch::{WatchReader, WatchWriter};
 
 /// Returns the wall clock as Unix time.

@@ -1,12 +1,13 @@
 //! The threads and queues of one node, and the signal that stops them.
 
-use std::{sync::Arc, thread::JoinHandle, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::queue::{QueueAccount, QueueReceiver, QueueSender, QueueStatistics, create_ends};
+use crate::{ThreadHandle, spawn_thread};
 
 /// The longest time for which a thread blocks without checking [`Supervisor::is_stopping`].
 pub const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -15,7 +16,7 @@ pub const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 struct Shared {
     stop_signal: watch::Sender<bool>,
     failure: Mutex<Option<anyhow::Error>>,
-    threads: Mutex<Vec<JoinHandle<()>>>,
+    threads: Mutex<Vec<(String, ThreadHandle<()>)>>,
     queues: Mutex<Vec<Arc<QueueAccount>>>,
 }
 
@@ -37,11 +38,9 @@ impl Supervisor {
                 supervisor.report_failure(error.context(description));
             }
         };
-        let thread = std::thread::Builder::new()
-            .name(name.to_owned())
-            .spawn(run_body)
+        let thread = spawn_thread(name, run_body)
             .with_context(|| format!("cannot start the {name} thread"))?;
-        self.0.threads.lock().push(thread);
+        self.0.threads.lock().push((name.to_owned(), thread));
         Ok(())
     }
 
@@ -99,8 +98,7 @@ impl Supervisor {
     /// Waits for every thread to exit, and returns the failure that stopped the node, if any.
     pub fn join_threads(&self) -> Result<()> {
         let take_thread = || self.0.threads.lock().pop();
-        while let Some(thread) = take_thread() {
-            let name = thread.thread().name().unwrap_or_default().to_owned();
+        while let Some((name, thread)) = take_thread() {
             if thread.join().is_err() {
                 self.report_failure(anyhow!("the {name} thread panicked"));
             }

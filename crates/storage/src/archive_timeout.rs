@@ -6,14 +6,14 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{OnceLock, mpsc};
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 static TIMEOUT: OnceLock<Duration> = OnceLock::new();
 /// The threads that have exceeded the timeout, each with its archive directory.
-static OVERDUE_CALLS: Mutex<Vec<(PathBuf, JoinHandle<()>)>> = Mutex::new(Vec::new());
+static OVERDUE_CALLS: Mutex<Vec<(PathBuf, ThreadHandle<()>)>> = Mutex::new(Vec::new());
 
 /// Makes an archive unavailable to this process from the time that a call on it has taken `timeout`, until that
 /// call returns. Without this, calls have no timeout. Only the first `timeout` applies.
@@ -39,8 +39,7 @@ pub(crate) fn call_with_timeout<T: Send + 'static>(
     }
     drop(overdue_calls);
     let (sender, receiver) = mpsc::sync_channel(1);
-    let builder = thread::Builder::new().name("archive-call".to_owned());
-    let thread = builder.spawn(move || _ = sender.send(call()))?;
+    let thread = spawn_thread("archive-call", move || _ = sender.send(call()))?;
     let Ok(result) = receiver.recv_timeout(timeout) else {
         OVERDUE_CALLS.lock().push((directory, thread));
         return Err(create_error());

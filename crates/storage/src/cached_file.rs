@@ -3,7 +3,7 @@
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::path::Path;
-use std::thread;
+use vatrena_runtime::spawn_thread;
 
 /// On a network file system `close` may never return. An archived file is therefore closed on a thread of
 /// its own, which nothing joins.
@@ -39,8 +39,9 @@ impl<F: Send + 'static> Drop for CachedFile<F> {
         }
         // A failed spawn drops its closure on this thread, which must not close the file.
         let file = ManuallyDrop::new(self.file.take());
-        let builder = thread::Builder::new().name("archive-close".to_owned());
-        if let Err(error) = builder.spawn(move || drop(ManuallyDrop::into_inner(file))) {
+        if let Err(error) = spawn_thread("archive-close", move || {
+            drop(ManuallyDrop::into_inner(file))
+        }) {
             tracing::warn!(%error, "cannot spawn a thread to close an archived file, so it stays open");
         }
     }
@@ -50,7 +51,7 @@ impl<F: Send + 'static> Drop for CachedFile<F> {
 mod tests {
     use std::fs::File;
     use std::sync::mpsc;
-    use std::thread::ThreadId;
+    use std::thread::{self, ThreadId};
 
     use super::*;
 

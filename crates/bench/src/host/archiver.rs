@@ -5,10 +5,10 @@
 use std::os::unix::fs::symlink;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 use vatrena_storage::{NodeDirectory, SealedSegment, archive_segment, plan_archive};
 use vatrena_types::Committee;
 
@@ -21,7 +21,7 @@ const NICE_VALUE: i32 = 19;
 
 pub struct ArchiverHandle {
     stop_sender: Sender<()>,
-    thread: JoinHandle<Result<LogScanner>>,
+    thread: ThreadHandle<Result<LogScanner>>,
 }
 
 impl ArchiverHandle {
@@ -38,10 +38,10 @@ impl ArchiverHandle {
             .thread_name(|_| "archiver".to_owned())
             .start_handler(|_| _ = rustix::process::setpriority_process(None, NICE_VALUE))
             .build()?;
-        let thread = std::thread::spawn(move || {
+        let thread = spawn_thread("archiver", move || {
             pool.install(move || archive_until_stopped(&directory, scanner, &stop_receiver))
                 .with_context(|| format!("cannot archive the log of validator {validator}"))
-        });
+        })?;
         Ok(Self {
             stop_sender,
             thread,

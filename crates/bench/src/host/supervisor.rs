@@ -3,13 +3,13 @@
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use vatrena_node::operator::StatusReport;
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 use super::HostState;
 use super::disk::{DeferredCopy, capture_directory, measure_directory, remove_path};
@@ -56,7 +56,7 @@ pub struct SupervisorHandle {
     pub validator: usize,
     instructions: Sender<Instruction>,
     state: Arc<Mutex<ValidatorState>>,
-    thread: JoinHandle<Result<ValidatorResult>>,
+    thread: ThreadHandle<Result<ValidatorResult>>,
 }
 
 impl SupervisorHandle {
@@ -77,12 +77,13 @@ impl SupervisorHandle {
             checker_rss_bytes: MinutePeaks::default(),
             monitor: Monitor::new(validator),
         };
-        let thread = std::thread::Builder::new().name(format!("supervisor-{validator}"));
         Ok(Self {
             validator,
             instructions,
             state,
-            thread: thread.spawn(move || supervisor.run_until_closed(&receiver))?,
+            thread: spawn_thread(&format!("supervisor-{validator}"), move || {
+                supervisor.run_until_closed(&receiver)
+            })?,
         })
     }
 

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use vatrena_node::config::read_genesis;
+use vatrena_runtime::spawn_thread;
 use vatrena_types::Genesis;
 
 pub use signing::describe_payment;
@@ -189,10 +190,11 @@ type StartSignal = watch::Receiver<Option<RunClock>>;
 
 fn spawn_start_reader() -> StartSignal {
     let (sender, receiver) = watch::channel(None);
-    std::thread::spawn(move || {
+    spawn_thread("start-reader", move || {
         let line = std::io::stdin().lines().next().and_then(Result::ok);
         sender.send_replace(line.and_then(|line| line.parse().ok()).map(RunClock::new));
-    });
+    })
+    .expect("the process can start a thread");
     receiver
 }
 

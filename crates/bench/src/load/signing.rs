@@ -6,6 +6,7 @@ use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use anyhow::Result;
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
+use vatrena_runtime::spawn_thread;
 use vatrena_types::{
     Day, Digest, Operation, PaymentDetails, SecretKey, Transaction, TransactionBody, Uetr,
     ValidatorIndex,
@@ -153,12 +154,10 @@ impl PaymentSigner {
             // On Linux this sets the calling thread's priority. Lowering it needs no privilege.
             .start_handler(|_| _ = rustix::process::setpriority_process(None, SIGNER_NICENESS))
             .build()?;
-        std::thread::Builder::new()
-            .name("signer".into())
-            .spawn(move || {
-                let planner = PaymentPlanner::new(&workload, process, client_count);
-                pool.install(|| self.sign_chunks(planner, &sender, report_ready));
-            })?;
+        spawn_thread("signer", move || {
+            let planner = PaymentPlanner::new(&workload, process, client_count);
+            pool.install(|| self.sign_chunks(planner, &sender, report_ready));
+        })?;
         Ok(receiver)
     }
 

@@ -71,9 +71,7 @@ pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
 }
 
 fn spawn_thread(body: impl FnOnce() + Send + 'static) -> Result<()> {
-    std::thread::Builder::new()
-        .name("faults".into())
-        .spawn(body)?;
+    vatrena_runtime::spawn_thread("faults", body)?;
     Ok(())
 }
 

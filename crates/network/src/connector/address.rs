@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 /// Minimum time between two lookups of one name.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
@@ -14,7 +14,7 @@ pub(crate) struct DialAddress {
     text: String,
     resolved: Vec<SocketAddr>,
     attempt_count: usize,
-    lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+    lookup: Option<ThreadHandle<io::Result<Vec<SocketAddr>>>>,
     next_lookup_at: Option<Instant>,
 }
 
@@ -41,11 +41,7 @@ impl DialAddress {
             self.next_lookup_at = Some(now + LOOKUP_INTERVAL);
             let text = self.text.clone();
             let resolve = move || Ok(text.to_socket_addrs()?.collect());
-            self.lookup = Some(
-                thread::Builder::new()
-                    .name("resolver".into())
-                    .spawn(resolve)?,
-            );
+            self.lookup = Some(spawn_thread("resolver", resolve)?);
         }
         self.attempt_count += 1;
         Ok(self

@@ -14,10 +14,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use mio::Poll;
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 pub(crate) use self::handshake::Authenticated;
 use self::worker::{WAKER_TOKEN, Worker};
@@ -72,7 +72,7 @@ pub(crate) struct Connector {
     outcomes: Receiver<(usize, HandshakeOutcome)>,
     is_queued: Arc<[AtomicBool]>,
     waker: mio::Waker,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<ThreadHandle<()>>,
 }
 
 impl Connector {
@@ -100,9 +100,9 @@ impl Connector {
             mesh_waker,
         };
         let worker = Worker::new(config.clone(), poll, listener, link_layer, outcome_sender)?;
-        let thread = thread::Builder::new()
-            .name(format!("{}-connect", config.plane))
-            .spawn(move || worker.run_until_stopped(&command_receiver))?;
+        let thread = spawn_thread(&format!("{}-connect", config.plane), move || {
+            worker.run_until_stopped(&command_receiver)
+        })?;
         Ok(Self {
             local_address,
             commands,
@@ -148,6 +148,6 @@ impl Drop for Connector {
     fn drop(&mut self) {
         self.send_command(Command::Stop);
         // A panic of the thread has already been printed.
-        _ = self.thread.take().map(JoinHandle::join);
+        _ = self.thread.take().map(ThreadHandle::join);
     }
 }

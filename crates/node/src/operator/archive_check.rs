@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use vatrena_runtime::spawn_thread;
 use vatrena_storage::{ArchiveMonitor, SEGMENT_DIRECTORY, StorageError, list_unavailable_archives};
 
 use super::finding::Party;
@@ -120,8 +121,7 @@ fn spawn_check(
             std::thread::sleep(interval.clamp(MIN_CHECK_INTERVAL, max_interval));
         }
     };
-    let builder = std::thread::Builder::new().name("archive-check".to_owned());
-    builder.spawn(run_checks)?;
+    spawn_thread("archive-check", run_checks)?;
     Ok(state)
 }
 

@@ -6,6 +6,7 @@ use std::{io::ErrorKind, os::unix::fs::MetadataExt, path::Path, sync::Weak, time
 use anyhow::{Context as _, Result};
 use tokio::sync::{mpsc, oneshot};
 use vatrena_api::compute_min_free_bytes;
+use vatrena_runtime::spawn_thread;
 use vatrena_types::Height;
 
 use super::{
@@ -69,8 +70,7 @@ impl DiskReader {
                 _ = reply.send(status);
             }
         };
-        let builder = std::thread::Builder::new().name("operator-disk".to_owned());
-        builder.spawn(serve_requests)?;
+        spawn_thread("operator-disk", serve_requests)?;
         Ok(Self(sender))
     }
 

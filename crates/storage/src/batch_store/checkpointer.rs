@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{self, SyncSender};
-use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
+use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 use super::{Checkpoint, Shared, write_checkpoint};
 use crate::error::{FailureLatch, IoContext, Result};
@@ -19,7 +19,7 @@ const CACHED_SEGMENT_COUNT: u32 = 2;
 pub(super) struct Checkpointer {
     task: Arc<CheckpointTask>,
     /// `None` if the disk allows no threads.
-    thread: Option<(SyncSender<()>, JoinHandle<()>)>,
+    thread: Option<(SyncSender<()>, ThreadHandle<()>)>,
 }
 
 #[derive(Debug)]
@@ -66,14 +66,12 @@ impl Checkpointer {
         }
         let (wake_sender, wake_receiver) = mpsc::sync_channel(1);
         let thread_task = task.clone();
-        let handle = thread::Builder::new()
-            .name("checkpoint".to_owned())
-            .spawn(move || {
-                wake_receiver
-                    .iter()
-                    .for_each(|()| thread_task.write_latest())
-            })
-            .with_path("start the thread that writes checkpoints in", &directory)?;
+        let handle = spawn_thread("checkpoint", move || {
+            wake_receiver
+                .iter()
+                .for_each(|()| thread_task.write_latest())
+        })
+        .with_path("start the thread that writes checkpoints in", &directory)?;
         let thread = Some((wake_sender, handle));
         Ok(Self { task, thread })
     }

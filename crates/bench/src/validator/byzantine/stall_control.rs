@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use vatrena_consensus::{Blame, Message};
 use vatrena_network::{Plane, encode_dialer_preface, tls};
+use vatrena_runtime::spawn_thread;
 use vatrena_types::{Certificate, ValidatorIndex};
 
 use super::Coalition;
@@ -124,7 +125,10 @@ impl Strategy<ControlMessage> for Bursts {
         if coalition.members.iter().next() == Some(coalition.get_own_index()) {
             for target in list_targets(coalition) {
                 let coalition = coalition.clone();
-                std::thread::spawn(move || flood_handshakes(&coalition, target, burst_at));
+                spawn_thread("handshake-flood", move || {
+                    flood_handshakes(&coalition, target, burst_at)
+                })
+                .expect("the process can start a thread");
             }
         }
         Some(remaining)
