@@ -22,3 +22,5 @@ Validators' work now grows with the number of followers, by one proof per follow
 **Open.** A validator proves nothing, so it has the same fault if the log is dated ahead of its clock and it catches up from a peer that is cut off.
 A validator that is not current also refuses payments, so the same rule would stop them wherever a bulk round trip exceeds the age limit. Requiring the proof only while the head is dated ahead was not tried.
 The expected failure is `validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead`.
+
+**Closed** in 0.6.0 by [the head proof](freshness-lease.md).

@@ -16,3 +16,5 @@ It broke A6. It is **open** for a round trip of 10 s or more.
 
 **Open.** Each attempt still expires after 10 s, so none succeeds over a longer round trip. That matters only for an age limit above 20 s. A longer timeout would let peers hold quota slots longer, and was not tried.
 The expected failure is `follower_is_current_while_a_round_trip_exceeds_the_request_timeout`.
+
+**Closed** in 0.6.0 by [the head proof](freshness-lease.md).

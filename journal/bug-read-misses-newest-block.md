@@ -1,6 +1,6 @@
 # A read can miss the newest block
 
-**Found by** a model, in the argument for [the current height](../docs/feeds.md#how-the-current-height-is-proven). It was not reproduced on a network.
+**Found by** a model, in the argument for [the current height](../docs/freshness.md). It was not reproduced on a network.
 
 **Symptom.** One client holds a receipt, and another then gets a proven head or absence from before that block. A client's own high-water mark prevents this for its own receipts.
 
@@ -12,3 +12,5 @@ With f Byzantine ones they are a quorum, and cannot tell that run from one witho
 That adds Δ and a commit to every balance and absence, and so to every payment with a reference. It was not built.
 
 **Test.** `head_is_not_signed_while_the_finality_of_a_later_block_is_in_flight` in `crates/replica/src/assertions/tests.rs` is expected to fail.
+
+**Closed** in 0.6.0 by [the head proof](freshness-lease.md).

@@ -12,7 +12,7 @@ use vatrena_runtime::{
 use vatrena_storage::FinalizedLog;
 use vatrena_types::{Committee, FinalizedBlock, Genesis, Parameters, SecretKey};
 
-use crate::{ApiMetrics, OwnLane, SocketBudget};
+use crate::{ApiMetrics, Freshness, OwnLane, SocketBudget};
 
 /// The API's settings from `node.toml`.
 pub struct ApiConfig {
@@ -44,6 +44,7 @@ pub struct ApiContext {
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
     pub link_budget: LinkBudget,
+    pub freshness: Arc<Freshness>,
     /// In ascending height, possibly with gaps.
     pub finalized_blocks: QueueReceiver<FinalizedBlock>,
     pub finalized_height: WatchReader<FinalizedHeight>,

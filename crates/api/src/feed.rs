@@ -133,7 +133,7 @@ fn list_positions(
         .map_err(to_unavailable)?;
     let block = api.settlements.get_block(height).map_err(to_unavailable)?;
     let timestamp_ms = block.map_or(0, |block| block.get_certificate().statement.timestamp_ms);
-    api.freshness.check_timestamp(timestamp_ms)?;
+    api.freshness.check_height(height)?;
     Ok(Listing {
         positions,
         end,

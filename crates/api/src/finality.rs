@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use vatrena_storage::{FinalizedLog, StorageError};
 use vatrena_types::{FinalizedBlock, Height};
 
-use crate::{ApiState, block_age::Head};
+use crate::ApiState;
 
 /// About 1.5 MB at 64 validators.
 const MAX_RECENT_BLOCKS: usize = 256;
@@ -72,17 +72,6 @@ impl RecentBlocks {
 
     pub fn get_head(&self) -> Option<FinalizedBlock> {
         self.state.read().head.clone()
-    }
-
-    /// Returns `None` until a block has been finalized since the start.
-    pub fn get_observed_head(&self) -> Option<Head> {
-        let state = self.state.read();
-        let header = &state.head.as_ref()?.header;
-        Some(Head {
-            height: header.height,
-            timestamp_ms: header.timestamp_ms,
-            seen_at: state.last_finalized_at?,
-        })
     }
 
     pub fn get_head_height(&self) -> Height {

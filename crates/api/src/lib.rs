@@ -5,7 +5,7 @@
 //! api-N  ------------>  ingress  ---------------------------->  commits  ----------->  settlements
 //!  ^ |                     | refusals, replays                     | commit proofs          | settlement proofs
 //!  +-|---------------------+---------------------------------------+------------------------+
-//!    +-- reads, in turns --> api-read-N            api-monitor: revocations, freshness, quotas, disk
+//!    +-- reads, in turns --> api-read-N            api-monitor: revocations, quotas, disk
 //! ```
 //!
 //! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
@@ -13,7 +13,6 @@
 mod absence;
 mod access;
 mod admission;
-mod block_age;
 mod buffers;
 mod changes;
 mod commits;
@@ -23,9 +22,9 @@ mod fair_pool;
 mod feed;
 mod filter;
 mod finality;
+mod freshness;
 mod handover;
 mod head;
-mod head_prover;
 mod ingress;
 mod listener;
 mod log_stream;
@@ -56,26 +55,16 @@ use futures_util::FutureExt;
 use vatrena_execution::Settlements;
 
 use self::{
-    access::Principals,
-    admission::Admission,
-    buffers::BufferBudget,
-    commits::SealedBatches,
-    fair_pool::FairPool,
-    finality::RecentBlocks,
-    handover::HandoverService,
-    ingress::IngressQueue,
-    log_stream::LogPermits,
-    monitor::{DiskShortage, Freshness},
-    quota::VolumeQuotas,
-    read_pool::ReadPool,
-    session::CertificateGroups,
-    settlements::CommittedBatches,
-    standard_services::StandardServices,
+    access::Principals, admission::Admission, buffers::BufferBudget, commits::SealedBatches,
+    fair_pool::FairPool, finality::RecentBlocks, handover::HandoverService, ingress::IngressQueue,
+    log_stream::LogPermits, monitor::DiskShortage, quota::VolumeQuotas, read_pool::ReadPool,
+    session::CertificateGroups, settlements::CommittedBatches, standard_services::StandardServices,
     tls::TlsAcceptor,
 };
 pub use self::{
     context::{ApiConfig, ApiContext},
     filter::ApiFilter,
+    freshness::{Freshness, FreshnessInput, FreshnessQueues},
     listener::SocketBudget,
     metrics::{ApiMetrics, ApiReport, CredentialExpiry},
     monitor::compute_min_free_bytes,
@@ -100,9 +89,7 @@ struct ApiState {
     principals: Principals,
     connections: Arc<FairPool>,
     buffer_budget: Arc<BufferBudget>,
-    freshness: Freshness,
-    /// The heads that [`head_prover`] has proven. A validator has none.
-    proven_heads: parking_lot::Mutex<block_age::HeadHistory>,
+    freshness: Arc<Freshness>,
     volume_quotas: VolumeQuotas,
     disk_shortage: DiskShortage,
     read_pool: ReadPool,
@@ -140,8 +127,7 @@ pub fn start_threads(
             .with_admin_keys_file(context.config.admin_keys_path.clone()),
         connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
         buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),
-        freshness: Freshness::new(&context.genesis.parameters),
-        proven_heads: parking_lot::Mutex::default(),
+        freshness: context.freshness.clone(),
         volume_quotas: VolumeQuotas::new(context.genesis.clone(), config.member_quota_mib_s << 20),
         disk_shortage: DiskShortage::default(),
         read_pool: ReadPool::new(config.api_threads),
@@ -181,8 +167,6 @@ pub fn start_threads(
     if context.role.is_validator() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;
         spawn_thread("settlements", settlements::run_settlement_thread)?;
-    } else {
-        spawn_thread("head-prover", head_prover::run_prover_thread)?;
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tonic::Code;
 use vatrena_client::proto::RefusalCause;
 
-use crate::monitor::NOT_CAUGHT_UP_MESSAGE;
+use crate::freshness::NOT_CAUGHT_UP_MESSAGE;
 
 /// Counts start with the process.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

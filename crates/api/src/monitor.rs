@@ -11,13 +11,10 @@ use std::{
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tonic::Status;
-use vatrena_client::get_max_state_age_ms;
-use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
+use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::LocalSegmentMeter;
-use vatrena_types::{Height, Parameters};
 
-use crate::{ApiState, block_age::HeadHistory};
+use crate::ApiState;
 
 /// How often the idle streams of expired credentials are ended, and the disk is measured.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -25,54 +22,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// bytes, or this fraction of a small file system. It takes what other validators still order.
 const DEFAULT_MIN_FREE_BYTES: u64 = 2 << 30;
 const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
-pub(crate) const NOT_CAUGHT_UP_MESSAGE: &str = "the node has not caught up since it started";
-
-/// Whether the node's state is recent enough to answer from. The age is computed at each check, so
-/// a process that resumes after a pause is not mistaken for current.
-pub(crate) struct Freshness {
-    max_age_ms: u64,
-    /// The time of a certified block whose revocations are in force, by [`HeadHistory::find_time_ms`].
-    /// It is 0 until the node has a certified state from after its start.
-    certified_at_ms: AtomicU64,
-}
-
-impl Freshness {
-    pub fn new(parameters: &Parameters) -> Self {
-        Self {
-            max_age_ms: get_max_state_age_ms(parameters),
-            certified_at_ms: 0.into(),
-        }
-    }
-
-    /// Fails with a retryable status unless the node is current.
-    pub fn check_node(&self) -> Result<(), Status> {
-        let certified_at_ms = self.certified_at_ms.load(Acquire);
-        if certified_at_ms == 0 {
-            return Err(Status::unavailable(NOT_CAUGHT_UP_MESSAGE));
-        }
-        self.check_timestamp(certified_at_ms)
-    }
-
-    /// Returns whether the node would be current under `parameters`. No access may depend on this,
-    /// since a revocation waits only for the age limit of the ledger's parameters.
-    pub fn is_within_age_limit(&self, parameters: &Parameters) -> bool {
-        let certified_at_ms = self.certified_at_ms.load(Acquire);
-        let age_ms = get_unix_time_ms().saturating_sub(certified_at_ms);
-        certified_at_ms > 0 && age_ms <= get_max_state_age_ms(parameters)
-    }
-
-    /// Fails with a retryable status if an answer as of `timestamp_ms` is too old.
-    pub fn check_timestamp(&self, timestamp_ms: u64) -> Result<(), Status> {
-        let age_ms = get_unix_time_ms().saturating_sub(timestamp_ms);
-        if age_ms > self.max_age_ms {
-            return Err(Status::unavailable(format!(
-                "the node is behind: its certified state is {age_ms} ms old, and the limit is {} ms",
-                self.max_age_ms
-            )));
-        }
-        Ok(())
-    }
-}
 
 /// Why the disk has no room for payments, if it has none.
 pub(crate) struct DiskShortage {
@@ -129,11 +78,9 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .build()?;
-    let (config, started_at) = (&api.context.config, Instant::now());
+    let config = &api.context.config;
     let mut certified_height = api.settlements.subscribe_height();
     let state_height = api.settlements.subscribe_state_height();
-    let (mut has_caught_up, mut heads) = (false, HeadHistory::default());
-    let mut first_head_height = None;
     let mut segment_meter = LocalSegmentMeter::new(&config.batches_directory);
     let (mut review_at, mut was_serving) = (Instant::now(), false);
     while !api.context.supervisor.is_stopping() {
@@ -151,34 +98,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         let executed_bytes = api.settlements.list_executed_bytes();
         api.volume_quotas
             .record_totals(api.principals.get_time(), &executed_bytes, is_charged);
-        if let Some(head) = api.recent_blocks.get_observed_head() {
-            first_head_height.get_or_insert(head.height);
-            heads.record_head(head);
-        }
-        // Balances are proven from the certified state, which follows the certified results.
-        has_caught_up = has_caught_up || {
-            // The wall clock may have been corrected since the start.
-            let started_at_ms =
-                get_unix_time_ms().saturating_sub(started_at.elapsed().as_millis() as u64);
-            let state_height = height.min(*state_height.borrow());
-            // A block from before the start has a later timestamp if it was dated ahead of this clock.
-            first_head_height.is_some_and(|head_height| state_height >= head_height)
-                && find_timestamp(api, state_height)
-                    .is_some_and(|timestamp_ms| timestamp_ms >= started_at_ms)
-        };
-        let time_ms = find_timestamp(api, height).and_then(|timestamp_ms| {
-            let now = (Instant::now(), get_unix_time_ms());
-            // A revocation does not wait for `min_clock_skew_ms`.
-            let max_skew_ms = api.context.genesis.parameters.max_clock_skew_ms;
-            let time_ms = heads.find_time_ms((height, timestamp_ms), now, max_skew_ms)?;
-            if api.context.role.is_validator() {
-                return Some(time_ms);
-            }
-            (api.proven_heads.lock()).limit_time_ms((height, time_ms), now, max_skew_ms)
-        });
-        if has_caught_up && let Some(time_ms) = time_ms {
-            api.freshness.certified_at_ms.store(time_ms, Release);
-        }
+        api.freshness.record_applied(height, *state_height.borrow());
         if is_review_due {
             review_at = Instant::now() + REVIEW_INTERVAL;
             api.disk_shortage
@@ -197,12 +117,6 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         });
     }
     Ok(())
-}
-
-/// Returns `None` unless the block's results are certified and readable.
-fn find_timestamp(api: &ApiState, height: Height) -> Option<u64> {
-    let block = api.settlements.get_block(height).ok()??;
-    Some(block.get_certificate().statement.timestamp_ms)
 }
 
 /// Returns whether the node serves reads, and submissions unless it is a follower.

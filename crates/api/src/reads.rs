@@ -153,7 +153,7 @@ impl<'a> Read<'a> {
                         proof
                             .map(|mut proof| {
                                 api.freshness
-                                    .check_timestamp(proof.certificate.statement.timestamp_ms)?;
+                                    .check_height(proof.certificate.statement.height)?;
                                 let height = proof.certificate.statement.height;
                                 known_certificates.omit_signatures(height, &mut proof.certificate);
                                 Ok(Proof(encode(&proof).into()))
@@ -324,7 +324,7 @@ fn is_payers_claim(
 fn build_absence(api: &ApiState, height: Height) -> Result<proto::Absence, Status> {
     let block = api.settlements.get_block(height).map_err(to_unavailable)?;
     let timestamp_ms = block.map_or(0, |block| block.get_certificate().statement.timestamp_ms);
-    api.freshness.check_timestamp(timestamp_ms)?;
+    api.freshness.check_height(height)?;
     Ok(proto::Absence {
         height: u64::from(height),
         timestamp_ms,

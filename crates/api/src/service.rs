@@ -228,7 +228,7 @@ impl Ledger for LedgerService {
         let readiness = proto::Readiness {
             has_complete_log: results.contains_prefix(height)
                 && api.context.log.get_block_store().get_contiguous_height() >= height,
-            is_caught_up: api.freshness.is_within_age_limit(&api.context.timing),
+            is_caught_up: api.freshness.check_node().is_ok(),
             lacks_disk_space: api.find_disk_shortage().is_some(),
             ..(api.context.read_readiness)()
         };

@@ -30,8 +30,7 @@ const MAX_X509_TIME_S: u64 = 253_402_300_799;
 /// Leaves time for execution and a view change on a network with a small Δ.
 const MIN_STATE_AGE_LIMIT_MS: u64 = 4_000;
 
-/// Returns the age beyond which a node serves nothing from its certified state, and a client accepts
-/// no answer by default.
+/// Returns the age beyond which a client accepts no answer by default.
 ///
 /// It exceeds what a Byzantine leader can cause without being replaced. That leader dates a block
 /// skew + 14Δ before a voter's clock, which is another skew behind the reader's. It delays the
@@ -41,11 +40,16 @@ pub fn get_max_state_age_ms(parameters: &Parameters) -> u64 {
     skew_ms + (1_000 + skew_ms + 40 * parameters.delta_ms).max(MIN_STATE_AGE_LIMIT_MS)
 }
 
+/// Returns how long a node answers after the creation of a nonce on which a quorum has confirmed its state.
+pub fn get_lease_duration(parameters: &Parameters) -> Duration {
+    Duration::from_millis(get_max_state_age_ms(parameters) + parameters.max_clock_skew_ms)
+}
+
 /// Returns the time after the settlement of a revocation by which every correct node refuses the
-/// credential, even one that has not executed that block. The block's timestamp may be ahead of a
-/// voter's clock, and that clock ahead of the node's.
+/// credential, even one that has not executed that block. It is the lease's duration, with a margin for
+/// the drift of the clocks.
 pub fn get_revocation_delay(parameters: &Parameters) -> Duration {
-    Duration::from_millis(get_max_state_age_ms(parameters) + 2 * parameters.max_clock_skew_ms)
+    get_lease_duration(parameters) + Duration::from_millis(parameters.max_clock_skew_ms)
 }
 
 /// Returns [`get_revocation_delay`] for a revocation at the Unix time `time_ms`. A node that has missed a

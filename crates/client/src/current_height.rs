@@ -1,7 +1,7 @@
 //! The height below which a read accepts no state.
 //!
 //! A timestamp cannot show that a state is the latest. So q validators sign, over a nonce of the client,
-//! that they had finalized no later block when they first saw that nonce.
+//! a height above which no block was committed; see `docs/freshness.md`.
 
 use std::sync::Arc;
 
@@ -12,12 +12,12 @@ use futures_util::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 use vatrena_load_control::Stage;
-use vatrena_types::{AbsenceNonce, BlockSummary, CommitCertificate, Predicate, ProofError, decode};
+use vatrena_types::{AbsenceNonce, BlockSummary, CommitCertificate, HeadProof, ProofError, decode};
 
 use crate::{
     Client, NodeError, ReadError,
-    proto::{Absence, GetHeadRequest},
-    reads::{Answer, Purpose, require_result},
+    proto::GetHeadRequest,
+    reads::{Answer, Purpose},
     transport::RpcClient,
 };
 
@@ -63,7 +63,7 @@ impl HeightRounds {
 
 impl Client {
     /// Returns the height of a finalized block that is at or above the high-water mark. q validators
-    /// confirm that they had finalized no later one when the call began.
+    /// confirm that no later one was committed when the call began.
     pub async fn get_head_height(&self) -> Result<u64, ReadError> {
         (self.prove_head(self.get_high_water_mark(), self.compute_deadline())).await
     }
@@ -124,16 +124,20 @@ impl Client {
                     "block {height} is padding, and no part of the log"
                 )));
             }
-            let absence = Absence {
-                height: height.0,
-                timestamp_ms: block.timestamp_ms,
-                ..require_result(response.later_blocks)?
-            };
-            let predicate = Predicate::NoLaterBlock { nonce };
-            Answer::<()>::verify_absence(absence, predicate, freshness, context.get_committee())?;
+            freshness.check_block(height, block.timestamp_ms)?;
+            let proof: HeadProof = decode(&response.head_proof)?;
+            let proven_height =
+                proof.verify_nonce(HeadProof::hash_nonce(&nonce), context.get_committee())?;
+            if height < proven_height {
+                return Err(NodeError::Stale {
+                    height: height.0,
+                    minimum_height: proven_height.0,
+                });
+            }
             context
                 .commit_certificates
                 .verify_certificate(certificate)?;
+            self.record_timestamp(block.timestamp_ms);
             self.raise_high_water_mark(height);
             Ok(Answer::Proven(height.0))
         };

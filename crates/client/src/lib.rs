@@ -46,7 +46,7 @@ pub mod transport;
 pub use client::{Client, ClientOptions};
 pub use credential::{
     Credential, CredentialCertificate, CredentialError, Grant, Scope, compute_revocation_delay,
-    get_max_state_age_ms, get_revocation_delay,
+    get_lease_duration, get_max_state_age_ms, get_revocation_delay,
 };
 pub use error::{NodeError, ReadError, SubmitError};
 pub use feed::{FeedPage, FeedReader};

@@ -65,6 +65,8 @@ pub enum Input {
     RequestHeader(Digest),
     /// Execution has found the change with this digest approved, so the epoch must end.
     ChangeApproved(Digest),
+    /// Asks for the read index (C10). The numbers ascend; `Consensus::take_read_index` has the answer.
+    RequestReadIndex(u64),
 }
 
 /// Whether a message may wait for others to the same peer. Either way, each link stays FIFO.

@@ -164,8 +164,6 @@ impl Settlements {
             return Ok(false);
         }
         Ok(match &assertion.predicate {
-            // The witness's queue has compared the height with that of the nonce's arrival.
-            Predicate::NoLaterBlock { .. } => true,
             Predicate::AccountAbsent { name, .. } => {
                 self.read_ledger(|ledger| ledger.find_account(name).is_none())
             }

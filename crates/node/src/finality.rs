@@ -16,6 +16,7 @@ pub(crate) struct FinalityPublisher {
     pub receipts: QueueSender<FinalizedBlock>,
     pub bulk: QueueSender<BulkInput>,
     pub chain: QueueSender<ChainInput>,
+    pub freshness: QueueSender<vatrena_api::FreshnessInput>,
     pub finalized_height: WatchWriter<FinalizedHeight>,
     pub is_finality_restored: WatchWriter<IsFinalityRestored>,
     pub status: Arc<Status>,
@@ -35,6 +36,8 @@ impl FinalityPublisher {
         self.status.finalized_height.set(u64::from(header.height));
         self.status.finalized_timestamp_ms.set(header.timestamp_ms);
         self.status.finalized_view.set(header.view);
+        self.freshness
+            .push_or_drop(vatrena_api::FreshnessInput::Finalized(header.height), 0);
         self.receipts.push_or_drop(block.clone(), heap_bytes);
         self.bulk
             .push_or_drop(BulkInput::Finalized(header.clone()), heap_bytes);

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use vatrena_api::{ApiConfig, ApiContext, OfferListener, OwnLane, SocketBudget};
+use vatrena_api::{
+    ApiConfig, ApiContext, Freshness, FreshnessQueues, OfferListener, OwnLane, SocketBudget,
+};
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::{LinkBudget, UsageMeter};
 use vatrena_replica::Role;
@@ -78,6 +80,7 @@ pub(crate) fn start_subsystems(
     let (to_execution, execution_inputs) = supervisor.create_queue("execution", 64 * MIB);
     let (to_transfer, transfer_inputs) = supervisor.create_queue("transfer", 512 * MIB);
     let (to_assertions, assertion_inputs) = supervisor.create_queue("assertions", 32 * MIB);
+    let (to_freshness, freshness_inputs) = supervisor.create_queue("freshness", 32 * MIB);
     let (to_receipts, finalized_blocks) = supervisor.create_queue("receipts", 16 * MIB);
     let (own_batch_sender, own_batches) = supervisor.create_queue("own_batches", 256 * MIB);
     let (share_sender, bulk_shares) = supervisor.create_queue("bulk_shares", MIB);
@@ -90,6 +93,13 @@ pub(crate) fn start_subsystems(
     let link_budget = start_link_budget(supervisor, config)?;
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
+    let freshness = Freshness::new(&genesis.parameters, to_freshness.clone());
+    let freshness_queues = FreshnessQueues {
+        input: freshness_inputs,
+        control: to_control.clone(),
+        bulk: to_bulk.clone(),
+    };
+    freshness.start_thread(supervisor, committee.clone(), role, peers, freshness_queues)?;
     let own_lane = Arc::new(OwnLane::new(
         role.get_signer().cloned(),
         own_batch_sender,
@@ -97,6 +107,7 @@ pub(crate) fn start_subsystems(
     ));
     let finality = FinalityPublisher {
         receipts: to_receipts,
+        freshness: to_freshness.clone(),
         bulk: to_bulk.clone(),
         chain: to_chain.clone(),
         finalized_height: finalized_height_writer,
@@ -123,6 +134,7 @@ pub(crate) fn start_subsystems(
                     bulk_shares: share_sender,
                     chain: to_chain.clone(),
                     execution: to_execution.clone(),
+                    freshness: to_freshness.clone(),
                 },
                 finality,
                 bulk_usage: bulk_usage.clone(),
@@ -174,6 +186,7 @@ pub(crate) fn start_subsystems(
             execution: to_execution,
             transfer: to_transfer,
             assertions: to_assertions.clone(),
+            freshness: to_freshness.clone(),
         },
         BulkWatches {
             connected_count: connected_count_writer,
@@ -272,6 +285,7 @@ pub(crate) fn start_subsystems(
         own_lane: own_lane.clone(),
         link_budget: link_budget.clone(),
         finalized_blocks,
+        freshness,
         finalized_height,
         executed_height,
         connected_count,

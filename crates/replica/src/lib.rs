@@ -15,6 +15,7 @@ pub mod certification;
 pub mod change_sync;
 pub mod control_plane;
 pub mod fork_evidence;
+pub mod freshness;
 pub mod header_sync;
 pub mod role;
 pub mod routing;

@@ -9,7 +9,7 @@ use vatrena_flow::{Outcome, PeerScores};
 use vatrena_lanes::BatchRange;
 use vatrena_types::{
     BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, Height, PeerIndex,
-    ResultCertificate, ValidatorIndex,
+    ResultCertificate, ValidatorIndex, ValidatorSet,
 };
 
 use crate::fork_evidence::FinalityProof;
@@ -44,6 +44,10 @@ pub enum ControlInput {
     BroadcastFaults(Bytes),
     /// The digest of the change that a quorum of members has approved in this epoch.
     ChangeApproved(Digest),
+    /// A message of [`freshness`](crate::freshness), sent lazily.
+    SendFreshness(ValidatorSet, Bytes),
+    /// The answer goes to [`ControlIo::publish_read_index`](crate::control_plane::ControlIo).
+    RequestReadIndex(u64),
 }
 
 #[derive(Debug)]
@@ -80,6 +84,7 @@ pub enum Channel {
     Execution = 2,
     Transfer = 3,
     Assertions = 4,
+    Freshness = 5,
 }
 
 #[derive(Debug)]
@@ -115,6 +120,7 @@ impl Channel {
             Self::Execution,
             Self::Transfer,
             Self::Assertions,
+            Self::Freshness,
         ]
         .into_iter()
         .find(|&channel| channel as u8 == tag)
@@ -170,7 +176,7 @@ impl HeapSize for BulkInput {
 impl HeapSize for ControlInput {
     fn get_heap_bytes(&self) -> usize {
         match self {
-            Self::BroadcastExecution(payload) => payload.len(),
+            Self::BroadcastExecution(payload) | Self::SendFreshness(_, payload) => payload.len(),
             _ => 0,
         }
     }

@@ -31,8 +31,6 @@ pub enum Predicate {
         end: FeedCursor,
         positions_digest: Digest,
     },
-    /// The signer had finalized no later block when it first saw `nonce`.
-    NoLaterBlock { nonce: AbsenceNonce },
 }
 
 /// `predicate` holds in the log up to the finalized block that has `height` and `timestamp_ms`.

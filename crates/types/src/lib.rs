@@ -24,6 +24,7 @@ mod epoch;
 mod execution;
 mod feed;
 mod genesis;
+mod head_proof;
 mod height;
 mod height_set;
 mod indexes;
@@ -85,6 +86,7 @@ pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,
     is_valid_host,
 };
+pub use head_proof::{HeadBound, HeadProof};
 pub use height::Height;
 pub use height_set::HeightSet;
 pub use indexes::{PeerIndex, ValidatorIndex};

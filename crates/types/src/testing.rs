@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::{
     AccountId, BatchId, BlockFields, BlockHeader, Certificate, CertifiedChange, Change,
-    ChangeAction, Committee, Currency, CurrencyCode, Digest, Genesis, Height, Operation,
-    Parameters, PaymentDetails, ResultHeader, SecretKey, Signer, Statement, Transaction,
+    ChangeAction, Committee, Currency, CurrencyCode, Digest, Genesis, HeadBound, HeadProof, Height,
+    Operation, Parameters, PaymentDetails, ResultHeader, SecretKey, Signer, Statement, Transaction,
     TransactionBody, Validator, VoteSetting,
 };
 
@@ -149,6 +149,26 @@ impl TestNetwork {
         self.signers = keys
             .filter_map(|key| Signer::new(self.committee.clone(), key))
             .collect();
+    }
+
+    /// Returns a proof for `nonce` with one sibling, in which the first q validators sign heights up to `height`.
+    pub fn prove_head(&self, nonce: &crate::AbsenceNonce, height: crate::Height) -> HeadProof {
+        let sibling = Digest([0x80; 32]);
+        let root = HeadProof::hash_siblings(HeadProof::hash_nonce(nonce), sibling);
+        let signers = self.signers.iter().take(self.committee.get_quorum());
+        let signatures = signers.map(|signer| {
+            let index = signer.get_index();
+            let height = crate::Height(height.0.saturating_sub(index.0.into()));
+            (
+                index,
+                height,
+                signer.sign_statement(&HeadBound { root, height }),
+            )
+        });
+        HeadProof {
+            path: vec![sibling],
+            signatures: signatures.collect(),
+        }
     }
 
     /// Signs a transaction of version 1 that never expires.

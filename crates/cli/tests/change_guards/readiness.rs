@@ -77,9 +77,8 @@ fn node_with_a_fast_clock_counts_under_a_lower_bound_on_the_skew() {
     }
     restart_nodes(&mut cluster);
     restart_with_clock_offset(&mut cluster, "validator-2", 7);
-    // A revocation waits only for the age limit of the ledger's parameters, so reads stay refused.
-    cluster.wait_for_report("validator-2", "that its state is too old", |report| {
-        (report.api.read_refusal.as_ref()).is_some_and(|text| text.contains("is behind"))
+    cluster.wait_for_report("validator-2", "that it is current", |report| {
+        report.api.read_refusal.is_none()
     });
     let options = "--resume member-2 --suspend member-1 --set max_clock_skew_ms=10000 \
                    --set availability_ttl_ms=100000";

@@ -125,22 +125,16 @@ fn network_that_cannot_meet_delta_recovers_with_a_lower_bound() {
     cluster.assert_passes_audit("validator-0");
 }
 
-/// A revocation waits only for the age limit of the ledger's parameters.
 #[test]
-fn lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads() {
+fn follower_with_a_fast_clock_is_current() {
     let mut cluster = Cluster::create_stopped(1);
     upstreams::create_follower(&cluster, "follower", 0);
-    cluster.edit_config("follower", |config| config.min_clock_skew_ms = Some(40_000));
     cluster.start_validators();
     fs::write(cluster.get_path("clock-offset"), "12").unwrap();
     cluster.start_node("follower");
-    let description = "a certified block from after its start";
-    let report = cluster.wait_for_report("follower", description, |report| {
-        let refusal = report.api.read_refusal.as_deref();
-        report.uptime_ms > 12_000 && !refusal.is_some_and(|text| text.contains("not caught up"))
+    cluster.wait_for_report("follower", "that it is current", |report| {
+        report.api.read_refusal.is_none()
     });
-    let refusal = report.api.read_refusal.unwrap();
-    assert!(refusal.contains("is behind"), "{refusal}");
 }
 
 #[test]
@@ -253,10 +247,8 @@ fn follower_with_a_slow_clock_is_not_current_behind_a_detached_upstream() {
     }
 }
 
-/// Open bug: see `journal/bug-follower-of-detached-upstream-serves-revoked-credential.md`. Two of four
-/// validators are no quorum. The attempts are repeated as for a follower.
+/// Two of four validators are no quorum. The attempts are repeated as for a follower.
 #[test]
-#[should_panic(expected = "the validator is current, although no quorum has run since its start")]
 fn validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead() {
     const ATTEMPT_COUNT: usize = 8;
     const OBSERVATION_MS: u64 = 6_000;
@@ -333,15 +325,6 @@ fn assert_follower_is_current_with_delay(
 }
 
 #[test]
-fn follower_is_current_while_a_proof_exceeds_the_request_timeout() {
-    static DELAY: OnceLock<Duration> = OnceLock::new();
-    let get_delay = || DELAY.get().copied().unwrap_or_default();
-    assert_follower_is_current_with_delay(500, Duration::from_millis(3_200), (&DELAY, get_delay));
-}
-
-/// Open bug: see `journal/bug-proof-timeout-below-age-limit.md`.
-#[test]
-#[should_panic(expected = "the follower refuses reads, although two round trips")]
 fn follower_is_current_while_a_round_trip_exceeds_the_request_timeout() {
     static DELAY: OnceLock<Duration> = OnceLock::new();
     let get_delay = || DELAY.get().copied().unwrap_or_default();

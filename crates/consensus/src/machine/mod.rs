@@ -17,6 +17,7 @@ mod leader;
 mod leader_complaints;
 mod leader_polls;
 mod locking;
+mod read_index;
 mod recovery;
 mod state_exchange;
 mod view_change;
@@ -96,6 +97,7 @@ pub struct Consensus {
     lock: Option<VoteCertificate>,
     lock_token: SyncToken,
     finality: Finality,
+    read_index: read_index::ReadIndexRequests,
     approved_change: Option<ApprovedChange>,
     /// Set with [`Action::SafetyViolation`].
     has_forked: bool,
@@ -156,6 +158,7 @@ impl Consensus {
             lock: None,
             lock_token: SyncToken::default(),
             finality: Finality::new(&committee, now.monotonic),
+            read_index: read_index::ReadIndexRequests::default(),
             approved_change: None,
             has_forked: false,
             catch_up: CatchUp::new(settings.validator_count),
@@ -240,6 +243,7 @@ impl Consensus {
             self.request_commit_certificate();
             self.request_complaints();
         }
+        self.answer_read_index();
         self.send_header_requests();
         self.send_heartbeat();
         self.compact_wal();
@@ -327,6 +331,7 @@ impl Consensus {
                     emitted: emitted_height,
                 };
             }
+            Input::RequestReadIndex(number) => self.request_read_index(number),
             Input::ChangeApproved(digest) => self.record_approved_change(digest),
             Input::RequestHeader(hash) => self.recover_header(hash),
         }

@@ -3,6 +3,7 @@
 mod election;
 mod encoding;
 mod monitoring;
+mod read_index;
 mod recovery;
 mod stalls;
 mod subject;

@@ -345,6 +345,11 @@ impl Driver {
                 let input = vatrena_execution::AssertionInput::Peer(peer, payload);
                 self.queues.assertions.push_within_half(input, heap_bytes);
             }
+            Action::Freshness(peer, payload) => {
+                let heap_bytes = payload.len();
+                let input = vatrena_api::FreshnessInput::Bulk(peer, payload);
+                self.queues.freshness.push_within_half(input, heap_bytes);
+            }
             Action::Execution(event) => {
                 forward_event(&self.queues.execution, event, ExecutionInput::Peer)
             }

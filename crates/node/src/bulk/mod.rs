@@ -61,6 +61,7 @@ pub(crate) struct BulkQueues {
     pub execution: QueueSender<ExecutionInput>,
     pub transfer: QueueSender<PeerEvent>,
     pub assertions: QueueSender<vatrena_execution::AssertionInput>,
+    pub freshness: QueueSender<vatrena_api::FreshnessInput>,
 }
 
 pub(crate) struct BulkWatches {

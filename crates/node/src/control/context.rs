@@ -38,4 +38,5 @@ pub(crate) struct ControlQueues {
     pub bulk_shares: QueueSender<BulkShares>,
     pub chain: QueueSender<ChainInput>,
     pub execution: QueueSender<ExecutionInput>,
+    pub freshness: QueueSender<vatrena_api::FreshnessInput>,
 }

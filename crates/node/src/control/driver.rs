@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::{error, info, warn};
+use vatrena_api::FreshnessInput;
 use vatrena_consensus::{Action, Config, ConsensusStatus, Event, Now, WalRecord};
 use vatrena_network::{BulkShares, Event as MeshEvent, Mesh, RateController, ReceiveLimit};
 use vatrena_replica::{
@@ -19,7 +20,7 @@ use vatrena_replica::{
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
 use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
-use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
+use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
 use super::{
     BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
@@ -395,6 +396,16 @@ impl ControlIo for Host {
             .queues
             .execution
             .push_or_drop(input, heap_bytes);
+    }
+
+    fn forward_freshness_message(&mut self, peer: ValidatorIndex, payload: Bytes) {
+        let (queue, heap_bytes) = (&self.context.queues.freshness, payload.len());
+        queue.push_or_drop(FreshnessInput::Control(peer, payload), heap_bytes);
+    }
+
+    fn publish_read_index(&mut self, number: u64, height: Height) {
+        let queue = &self.context.queues.freshness;
+        queue.push_or_drop(FreshnessInput::ReadIndex(number, height), 0);
     }
 
     fn execute_action(&mut self, action: Action) {

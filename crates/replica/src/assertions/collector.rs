@@ -1,20 +1,20 @@
 //! Collects the certificates that this node's clients and followers ask for.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use vatrena_types::{
-    AbsenceNonce, Assertion, AssertionCertificate, Committee, Digest, PeerIndex, Signature,
-    SignatureCollector, ValidatorIndex,
+    Assertion, AssertionCertificate, Committee, Digest, PeerIndex, Signature, SignatureCollector,
+    ValidatorIndex,
 };
 
 use super::{
     MAX_FOLLOWER_REQUESTS, MAX_MESSAGE_ITEMS, Message, Query, REQUEST_TIMEOUT, Request,
-    SEND_INTERVAL, quota::FollowerQuota,
+    SEND_INTERVAL, quota::RequestQuota,
 };
 use crate::{Peer, Role};
 
@@ -54,12 +54,10 @@ pub struct Collector<R> {
     /// The validators, or a follower's upstreams.
     recipients: Vec<PeerIndex>,
     rounds: BTreeMap<Digest, Round<R>>,
-    /// The uncertified rounds that confirm a head. The first certificate for a nonce answers all of its rounds.
-    head_attempts: BTreeSet<(AbsenceNonce, Digest)>,
     /// The rounds in order of expiry. Those that have ended remain until then.
     expiries: VecDeque<(Duration, Digest)>,
     /// For each peer, the uncertified rounds in which it is a follower.
-    quotas: Vec<FollowerQuota>,
+    quotas: Vec<RequestQuota>,
     unsent_requests: Vec<Request>,
     next_send_at: Duration,
     actions: VecDeque<Action<R>>,
@@ -80,12 +78,11 @@ impl<R> Collector<R> {
             is_validator: role.is_validator(),
             recipients: (PeerIndex::iter_below(peers.len()).filter(is_recipient)).collect(),
             rounds: BTreeMap::new(),
-            head_attempts: BTreeSet::new(),
             expiries: VecDeque::new(),
             quotas: Vec::from_iter(
                 peers
                     .iter()
-                    .map(|_| FollowerQuota::new(MAX_FOLLOWER_REQUESTS)),
+                    .map(|_| RequestQuota::new(MAX_FOLLOWER_REQUESTS)),
             ),
             unsent_requests: Vec::new(),
             next_send_at: Duration::ZERO,
@@ -191,7 +188,6 @@ impl<R> Collector<R> {
             let (query, expires_at) = (request.query.clone(), now + REQUEST_TIMEOUT);
             self.expiries.push_back((expires_at, digest));
             self.unsent_requests.push(request);
-            (self.head_attempts).extend(query.get_head_attempt().map(|(nonce, _)| (nonce, digest)));
             Round {
                 expires_at,
                 state: match &query {
@@ -211,7 +207,7 @@ impl<R> Collector<R> {
 
     fn add_follower(&mut self, now: Duration, peer: PeerIndex, request: Request) {
         let Request { requester, query } = request;
-        if !self.quotas[peer].has_slot(requester, &query) {
+        if !self.quotas[peer].has_slot(requester) {
             return;
         }
         // A follower could otherwise take a share for each member that it names.
@@ -232,7 +228,7 @@ impl<R> Collector<R> {
             let payload = encode_certificate(digest, certificate);
             self.actions.push_back(Action::Send(peer, payload));
         } else if is_new {
-            self.quotas[peer].acquire_slot(requester, &query);
+            self.quotas[peer].acquire_slot(requester);
         }
     }
 
@@ -278,16 +274,6 @@ impl<R> Collector<R> {
         }
         let replies = round.replies.drain(..);
         (self.actions).extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
-        if let Some((nonce, _)) = round.query.get_head_attempt() {
-            while let Some(&(other_nonce, digest)) =
-                self.head_attempts.range((nonce, Digest::ZERO)..).next()
-                && other_nonce == nonce
-            {
-                let replies = self.remove_round(digest).replies.into_iter();
-                (self.actions)
-                    .extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
-            }
-        }
         let is_relayed = !self.is_validator && !round.followers.is_empty();
         if is_relayed || matches!(round.query, Query::Block { .. }) {
             round.state = RoundState::Certified(certificate);
@@ -297,12 +283,9 @@ impl<R> Collector<R> {
 
     fn remove_round(&mut self, digest: Digest) -> Round<R> {
         let round = self.rounds.remove(&digest).expect("the round is open");
-        if let Some((nonce, _)) = round.query.get_head_attempt() {
-            self.head_attempts.remove(&(nonce, digest));
-        }
         if !matches!(round.state, RoundState::Certified(_)) {
             for &(peer, requester) in &round.followers {
-                self.quotas[peer].release_slot(requester, &round.query);
+                self.quotas[peer].release_slot(requester);
             }
         }
         round

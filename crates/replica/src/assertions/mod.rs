@@ -19,8 +19,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{
-    AbsenceNonce, Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height,
-    PeerIndex, Predicate, Signature, ValidatorIndex, decode, encode,
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height, PeerIndex, Predicate,
+    Signature, ValidatorIndex, decode, encode,
 };
 
 pub use self::{
@@ -61,18 +61,6 @@ impl Query {
     /// Identifies the query in messages.
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("vatrena/4/assertion-query", self)
-    }
-
-    /// Returns the nonce and the height of a query for [`Predicate::NoLaterBlock`].
-    fn get_head_attempt(&self) -> Option<(AbsenceNonce, Height)> {
-        match *self {
-            Self::Check(Assertion {
-                height,
-                predicate: Predicate::NoLaterBlock { nonce },
-                ..
-            }) => Some((nonce, height)),
-            _ => None,
-        }
     }
 
     fn is_answered_by(&self, assertion: &Assertion) -> bool {

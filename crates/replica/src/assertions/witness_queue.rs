@@ -1,13 +1,10 @@
 //! The order in which a validator answers queries. Peers share its time equally, since a query that reads the
 //! disk costs a thousand times as much as another. The members that ask through one peer take turns.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::time::Duration;
 
 use vatrena_flow::FairScheduler;
-use vatrena_types::{AbsenceNonce, Height, PeerIndex, Predicate, ValidatorIndex};
+use vatrena_types::{Height, PeerIndex, Predicate, ValidatorIndex};
 
 use super::{MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request, quota::RequestQuota};
 
@@ -45,31 +42,7 @@ impl Entry {
     }
 }
 
-/// This node's finalized height when it first saw each recent nonce. A forgotten one gets a later
-/// height, which is safe.
-#[derive(Default)]
-struct NonceHeights {
-    heights: BTreeMap<AbsenceNonce, Height>,
-    arrival_order: VecDeque<AbsenceNonce>,
-}
-
-impl NonceHeights {
-    fn record_nonce(&mut self, nonce: AbsenceNonce, finalized_height: Height) -> Height {
-        let height = *self.heights.entry(nonce).or_insert_with(|| {
-            self.arrival_order.push_back(nonce);
-            finalized_height
-        });
-        if self.arrival_order.len() > MAX_PEER_REQUESTS
-            && let Some(oldest) = self.arrival_order.pop_front()
-        {
-            self.heights.remove(&oldest);
-        }
-        height
-    }
-}
-
 struct PeerQueue {
-    nonce_heights: NonceHeights,
     /// Those for which this node has not processed enough blocks.
     waiting: Vec<Entry>,
     ready: FairScheduler<ValidatorIndex, Entry>,
@@ -89,7 +62,6 @@ pub struct WitnessQueue {
 impl WitnessQueue {
     pub fn new(validator_count: usize) -> Self {
         let create_queue = |_| PeerQueue {
-            nonce_heights: NonceHeights::default(),
             waiting: Vec::new(),
             ready: FairScheduler::default(),
             quota: RequestQuota::new(MAX_PEER_REQUESTS),
@@ -116,18 +88,7 @@ impl WitnessQueue {
             && let Some(Message::Sign(requests)) = Message::decode_payload(payload)
         {
             for request in requests {
-                let PeerQueue {
-                    quota,
-                    nonce_heights,
-                    ..
-                } = &mut self.peers[peer];
-                let mut finalized_height = finalized_height.max(self.progress.certified_height);
-                if let Some((nonce, height)) = request.query.get_head_attempt() {
-                    finalized_height = nonce_heights.record_nonce(nonce, finalized_height);
-                    if height < finalized_height {
-                        continue;
-                    }
-                }
+                let quota = &mut self.peers[peer].quota;
                 if !quota.has_slot(request.requester) {
                     continue;
                 }

@@ -8,7 +8,7 @@ use vatrena_flow::{RateLimit, RateLimiter, ServingBudget};
 use vatrena_lanes::Message as LanesMessage;
 use vatrena_types::PeerIndex;
 
-use crate::{assertions, certification, header_sync, routing::Channel, state_transfer};
+use crate::{assertions, certification, freshness, header_sync, routing::Channel, state_transfer};
 
 /// Without this limit per peer, half a million tiny frames would queue in front of finalized blocks
 /// and result signatures.
@@ -45,10 +45,14 @@ impl Forwarder {
         if !self.frame_limiters[peer].try_consume_tokens(now, 1) {
             return None;
         }
-        if channel == Channel::Assertions {
+        let max_bytes = match channel {
+            Channel::Assertions => Some(assertions::MAX_MESSAGE_BYTES),
+            Channel::Freshness => Some(freshness::MAX_MESSAGE_BYTES),
+            _ => None,
+        };
+        if let Some(max_bytes) = max_bytes {
             // The copy releases the buffer of the connection.
-            let is_within_limit = payload.len() <= assertions::MAX_MESSAGE_BYTES;
-            return is_within_limit.then(|| Bytes::copy_from_slice(&payload));
+            return (payload.len() <= max_bytes).then(|| Bytes::copy_from_slice(&payload));
         }
         if !is_request(channel, &payload) {
             return Some(payload);
@@ -97,14 +101,14 @@ pub fn is_answer_frame(frame: &Bytes) -> bool {
                 | LanesMessage::Declined { .. }
                 | LanesMessage::Status(_))
         ),
-        Some(Channel::Assertions) | None => false,
+        Some(Channel::Assertions | Channel::Freshness) | None => false,
         Some(channel) => !is_request(channel, &frame[1..]),
     }
 }
 
 pub(super) fn is_request(channel: Channel, payload: &[u8]) -> bool {
     match channel {
-        Channel::Lanes | Channel::Assertions => false,
+        Channel::Lanes | Channel::Assertions | Channel::Freshness => false,
         Channel::Chain => header_sync::message::Message::is_request(payload),
         Channel::Execution => certification::messages::BulkMessage::is_request(payload),
         Channel::Transfer => state_transfer::message::Message::is_request(payload),

@@ -123,4 +123,6 @@ pub enum Action<L> {
     Transfer(PeerEvent),
     /// An encoded [`Message`](crate::assertions::Message) about assertions.
     Assertions(PeerIndex, Bytes),
+    /// A message for [`FreshnessMachine`](crate::freshness::FreshnessMachine).
+    Freshness(PeerIndex, Bytes),
 }

@@ -271,6 +271,7 @@ impl<L: Copy> BulkPlane<L> {
         self.actions.push_back(match channel {
             Channel::Transfer => Action::Transfer(PeerEvent::Message(peer, payload)),
             Channel::Assertions => Action::Assertions(peer, payload),
+            Channel::Freshness => Action::Freshness(peer, payload),
             Channel::Chain => Action::Chain(PeerEvent::Message(peer, payload)),
             Channel::Lanes | Channel::Execution => {
                 Action::Execution(PeerEvent::Message(peer, payload))
@@ -320,7 +321,9 @@ impl<L: Copy> BulkPlane<L> {
                 payload,
             } => {
                 let mut priority = Priority::Repair;
-                if channel != Channel::Assertions && !is_request(channel, &payload) {
+                if !matches!(channel, Channel::Assertions | Channel::Freshness)
+                    && !is_request(channel, &payload)
+                {
                     if channel == Channel::Transfer {
                         priority = Priority::CatchUp;
                     }

@@ -15,6 +15,8 @@ pub enum ControlChannel {
     Execution = 1,
     /// The faults that the sender has found in itself. For monitoring only.
     Monitoring = 2,
+    /// Requests and signatures for proofs of the current height.
+    Freshness = 3,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -44,6 +46,7 @@ impl ControlFrame {
             0 => ControlChannel::Consensus,
             1 => ControlChannel::Execution,
             2 => ControlChannel::Monitoring,
+            3 => ControlChannel::Freshness,
             _ => return None,
         };
         let timestamp_us = message.try_get_u64_le().ok()?;
@@ -74,7 +77,7 @@ mod tests {
             ControlFrame::decode(message.slice(..ENVELOPE_BYTES - 1)),
             None
         );
-        let unknown_channel = [&[3], &message[1..]].concat();
+        let unknown_channel = [&[u8::MAX], &message[1..]].concat();
         assert_eq!(ControlFrame::decode(unknown_channel.into()), None);
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, fmt::Display, time::Duration};
 
 use bytes::Bytes;
 use vatrena_consensus::{Action, Now, SyncToken};
-use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
+use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
 use super::ControlFrame;
 use crate::routing::ControlInput;
@@ -59,6 +59,12 @@ pub trait ControlIo {
 
     /// Passes on a peer's [`ControlInput::BroadcastExecution`].
     fn forward_result_signatures(&mut self, peer: ValidatorIndex, payload: Bytes);
+
+    /// Passes on a peer's [`ControlInput::SendFreshness`].
+    fn forward_freshness_message(&mut self, _peer: ValidatorIndex, _payload: Bytes) {}
+
+    /// Answers the [`ControlInput::RequestReadIndex`] with `number`, and every earlier one.
+    fn publish_read_index(&mut self, _number: u64, _height: Height) {}
 
     /// `action` is never a message, a barrier or a finalized block, which have methods of their own.
     fn execute_action(&mut self, action: Action);

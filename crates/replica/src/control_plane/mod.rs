@@ -25,7 +25,7 @@ pub use self::{
     envelope::{ControlChannel, ControlFrame, ENVELOPE_BYTES},
     interface::{ControlEvent, ControlIo},
 };
-use crate::routing::ControlInput;
+use crate::{freshness::get_min_round_interval, routing::ControlInput};
 
 /// An iteration stops handling events after this long, and writes what they caused.
 const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -142,6 +142,9 @@ impl ControlPlane {
         if self.consensus.get_next_deadline() <= now.monotonic {
             self.apply_input(io, now, Input::Tick);
         }
+        if let Some((number, height)) = self.consensus.take_read_index() {
+            io.publish_read_index(number, height);
+        }
         self.write_output(io, now);
     }
 
@@ -180,6 +183,10 @@ impl ControlPlane {
             io.forward_result_signatures(peer, frame.payload);
             return None;
         }
+        if frame.channel == ControlChannel::Freshness {
+            io.forward_freshness_message(peer, frame.payload);
+            return None;
+        }
         if frame.channel == ControlChannel::Monitoring {
             io.record_faults(peer, &frame.payload);
             return None;
@@ -207,6 +214,18 @@ impl ControlPlane {
                     frame,
                     Some(now.monotonic + EXECUTION_DELAY),
                 );
+                None
+            }
+            ControlInput::RequestReadIndex(number) => Some(Input::RequestReadIndex(number)),
+            ControlInput::SendFreshness(recipients, payload) => {
+                let frame = ControlFrame {
+                    channel: ControlChannel::Freshness,
+                    timestamp_us: 0,
+                    payload,
+                };
+                let delay = EXECUTION_DELAY.min(get_min_round_interval(self.validator_count) / 4);
+                self.outbox
+                    .push_frame(recipients, frame, Some(now.monotonic + delay));
                 None
             }
             ControlInput::BroadcastFaults(payload) => {

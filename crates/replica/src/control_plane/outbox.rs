@@ -109,9 +109,12 @@ impl Outbox {
             for peer in recipients.iter() {
                 let link = &mut self.links[peer];
                 let burst_cost = link.limiter.get_limit().get_burst_tokens();
-                // Peers fetch missing signatures on results, so these never delay consensus.
-                if frame.channel == ControlChannel::Execution
-                    && link.limiter.get_available_tokens(now) < burst_cost / 2
+                // Peers fetch missing signatures on results, and a later round replaces a lost one, so
+                // neither delays consensus.
+                if matches!(
+                    frame.channel,
+                    ControlChannel::Execution | ControlChannel::Freshness
+                ) && link.limiter.get_available_tokens(now) < burst_cost / 2
                 {
                     continue;
                 }

@@ -174,7 +174,7 @@ impl World {
                 unreachable!("the simulated batches are too small for that")
             }
             Action::OwnDisseminated(height) => self.record_dissemination(host, height),
-            Action::OwnFinalized(_) | Action::Assertions(..) => {}
+            Action::OwnFinalized(_) | Action::Assertions(..) | Action::Freshness(..) => {}
         }
     }
 

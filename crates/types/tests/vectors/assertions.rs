@@ -1,10 +1,10 @@
-//! The vectors of assertion certificates, for the genesis file of `v1.json`.
+//! The vectors of assertion certificates and head proofs, for the genesis file of `v1.json`.
 
 use serde_json::json;
 use vatrena_types::testing::parse_account;
 use vatrena_types::{
-    Assertion, AssertionCertificate, Claim, Day, FeedCursor, FeedSubject, Height, PaymentId,
-    Predicate, ValidatorIndex, encode,
+    Assertion, AssertionCertificate, Claim, Day, FeedCursor, FeedSubject, HeadProof, Height,
+    PaymentId, Predicate, ValidatorIndex, encode,
 };
 
 use crate::{check_vectors, create_network};
@@ -109,4 +109,42 @@ fn committed_vectors_are_current() {
         "positions": { "cursors": positions, "digest": FeedCursor::hash_positions(&positions) },
     });
     check_vectors("assertions.json", &vectors);
+}
+
+#[test]
+fn committed_head_proofs_are_current() {
+    let (network, nonce) = (create_network("test", 1), [7; 16]);
+    let edit_proof = |edit: fn(&mut HeadProof)| {
+        let mut proof = network.prove_head(&nonce, Height(7));
+        edit(&mut proof);
+        proof
+    };
+    let cases = [
+        ("valid", edit_proof(|_| ())),
+        ("another nonce", network.prove_head(&[8; 16], Height(7))),
+        ("another path", edit_proof(|proof| proof.path.clear())),
+        (
+            "lowered height",
+            edit_proof(|proof| proof.signatures[0].1 = Height(6)),
+        ),
+        (
+            "f + 1 signers",
+            edit_proof(|proof| proof.signatures.truncate(2)),
+        ),
+        (
+            "repeated signer",
+            edit_proof(|proof| proof.signatures[0] = proof.signatures[1]),
+        ),
+    ];
+    let proofs = cases.map(|(name, proof)| {
+        let height = proof
+            .verify_nonce(HeadProof::hash_nonce(&nonce), &network.committee)
+            .ok();
+        assert_eq!(height, (name == "valid").then_some(Height(7)), "{name}");
+        json!({ "name": name, "bytes": hex::encode(encode(&proof)), "height": height })
+    });
+    check_vectors(
+        "head-proofs.json",
+        &json!({ "nonce": hex::encode(nonce), "proofs": proofs }),
+    );
 }

@@ -413,20 +413,9 @@ impl Ledger for MockValidator {
             true => [0; 16],
             false => request.get_ref().nonce[..].try_into().unwrap(),
         };
-        let confirmation = ledger.network.certify_statement(Assertion {
-            height: block.header.height,
-            timestamp_ms: block.header.timestamp_ms,
-            predicate: Predicate::NoLaterBlock { nonce },
-        });
-        let (signatures, remaining_signatures) =
-            encode_signatures(&confirmation, &ledger.network.committee);
+        let proof = ledger.network.prove_head(&nonce, block.header.height);
         Ok(Response::new(GetHeadResponse {
-            later_blocks: Some(Absence {
-                height: block.header.height.0,
-                timestamp_ms: block.header.timestamp_ms,
-                signatures,
-                remaining_signatures,
-            }),
+            head_proof: encode(&proof).into(),
             certificate,
             block: encode(&block.header.get_summary()).into(),
         }))

@@ -1,0 +1,38 @@
+# One proof of freshness
+
+**Problem.** Four mechanisms decided whether a state was current: the block's timestamp, its arrival time, a follower's proof and a client's proof. Each had been added for a failure of the previous one, and three known issues remained:
+
+- A validator proved nothing, so old blocks from a detached peer made it current while the log was dated ahead.
+- A follower's proof needed q signatures on one height. It tried several heights, took two round trips, and expired after a fixed 10 s.
+- A signer vouched for its finalized height, so f Byzantine signers could hide the newest block.
+
+The false assumption of the first was that a node can judge its own staleness. That of the second was that the signers must agree on a height.
+
+**Decision.** One proof, [the head proof](../docs/freshness.md), for validators, followers and clients. `crates/replica/src/freshness` is its state machine.
+
+| Option | Result |
+|---|---|
+| Give validators the followers' proof | Rejected without building it. It travels on the bulk plane and waits for the signers' execution, on a thread that reads the disk. With exactly a quorum up, one slow link would make every validator refuse payments |
+| Keep the clients' proof, and add a lease for nodes | Rejected. It keeps clients of 0.5.0 working, but also the retries, a table of nonces at each signer, a special quota, and the hidden block |
+| Each signer signs its own height | Chosen. An earlier entry had rejected it for needing "a filter for invented heights". None is needed: the node waits for q signatures at heights that it has finalized, and the correct validators supply those |
+| Followers forward each nonce | By arithmetic, 200 followers below one validator cost it 200 proofs of 2.5 KB per 750 ms, or 0.67 MB/s. With a Merkle tree at each hop it sends one proof per direct follower |
+| Forward every nonce at once | Two followers that are each other's upstreams would start rounds at the highest rate for ever. So only a client's nonce is urgent, for eight hops |
+
+**The wait of Δ** is [necessary](bug-read-misses-newest-block.md), and the lock makes it sufficient: a correct commit voter has written its lock to every peer before it votes. The wait begins and ends with a barrier, so a stalled signer stays correct.
+
+**Counts,** from `followers_add_no_message_between_validators`: 64 validators exchange 129,024 control messages in 12 s, with 0 and with 300 followers. That is 168 a second from each, of at most 114 bytes, and they may wait 24 ms for another frame.
+
+**Cost.** A balance waits Δ and a commit for its proof, instead of two bulk round trips and the execution of a quorum. `GetHead` has another proof, so clients must be upgraded with the nodes.
+
+**The log that is dated ahead** cannot be fixed. Take one run in which all validators are down for a time T, and one in which they restart at once with clocks that are T fast. Monotonic clocks restart with the host, so every input is the same in both.
+The first run must date its blocks by the clocks, or payments would settle after their deadlines. So the second dates the log ahead. A lease cannot help, since it compares no clock with real time. It is now under the protocol's limits,
+and `restart_with_fast_clocks_dates_the_log_no_further_ahead_than_the_clocks` asserts the bound.
+
+**Tests.** `validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead` and `follower_is_current_while_a_round_trip_exceeds_the_request_timeout` were expected failures, and pass unchanged.
+
+| Removed test | Replacement |
+|---|---|
+| `head_is_not_signed_while_the_finality_of_a_later_block_is_in_flight`, an expected failure | `read_index_includes_a_lock_that_was_in_flight_at_the_request` |
+| `follower_is_current_while_a_proof_exceeds_the_request_timeout` | The test above with the longer round trip |
+| `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads`, which required a connected follower with a fast clock to refuse reads | `follower_with_a_fast_clock_is_current`. `detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_skew` keeps its invariant: a lower bound does not extend the lease |
+| The wait of `node_with_a_fast_clock_counts_under_a_lower_bound_on_the_skew` until that node refuses reads | A wait until it is current. The rest of the test is unchanged |
