@@ -12,11 +12,17 @@ use vatrena_ledger::{Ledger, StateTree, UsedIds};
 use vatrena_types::{
     AccountId, Directory, MemberProfile, Operation, PaymentDetails, Transaction, Uetr, decode,
     encode,
-    testing::{derive_key, get_euro, parse_account},
+    testing::{derive_key, get_euro, parse_account, sign_legacy_payment},
 };
 
-static LEDGER: LazyLock<Ledger> =
-    LazyLock::new(|| Ledger::create_genesis(&NETWORK.genesis, None).unwrap());
+/// A ledger before the activation of transaction version 6, and one after it.
+static LEDGERS: LazyLock<[Ledger; 2]> = LazyLock::new(|| {
+    [NETWORK.genesis.version, vatrena_types::GENESIS_VERSION].map(|version| {
+        let mut genesis = NETWORK.genesis.clone();
+        genesis.version = version;
+        Ledger::create_genesis(&genesis, None).unwrap()
+    })
+});
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let currency = get_euro();
@@ -50,6 +56,13 @@ fn list_seeds() -> Vec<Vec<u8>> {
             .get_body();
         Transaction::sign_body(body, &directory, &derive_key(member)).unwrap()
     };
+    let payment = NETWORK.sign_detailed_payment("alice", "bob", 50, &details);
+    let (body, key) = (*payment.get_body(), derive_key("alice"));
+    let resending = PaymentDetails {
+        instruction_id: "8a562c67ca1648bab07465581be6f011".parse().ok(),
+        business_date: Some(vatrena_types::Day(1)),
+        ..details.clone()
+    };
     let transactions = [
         approve_directory("member-0"),
         approve_directory("member-1"),
@@ -59,7 +72,11 @@ fn list_seeds() -> Vec<Vec<u8>> {
         open_account("bob", 2),
         NETWORK.sign_operation("issuer-eur", 1, Operation::Issue { account, amount }),
         NETWORK.sign_payment("alice", 1, "bob", 500),
-        NETWORK.sign_detailed_payment("alice", "bob", 50, &details),
+        payment.clone(),
+        payment.sign_cancellation(9, [1; 16], &key).unwrap(),
+        sign_legacy_payment(body, &details, &[], &key),
+        Transaction::sign_with_skipped_sequences(body, None, 3, [1; 16], &[], &key).unwrap(),
+        NETWORK.sign_detailed_payment("alice", "bob", 50, &resending),
         NETWORK.sign_detailed_payment("bob", "alice", 5, &details),
         NETWORK.sign_payment("bob", 1, "alice", 550),
         NETWORK.sign_operation("issuer-eur", 2, Operation::Redeem { account, amount }),
@@ -76,17 +93,34 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     _ = GetAccountRequest::decode(input).map(|request| request.name.parse::<AccountId>());
     _ = GetSettlementRequest::decode(input).map(|request| request.parse_claim());
 
-    let mut ledger = LEDGER.clone();
+    for ledger in &*LEDGERS {
+        execute_transactions(ledger.clone(), input);
+    }
+});
+
+fn execute_transactions(mut ledger: Ledger, input: &[u8]) {
     let (mut consumed, mut used_ids) = (HashSet::new(), UsedIds::default());
     for part in split_parts(input) {
-        let Ok(transaction) = Transaction::decode(Bytes::copy_from_slice(part)) else { continue };
+        let Ok(transaction) = Transaction::decode(Bytes::copy_from_slice(part)) else {
+            continue;
+        };
         _ = transaction.get_details();
-        if ledger.execute_transaction(&transaction, 1, &mut used_ids).outcome.consumes_sequence() {
-            assert!(transaction.get_claims().all(|claim| consumed.insert(claim)));
+        let outcome = ledger
+            .execute_transaction(&transaction, 1, &mut used_ids)
+            .outcome;
+        if outcome.consumes_sequence() {
+            let is_repetition = transaction
+                .get_claims()
+                .any(|claim| consumed.contains(&claim));
+            assert_eq!(outcome.is_duplicate(), is_repetition);
+            consumed.extend(transaction.get_claims());
         }
         ledger.check_conservation().unwrap();
     }
     let restored = Ledger::from_accounts(decode(&encode(ledger.get_accounts())).unwrap()).unwrap();
     assert_eq!(restored.get_directory(), ledger.get_directory());
-    assert_eq!(StateTree::new(restored.get_accounts()), StateTree::new(ledger.get_accounts()));
-});
+    assert_eq!(
+        StateTree::new(restored.get_accounts()),
+        StateTree::new(ledger.get_accounts())
+    );
+}

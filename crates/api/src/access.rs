@@ -172,9 +172,6 @@ impl Principal {
 
     /// Whether the principal may see `first`, which consumed a claim of `submitted`. An id belongs
     /// to a member, so `first` may have another payer.
-    ///
-    /// The payee's member also holds a settled `submitted`, so its signature authorizes no use of the
-    /// id outside the range of its business date.
     pub fn can_learn_conflict(
         &self,
         ledger: &Ledger,
@@ -182,11 +179,7 @@ impl Principal {
         first: &SettlementReceipt,
     ) -> bool {
         let payer = &first.transaction.get_body().payer;
-        // A sequence is consumed for every date.
-        let business_date =
-            (submitted.get_business_date()).filter(|_| !submitted.get_id_digests().is_empty());
-        let is_own_conflict = *payer == submitted.get_body().payer
-            && (ledger.get_id_retention()).is_conflict_final(first, business_date);
+        let is_own_conflict = *payer == submitted.get_body().payer;
         self.can_learn_outcome(ledger, submitted)
             && (is_own_conflict || self.can_read_own(ledger, payer))
     }

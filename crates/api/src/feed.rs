@@ -80,6 +80,7 @@ impl PageBuilder {
                 let transaction =
                     &proven.batch.get_transactions()[proof.result_path.index as usize];
                 let entry = Settlement {
+                    holders: Vec::new(),
                     proof: encode(&proof).into(),
                     certificate: certificate.take().unwrap_or_default().into(),
                     // A slice would keep the whole batch in memory.

@@ -188,6 +188,8 @@ struct Sealer<'a> {
     deliveries: Deliveries<'a>,
     transactions: Vec<Transaction>,
     tickets: Vec<Ticket>,
+    /// The entries of the current round that are answered from the log.
+    replays: Vec<Entry>,
     size_bytes: usize,
     /// When the entries at hand left the queue. The next interval starts here, so that it does not
     /// grow by the time of their verification.
@@ -202,6 +204,7 @@ pub(crate) fn run_ingress_thread(api: &Arc<ApiState>) -> Result<()> {
         deliveries: Deliveries::new(api),
         transactions: Vec::new(),
         tickets: Vec::new(),
+        replays: Vec::new(),
         size_bytes: 0,
         taken_at: Instant::now(),
         seal_at: Instant::now(),
@@ -282,13 +285,14 @@ impl Sealer<'_> {
         for (entry, verdict) in deferred_entries.into_iter().zip(verdicts) {
             self.apply_verdict(entry, verdict);
         }
+        replay::start_answers(self.api, std::mem::take(&mut self.replays));
     }
 
     /// Returns the entry if its verdict is deferred.
     fn apply_verdict(&mut self, (transaction, ticket): Entry, verdict: Verdict) -> Option<Entry> {
         match verdict {
             Verdict::Refuse(refusal) => self.deliveries.add_refusals([ticket], &refusal),
-            Verdict::AnswerFromLog => replay::start_answer(self.api, transaction, ticket),
+            Verdict::AnswerFromLog => self.replays.push((transaction, ticket)),
             Verdict::Store => self.add_transaction(transaction, ticket),
             Verdict::Defer => return Some((transaction, ticket)),
         }

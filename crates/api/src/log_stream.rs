@@ -285,6 +285,7 @@ fn add_settlements(
             let proof = encode(&proof);
             chunk.proof_bytes += proof.capacity() + size_of::<Item>();
             chunk.add_item(Item::Settlement(Settlement {
+                holders: Vec::new(),
                 proof: proof.into(),
                 certificate: Default::default(),
                 transaction: transactions[index].get_bytes().clone(),

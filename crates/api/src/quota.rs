@@ -5,7 +5,7 @@
 //! | Volume | Executed transactions, through whichever validator they entered | The payer's member |
 //! | Disk share | The same over about a day and not archived, against the free space of this node's disk | The payer's member |
 //! | | Also the stored transactions that consumed no claim, as if every validator had as many as this one | The submitting member |
-//! | Copies | Transactions stored by this validator whose claim another one consumed after their screening | The submitting member |
+//! | Copies | Duplicates stored by this validator, and transactions whose sequence another one consumed after their screening | The submitting member |
 //! | Failures | Transactions stored by this validator that did not settle, unless they count as copies | The submitting credential and its member |
 //! | Invalid signatures | Those that this validator found | The submitting credential and its member |
 
@@ -249,6 +249,13 @@ impl VolumeQuotas {
         size_bytes: usize,
     ) -> bool {
         (self.quotas.lock()[submitter].copies).try_consume_tokens(now, count_bytes(size_bytes))
+    }
+
+    /// Returns whether half of the burst of [`Self::try_charge_copy`] remains. Expected duplicates may use
+    /// the other half, so that they never turn the copies of a failover into failures.
+    pub fn has_copy_reserve(&self, now: Duration, submitter: ValidatorIndex) -> bool {
+        let copies = &self.quotas.lock()[submitter].copies;
+        copies.get_available_tokens(now) > copies.get_limit().get_burst_tokens() / 2
     }
 
     /// Returns whether `submitter` has no disk share left for a transaction that may consume no claim.

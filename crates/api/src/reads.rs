@@ -10,17 +10,22 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout_at},
 };
-use tonic::{Code, Status, metadata::MetadataValue};
+use tonic::{Code, Status};
 use vatrena_client::{
     Scope,
     proto::{self, get_account_response, get_settlement_response},
 };
 use vatrena_execution::LookupError;
+use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
     AccountId, Claim, Day, Height, NameError, Outcome, SettlementReceipt, Transaction, encode,
 };
 
-use crate::{ApiState, access::Principal, settlements::encode_settlement};
+use crate::{
+    ApiState,
+    access::Principal,
+    replay::{encode_with_holders, find_readable_receipt},
+};
 
 /// How long a read waits for heights in all.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -70,6 +75,7 @@ impl<'a> Read<'a> {
                 Day::MAX.0
             ))
         })?;
+        let business_date = Some(business_date).filter(|&date| date > Day::MIN);
         let look_up = |reports_absence: bool| {
             let (claim, request) = (claim.clone(), request.clone());
             self.api
@@ -78,28 +84,20 @@ impl<'a> Read<'a> {
                     // The height is read first, so that the lookup covers at least the blocks up to it.
                     let height = api.settlements.get_certified_height();
                     match find_visible_settlement(api, principal, &request, &claim, business_date) {
-                        Some(Ok(Some(mut receipt))) => {
-                            (request.known_certificates.unwrap_or_default()).omit_signatures(
-                                receipt.proof.header.height,
-                                &mut receipt.certificate,
-                            );
-                            Ok(Some(Settlement(encode_settlement(&receipt))))
+                        Some(Ok(Finding::Settlement(settlement))) => {
+                            Ok(Some(Settlement(settlement)))
                         }
                         Some(Err(LookupError::Uncertified(_))) => Ok(None),
-                        Some(Err(error)) => Err(convert_lookup_error(error)),
+                        Some(Err(error)) => Err(to_unavailable(error)),
                         _ if !reports_absence => Ok(None),
-                        Some(Ok(None)) => Ok(Some(Absence(build_absence(api, height)?))),
+                        Some(Ok(Finding::Unused)) => Ok(Some(Absence(build_absence(api, height)?))),
+                        Some(Ok(Finding::NoOwnReceipt)) => Err(Status::not_found(format!(
+                            "{claim} is used, but the transaction has no own receipt"
+                        ))),
                         None => Err(principal.deny_read(claim)),
                     }
                 })
         };
-        // A later block can supersede the receipt of an id that the network forgets.
-        let is_reusable = matches!(claim, Claim::Payment { .. })
-            && !self.api.settlements.get_id_retention().is_unlimited();
-        if is_reusable {
-            let heights = self.api.settlements.subscribe_height();
-            (self.wait_for_height(heights, Height(request.minimum_height), "settled")).await?;
-        }
         if let Some(result) = look_up(false).await? {
             return Ok(result);
         }
@@ -115,7 +113,9 @@ impl<'a> Read<'a> {
                 return Ok(result);
             }
             let Ok(Ok(())) = timeout_at(self.deadline, heights.changed()).await else {
-                return Err(to_unavailable(LookupError::Uncertified(claim)));
+                return Err(Status::unavailable(format!(
+                    "the outcome of {claim} is not certified yet"
+                )));
             };
         }
     }
@@ -212,6 +212,12 @@ impl<'a> Read<'a> {
     }
 }
 
+enum Finding {
+    Settlement(proto::Settlement),
+    Unused,
+    NoOwnReceipt,
+}
+
 /// Returns the result of the lookup, or `None` if it is outside the principal's scope. An error tells
 /// something about `claim`, so it needs the same scope as an absence.
 fn find_visible_settlement(
@@ -219,9 +225,20 @@ fn find_visible_settlement(
     principal: &Principal,
     request: &proto::GetSettlementRequest,
     claim: &Claim,
-    business_date: Day,
-) -> Option<Result<Option<SettlementReceipt>, LookupError>> {
+    business_date: Option<Day>,
+) -> Option<Result<Finding, LookupError>> {
     let submitted = verify_submission(api, principal, request.transaction.clone(), claim);
+    let answered = submitted
+        .as_ref()
+        .filter(|submitted| request.answers_transaction && submitted.is_version_6());
+    // The payee's member also holds a settled transaction. Once its ids can have been used again, its
+    // signature therefore authorizes nothing but its own receipt.
+    let rules = api.context.genesis.get_rules();
+    let authorization = submitted.as_ref().filter(|submitted| {
+        rules
+            .check_business_date(submitted, get_unix_time_ms())
+            .is_ok()
+    });
     let can_read_receipt = |receipt: &SettlementReceipt| {
         let (transaction, is_settled) = (
             &receipt.transaction,
@@ -231,42 +248,41 @@ fn find_visible_settlement(
             principal.can_read_transaction(ledger, transaction, is_settled)
                 || (principal.has_scope(Scope::Submit)
                     && request.transaction_id == transaction.get_id().0[..])
-                || (submitted.as_ref()).is_some_and(|submitted| {
+                || authorization.is_some_and(|submitted| {
                     principal.can_learn_conflict(ledger, submitted, receipt)
                 })
         })
     };
-    let result = api
-        .settlements
-        .find_dated_settlement(claim, Some(business_date));
-    let is_visible = match &result {
-        Ok(Some(receipt)) => can_read_receipt(receipt),
-        _ if (api.settlements).read_ledger(|ledger| {
-            can_read_absence(ledger, principal, claim, submitted.as_ref())
-                || (submitted.as_ref())
-                    .is_some_and(|submitted| is_payers_claim(ledger, claim, submitted))
-        }) =>
-        {
-            true
-        }
-        // Whoever may read the newest use of an id may have it proven that no later date has one.
-        Ok(None) if business_date > Day::MIN => {
-            matches!(api.settlements.find_settlement(claim), Ok(Some(newest)) if can_read_receipt(&newest))
-        }
-        _ => false,
+    let encode_finding = |mut receipt: SettlementReceipt| {
+        let known_certificates = request.known_certificates.unwrap_or_default();
+        known_certificates.omit_signatures(receipt.proof.header.height, &mut receipt.certificate);
+        encode_with_holders(api, principal, authorization, &receipt).map(Finding::Settlement)
     };
-    is_visible.then_some(result)
-}
-
-fn convert_lookup_error(error: LookupError) -> Status {
-    let mut status = to_unavailable(&error);
-    if matches!(
-        error,
-        LookupError::Forgotten(_) | LookupError::ForgottenOrRetired(_)
-    ) {
-        (status.metadata_mut()).insert(proto::FORGOTTEN_KEY, MetadataValue::from_static("true"));
-    }
-    status
+    let find_result = || {
+        if let Some(submitted) = answered
+            && let Some(own) = find_readable_receipt(api, principal, submitted)?
+        {
+            return encode_finding(own).map(Some);
+        }
+        match api
+            .settlements
+            .find_dated_settlement(claim, business_date)?
+        {
+            None => Ok(Some(Finding::Unused)),
+            Some(_) if answered.is_some() => Ok(Some(Finding::NoOwnReceipt)),
+            Some(receipt) => can_read_receipt(&receipt)
+                .then(|| encode_finding(receipt))
+                .transpose(),
+        }
+    };
+    find_result().transpose().filter(|result| {
+        matches!(result, Ok(Finding::Settlement(_)))
+            || api.settlements.read_ledger(|ledger| {
+                can_read_absence(ledger, principal, claim, authorization)
+                    || authorization
+                        .is_some_and(|submitted| is_payers_claim(ledger, claim, submitted))
+            })
+    })
 }
 
 /// Returns the transaction in `bytes` if the principal may submit it, and it is validly signed and has `claim`.

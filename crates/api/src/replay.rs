@@ -7,7 +7,9 @@ use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 use vatrena_client::proto::{Commit, Settlement, submit_response::Event};
 use vatrena_execution::LookupError;
-use vatrena_types::{CommitProof, Operation, Outcome, SettlementReceipt, Transaction, encode};
+use vatrena_types::{
+    CommitProof, Height, Outcome, SettlementReceipt, Transaction, encode, merkle::MerkleTree,
+};
 
 use crate::{
     ApiState,
@@ -22,92 +24,246 @@ use crate::{
 /// The first transaction is executed, but its block may not be certified yet. After this wait the copy
 /// is stored like a new transaction, so that late certificates do not delay its commit.
 const CERTIFICATION_TIMEOUT: Duration = Duration::from_millis(100);
+/// One turn in the read pool answers at most this many transactions of a stream.
+const MAX_GROUP_SIZE: usize = 64;
 
-/// Answers `transaction`, whose signature is verified, without storing it if the log has its outcome.
-pub(crate) fn start_answer(api: &Arc<ApiState>, transaction: Transaction, mut ticket: Ticket) {
-    let (shard, api) = (&api.shards[ticket.session.shard_index], api.clone());
-    shard.spawn(async move {
-        let principal = &ticket.session.principal;
-        if let Err(status) = api.read_pool.check_capacity(principal) {
-            return ticket.push_response(Event::Refusal(refuse_as_overloaded(status.message())));
-        }
-        match find_answers(&api, principal, &transaction).await {
-            Ok(None) => {
-                ticket.is_replay_stored = true;
-                api.ingress_queue.requeue_transaction(transaction, ticket);
-            }
-            Ok(Some(events)) => {
-                api.context
-                    .metrics
-                    .update_report(|report| report.replay_count += 1);
-                events
-                    .into_iter()
-                    .for_each(|event| ticket.push_response(event));
-            }
-            Err(status) => {
-                ticket.push_response(Event::Refusal(refuse_as_unavailable(status.message())))
-            }
-        }
-    });
+enum Reply {
+    Events(Vec<Event>),
+    /// The log has no answer that the principal may read, so the transaction is ordered.
+    Store,
+    Uncertified,
 }
 
-/// Returns `None` if the first outcome is not certified in time.
-async fn find_answers(
-    api: &ApiState,
-    principal: &Arc<Principal>,
-    transaction: &Transaction,
-) -> Result<Option<Vec<Event>>, Status> {
-    let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
-    let mut certified_height = api.settlements.subscribe_height();
-    loop {
-        certified_height.mark_unchanged();
-        let submitted = transaction.clone();
-        let read_answers = move |api: &ApiState, principal: &Principal| {
-            let first = api.settlements.find_first_settlement(&submitted);
-            // A reservation only needs its id to be used, so it does not depend on an archive that may
-            // be unmounted.
-            if first.is_err()
-                && submitted.get_body().operation == Operation::ReserveId
-                && api.settlements.has_consumed_claim(&submitted)
+/// Splits `entries` into groups of one stream each, in their order within that stream.
+pub(crate) fn group_by_session<T>(mut entries: Vec<(T, Ticket)>) -> Vec<Vec<(T, Ticket)>> {
+    entries.sort_by_key(|(_, ticket)| Arc::as_ptr(&ticket.session));
+    let mut groups: Vec<Vec<(T, Ticket)>> = Vec::new();
+    for entry in entries {
+        match groups.last_mut() {
+            Some(group)
+                if group.len() < MAX_GROUP_SIZE
+                    && Arc::ptr_eq(&group[0].1.session, &entry.1.session) =>
             {
-                return Ok(Some(vec![Event::NonFinalOutcome(u32::from(
-                    Outcome::IdUsed.to_code(),
-                ))]));
+                group.push(entry)
             }
-            let Some(first) = first.map_err(to_unavailable)? else {
-                return Ok(None);
-            };
-            let commit = (first.transaction == submitted).then(|| prove_commit(api, &first));
-            let last_event = disclose_first_settlement(api, principal, &submitted, &first);
-            let last_event =
-                last_event.unwrap_or(Event::NonFinalOutcome(u32::from(Outcome::IdUsed.to_code())));
-            Ok(Some(
-                commit
-                    .transpose()?
-                    .into_iter()
-                    .chain([last_event])
-                    .collect(),
-            ))
-        };
-        if let Some(events) = api.read_pool.run_read(principal, read_answers).await? {
-            return Ok(Some(events));
+            _ => groups.push(vec![entry]),
         }
-        match timeout_at(deadline, certified_height.changed()).await {
-            Ok(result) => result.map_err(to_unavailable)?,
-            Err(_) => return Ok(None),
-        }
+    }
+    groups
+}
+
+/// Answers each transaction, whose signature is verified, without storing it if the log has its outcome.
+pub(crate) fn start_answers(api: &Arc<ApiState>, entries: Vec<(Transaction, Ticket)>) {
+    for group in group_by_session(entries) {
+        api.shards[group[0].1.session.shard_index].spawn(answer_group(api.clone(), group));
     }
 }
 
-/// Rebuilds the commit proof of a settled transaction.
-fn prove_commit(api: &ApiState, receipt: &SettlementReceipt) -> Result<Event, Status> {
-    let (height, proof) = (receipt.proof.header.height, &receipt.proof);
+async fn answer_group(api: Arc<ApiState>, mut group: Vec<(Transaction, Ticket)>) {
+    let principal = group[0].1.session.principal.clone();
+    let refusal = match api.read_pool.check_capacity(&principal) {
+        Err(status) => refuse_as_overloaded(status.message()),
+        Ok(()) => match deliver_replies(&api, &principal, &mut group).await {
+            Err(status) => refuse_as_unavailable(status.message()),
+            Ok(()) => return,
+        },
+    };
+    for (_, ticket) in group {
+        ticket.push_response(Event::Refusal(refusal.clone()));
+    }
+}
+
+/// Removes each entry of `group` once it is answered or requeued.
+async fn deliver_replies(
+    api: &ApiState,
+    principal: &Arc<Principal>,
+    group: &mut Vec<(Transaction, Ticket)>,
+) -> Result<(), Status> {
+    let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
+    let mut certified_height = api.settlements.subscribe_height();
+    let store_entry = |(transaction, mut ticket): (Transaction, Ticket)| {
+        ticket.is_replay_stored = true;
+        api.ingress_queue.requeue_transaction(transaction, ticket);
+    };
+    while !group.is_empty() {
+        certified_height.mark_unchanged();
+        let transactions: Vec<_> = group
+            .iter()
+            .map(|(transaction, _)| transaction.clone())
+            .collect();
+        let read_replies = move |api: &ApiState, principal: &Principal| {
+            let mut reader = AnswerReader::new(api, principal);
+            Ok(Vec::from_iter(
+                transactions
+                    .iter()
+                    .map(|submitted| reader.read_reply(submitted)),
+            ))
+        };
+        let replies = api.read_pool.run_read(principal, read_replies).await?;
+        let mut replay_count = 0;
+        for (entry, reply) in std::mem::take(group).into_iter().zip(replies) {
+            match reply {
+                Ok(Reply::Events(events)) => {
+                    replay_count += 1;
+                    events
+                        .into_iter()
+                        .for_each(|event| entry.1.push_response(event));
+                }
+                Ok(Reply::Store) => store_entry(entry),
+                Ok(Reply::Uncertified) => group.push(entry),
+                Err(status) => entry
+                    .1
+                    .push_response(Event::Refusal(refuse_as_unavailable(status.message()))),
+            }
+        }
+        api.context
+            .metrics
+            .update_report(|report| report.replay_count += replay_count);
+        if !group.is_empty() {
+            match timeout_at(deadline, certified_height.changed()).await {
+                Ok(result) => result.map_err(to_unavailable)?,
+                Err(_) => group.drain(..).for_each(store_entry),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The parts of a commit proof that all transactions of one batch share.
+struct BatchCommit {
+    /// The height of the block, and the index of the batch in it.
+    position: (Height, u32),
+    tree: MerkleTree,
+    proof: CommitProof,
+    certificate: Bytes,
+}
+
+/// Reads consecutive answers of one stream.
+pub(crate) struct AnswerReader<'a> {
+    api: &'a ApiState,
+    principal: &'a Principal,
+    /// The block whose result certificate the previous answer had, so that the next one can omit it.
+    certificate_height: Option<Height>,
+    batch_commit: Option<BatchCommit>,
+}
+
+impl<'a> AnswerReader<'a> {
+    pub fn new(api: &'a ApiState, principal: &'a Principal) -> Self {
+        Self {
+            api,
+            principal,
+            certificate_height: None,
+            batch_commit: None,
+        }
+    }
+
+    fn read_reply(&mut self, submitted: &Transaction) -> Result<Reply, Status> {
+        let first = match self.find_first_receipt(submitted) {
+            Ok(Some(first)) => first,
+            Ok(None) => return Ok(Reply::Store),
+            Err(LookupError::Uncertified(_)) => return Ok(Reply::Uncertified),
+            Err(error) => return Err(to_unavailable(error)),
+        };
+        let commit = (first.transaction == *submitted).then(|| self.prove_commit(&first));
+        let mut events = Vec::from_iter(commit.transpose()?);
+        events.push(
+            self.encode_answer(submitted, &first)
+                .map_err(to_unavailable)?,
+        );
+        Ok(Reply::Events(events))
+    }
+
+    /// Answers a stored duplicate. An earlier copy may have been ordered since its screening.
+    pub fn answer_duplicate(&mut self, duplicate: &SettlementReceipt) -> Event {
+        let submitted = &duplicate.transaction;
+        self.find_first_receipt(submitted)
+            .or_else(|error| match error {
+                // Every transaction before `duplicate` is certified.
+                LookupError::Uncertified(_) => Ok(None),
+                error => Err(error),
+            })
+            .and_then(|first| self.encode_answer(submitted, first.as_ref().unwrap_or(duplicate)))
+            .unwrap_or_else(|error| Event::UnreadableSettlement(error.to_string()))
+    }
+
+    /// Answers a stored transaction that consumed nothing, with the receipt of an earlier one if there is one.
+    pub fn answer_non_final_outcome(&mut self, submitted: &Transaction, outcome: Outcome) -> Event {
+        let first = match outcome {
+            // Such a transaction names the ids of another member, whose receipts are not an answer to it.
+            Outcome::WrongMember => Ok(None),
+            _ => self.find_first_receipt(submitted),
+        };
+        let answer = first.and_then(|first| {
+            first
+                .map(|first| self.encode_answer(submitted, &first))
+                .transpose()
+        });
+        let can_learn_outcome = |ledger: &_| self.principal.can_learn_outcome(ledger, submitted);
+        match answer {
+            Ok(Some(event)) => event,
+            _ if !self.api.settlements.read_ledger(can_learn_outcome) => {
+                report_outcome(Outcome::WrongKey)
+            }
+            Ok(None) => report_outcome(outcome),
+            Err(error) => Event::UnreadableSettlement(error.to_string()),
+        }
+    }
+
+    fn find_first_receipt(
+        &self,
+        submitted: &Transaction,
+    ) -> Result<Option<SettlementReceipt>, LookupError> {
+        find_readable_receipt(self.api, self.principal, submitted)
+    }
+
+    fn encode_answer(
+        &mut self,
+        submitted: &Transaction,
+        first: &SettlementReceipt,
+    ) -> Result<Event, LookupError> {
+        let mut settlement = encode_with_holders(self.api, self.principal, Some(submitted), first)?;
+        if first.transaction.get_id() == submitted.get_id() {
+            settlement.transaction.clear();
+        }
+        let height = first.proof.header.height;
+        if self.certificate_height.replace(height) == Some(height) {
+            settlement.certificate.clear();
+        }
+        Ok(Event::Settlement(settlement))
+    }
+
+    /// Rebuilds the commit proof of a settled transaction.
+    fn prove_commit(&mut self, receipt: &SettlementReceipt) -> Result<Event, Status> {
+        let position = (receipt.proof.header.height, receipt.proof.batch_path.index);
+        let batch = match self
+            .batch_commit
+            .take()
+            .filter(|batch| batch.position == position)
+        {
+            Some(batch) => batch,
+            None => read_batch_commit(self.api, position)?,
+        };
+        let batch = self.batch_commit.insert(batch);
+        batch.proof.transaction_path = batch
+            .tree
+            .get_path(receipt.proof.result_path.index as usize);
+        Ok(Event::Commit(Commit {
+            proof: encode(&batch.proof).into(),
+            certificate: batch.certificate.clone(),
+        }))
+    }
+}
+
+fn read_batch_commit(
+    api: &ApiState,
+    (height, batch_index): (Height, u32),
+) -> Result<BatchCommit, Status> {
     let describe_absence = || Status::unavailable(format!("block {height} is being repaired"));
     let block = api.get_block(height).map_err(to_unavailable)?;
     let header = block.ok_or_else(describe_absence)?.header;
     let finality = find_finality(api, height).map_err(to_unavailable)?;
     let finality = finality.ok_or_else(describe_absence)?;
-    let position = header.iter_batches().nth(proof.batch_path.index as usize);
+    let position = header.iter_batches().nth(batch_index as usize);
     let (lane, lane_height) = position.ok_or_else(describe_absence)?;
     let lane_entry = header.lanes[usize::from(lane)];
     let batches =
@@ -115,74 +271,58 @@ fn prove_commit(api: &ApiState, receipt: &SettlementReceipt) -> Result<Event, St
     let batches = batches
         .collect::<Result<Vec<_>, _>>()
         .map_err(to_unavailable)?;
-    let proof = CommitProof {
-        transaction_path: batches[0]
-            .build_tree()
-            .get_path(proof.result_path.index as usize),
-        batches: batches.iter().map(|batch| *batch.get_header()).collect(),
-        lane_entry,
-        lane_path: header.build_lane_tree().get_path(lane.into()),
-        blocks: finality.blocks,
-    };
-    Ok(Event::Commit(Commit {
-        proof: encode(&proof).into(),
+    let tree = batches[0].build_tree().into_owned();
+    Ok(BatchCommit {
+        position: (height, batch_index),
+        proof: CommitProof {
+            transaction_path: tree.get_path(0),
+            batches: batches.iter().map(|batch| *batch.get_header()).collect(),
+            lane_entry,
+            lane_path: header.build_lane_tree().get_path(lane.into()),
+            blocks: finality.blocks,
+        },
+        tree,
         certificate: encode(&finality.certificate).into(),
-    }))
-}
-
-/// Returns the settlement of `first`, which consumed a claim of `submitted`, if the principal may see it.
-/// Otherwise returns `date_out_of_range` if `first` has reused an id after the range of that business date.
-fn disclose_first_settlement(
-    api: &ApiState,
-    principal: &Principal,
-    submitted: &Transaction,
-    first: &SettlementReceipt,
-) -> Option<Event> {
-    let settlement = encode_settlement(first);
-    if first.transaction.get_id() == submitted.get_id() {
-        return Some(Event::Settlement(Settlement {
-            transaction: Bytes::new(),
-            ..settlement
-        }));
-    }
-    api.settlements.read_ledger(|ledger| {
-        if principal.can_learn_conflict(ledger, submitted, first) {
-            return Some(Event::Settlement(settlement));
-        }
-        // `id_used` would be a rejection, although `submitted` may have settled before its id lapsed.
-        let is_reused =
-            !(ledger.get_id_retention()).is_conflict_final(first, submitted.get_business_date());
-        (is_reused && principal.can_learn_outcome(ledger, submitted)).then_some(
-            Event::NonFinalOutcome(u32::from(Outcome::DateOutOfRange.to_code())),
-        )
     })
 }
 
-/// Answers a stored transaction that consumed nothing, with the receipt of the one that consumed its
-/// sequence or one of its ids if there is one.
-pub(crate) fn answer_non_final_outcome(
+pub(crate) fn report_outcome(outcome: Outcome) -> Event {
+    Event::NonFinalOutcome(outcome.to_code().into())
+}
+
+/// Returns the first receipt that answers `submitted`, and that the principal may see.
+pub(crate) fn find_readable_receipt(
     api: &ApiState,
     principal: &Principal,
     submitted: &Transaction,
-    outcome: Outcome,
-) -> Event {
-    let find_disclosure = || -> Result<Option<Event>, LookupError> {
-        // Such a transaction names the ids of another member, whose receipts are not an answer to it.
-        if outcome == Outcome::WrongMember {
-            return Ok(None);
-        }
-        let first = api.settlements.find_first_settlement(submitted)?;
-        Ok(first.and_then(|first| disclose_first_settlement(api, principal, submitted, &first)))
-    };
-    match find_disclosure() {
-        Ok(Some(event)) => event,
-        _ if !api
-            .settlements
-            .read_ledger(|ledger| principal.can_learn_outcome(ledger, submitted)) =>
-        {
-            Event::NonFinalOutcome(u32::from(Outcome::WrongKey.to_code()))
-        }
-        Ok(None) => Event::NonFinalOutcome(u32::from(outcome.to_code())),
-        Err(error) => Event::UnreadableSettlement(error.to_string()),
-    }
+) -> Result<Option<SettlementReceipt>, LookupError> {
+    api.settlements.find_first_settlement(submitted, |first| {
+        first.transaction.get_id() == submitted.get_id()
+            || api
+                .settlements
+                .read_ledger(|ledger| principal.can_learn_conflict(ledger, submitted, first))
+    })
+}
+
+/// Encodes `receipt` with those of its holders that the principal may see, as a reader or as the sender
+/// of `submitted`.
+pub(crate) fn encode_with_holders(
+    api: &ApiState,
+    principal: &Principal,
+    submitted: Option<&Transaction>,
+    receipt: &SettlementReceipt,
+) -> Result<Settlement, LookupError> {
+    let mut holders = api.settlements.list_holders(receipt)?;
+    holders.retain(|holder| {
+        api.settlements.read_ledger(|ledger| {
+            principal.can_read_own(ledger, &holder.transaction.get_body().payer)
+                || submitted.is_some_and(|submitted| {
+                    principal.can_learn_conflict(ledger, submitted, holder)
+                })
+        })
+    });
+    Ok(Settlement {
+        holders: holders.iter().map(encode_settlement).collect(),
+        ..encode_settlement(receipt)
+    })
 }

@@ -40,8 +40,10 @@ enum Forecast {
     OverDefaultLimit,
     /// See [`Ledger::is_unprotected_credit`].
     UnprotectedCredit,
-    /// See [`is_extended_approval_of_non_member`].
-    NonMemberApproval,
+    /// It has a used id and no own receipt. It counts as a copy, or as a failure if those are scarce.
+    Duplicate {
+        payer: Role,
+    },
     Authorized {
         payer: Role,
         is_failure_expected: bool,
@@ -99,25 +101,12 @@ impl Screener {
         for group in entries.chunks_mut(LOCKED_GROUP_SIZE) {
             let (now, now_ms) = (api.principals.get_time(), get_unix_time_ms());
             let disk_shortage = api.find_disk_shortage();
-            let ids = group
-                .iter()
-                .flat_map(|(transaction, _)| transaction.get_id_digests());
-            let used_ids =
-                (api.settlements).find_known_ids(&ids.copied().collect::<Vec<_>>(), now_ms);
+            let transactions = group.iter().map(|(transaction, _)| transaction);
+            let used_ids = api.settlements.find_known_ids(transactions, now_ms);
             let forecasts: Vec<_> = api.settlements.read_ledger(|ledger| {
                 let forecast_entry = |(transaction, ticket): &(Transaction, Ticket)| {
                     let (principal, body) = (&ticket.session.principal, transaction.get_body());
-                    let forecast =
-                        match forecast_outcome(ledger, principal, transaction, now_ms, &used_ids) {
-                            Forecast::Replay if ticket.is_replay_stored => Forecast::Unauthorized,
-                            forecast => forecast,
-                        };
-                    let is_refused = forecast != Forecast::Replay
-                        && is_extended_approval_of_non_member(ledger, transaction);
-                    let forecast = match is_refused {
-                        true => Forecast::NonMemberApproval,
-                        false => forecast,
-                    };
+                    let forecast = forecast_outcome(ledger, ticket, transaction, now_ms, &used_ids);
                     (
                         forecast,
                         is_unverified && !principal.can_read_own(ledger, &body.payer),
@@ -128,7 +117,16 @@ impl Screener {
             for ((transaction, ticket), (forecast, is_deferred)) in group.iter_mut().zip(forecasts)
             {
                 let principal = &ticket.session.principal;
-                let obstacle = if is_deferred || forecast == Forecast::Replay {
+                let forecast = match forecast {
+                    Forecast::Duplicate { payer } => Forecast::Authorized {
+                        payer,
+                        is_failure_expected: principal
+                            .get_charged_member()
+                            .is_some_and(|member| !api.volume_quotas.has_copy_reserve(now, member)),
+                    },
+                    forecast => forecast,
+                };
+                let refusal = if is_deferred || forecast == Forecast::Replay {
                     principal
                         .find_signature_exhaustion(now)
                         .filter(|_| is_unverified)
@@ -136,15 +134,12 @@ impl Screener {
                     (disk_shortage.as_ref().map(refuse_over_quota))
                         .or_else(|| find_exhaustion(api, principal, forecast, now))
                 };
-                verdicts.push(match obstacle {
+                verdicts.push(match refusal {
                     Some(refusal)
                         if !self.admit_exemption(principal, transaction, forecast, now) =>
                     {
                         if refusal.cause() == RefusalCause::ExpectedRejection
-                            && !matches!(
-                                forecast,
-                                Forecast::UnprotectedCredit | Forecast::NonMemberApproval
-                            )
+                            && forecast != Forecast::UnprotectedCredit
                         {
                             api.context.metrics.count_failure_quota_refusal();
                         }
@@ -219,14 +214,6 @@ fn find_exhaustion(
         refusal.set_cause(RefusalCause::ExpectedRejection);
         return Some(refusal);
     }
-    if forecast == Forecast::NonMemberApproval {
-        let mut refusal = refuse_over_quota(
-            "ApproveExtendedChange needs a member's account as the payer, and that account's key"
-                .to_owned(),
-        );
-        refusal.set_cause(RefusalCause::ExpectedRejection);
-        return Some(refusal);
-    }
     let usable_bytes = api.disk_shortage.get_usable_bytes();
     if let Forecast::Authorized { payer, .. } = forecast
         && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
@@ -265,12 +252,31 @@ fn find_exhaustion(
 
 fn forecast_outcome(
     ledger: &Ledger,
-    principal: &Principal,
+    ticket: &Ticket,
     transaction: &Transaction,
     now_ms: u64,
     used_ids: &UsedIds,
 ) -> Forecast {
-    match ledger.authorize_transaction(transaction, now_ms, used_ids) {
+    let authorization = ledger.authorize_transaction(transaction, now_ms, used_ids);
+    let is_repetition = match authorization {
+        Err(Outcome::SequenceUsed | Outcome::IdUsed) => true,
+        Err(Outcome::UnknownPayer | Outcome::WrongMember) => false,
+        _ => transaction.is_version_6() && !used_ids.find_used_fields(transaction).is_empty(),
+    };
+    // A forgery takes the same path whether or not its claim is consumed.
+    if is_repetition
+        && !ticket.is_replay_stored
+        && ticket
+            .session
+            .principal
+            .can_learn_outcome(ledger, transaction)
+    {
+        return Forecast::Replay;
+    }
+    match authorization {
+        Ok(index) if is_repetition => Forecast::Duplicate {
+            payer: ledger.get_accounts()[index as usize].role,
+        },
         Ok(index) if ledger.exceeds_default_limits(index, transaction) => {
             Forecast::OverDefaultLimit
         }
@@ -282,23 +288,8 @@ fn forecast_outcome(
                 is_failure_expected: !is_likely_to_settle(ledger, payer, transaction),
             }
         }
-        // A forgery takes the same path whether or not its claim is consumed.
-        Err(Outcome::SequenceUsed | Outcome::IdUsed)
-            if principal.can_learn_outcome(ledger, transaction) =>
-        {
-            Forecast::Replay
-        }
         Err(_) => Forecast::Unauthorized,
     }
-}
-
-/// The ledger rejects such a transaction, but clients before 0.5.0 cannot decode the batch that stores it.
-fn is_extended_approval_of_non_member(ledger: &Ledger, transaction: &Transaction) -> bool {
-    let body = transaction.get_body();
-    matches!(body.operation, Operation::ApproveExtendedChange)
-        && !ledger.find_account(&body.payer).is_some_and(|(_, payer)| {
-            matches!(payer.role, Role::Member { .. }) && payer.key == body.key
-        })
 }
 
 /// Recognizes the usual rejections. Any other is charged once it has happened.
@@ -322,7 +313,7 @@ mod tests {
     use vatrena_ledger::MAX_REVOKED_CREDENTIALS;
     use vatrena_types::{
         ValidatorIndex,
-        testing::{TestNetwork, derive_key, parse_account},
+        testing::{TestNetwork, parse_account},
     };
 
     use super::*;
@@ -339,29 +330,6 @@ mod tests {
             }
         }
         assert!(stored_bytes < 2 << 20, "{stored_bytes} bytes are exempt");
-    }
-
-    #[test]
-    fn extended_approval_needs_the_account_and_the_key_of_a_member() {
-        let network = TestNetwork::new(1);
-        let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
-        let is_refused = |ledger: &Ledger, payer, operation| {
-            is_extended_approval_of_non_member(ledger, &network.sign_operation(payer, 1, operation))
-        };
-        let extended = Operation::ApproveExtendedChange;
-        assert!(!is_refused(&ledger, "member-0", extended));
-        assert!(is_refused(&ledger, "issuer", extended));
-        assert!(is_refused(&ledger, "unknown", extended));
-        assert!(!is_refused(&ledger, "issuer", Operation::ApproveChange));
-
-        let rotation = Operation::RotateKey {
-            account: parse_account("member-0"),
-            key: derive_key("replacement").get_public_key(),
-        };
-        let rotation = network.sign_operation("member-0", 0, rotation);
-        let execution = ledger.execute_transaction(&rotation, 1, &mut UsedIds::default());
-        assert_eq!(execution.outcome, Outcome::Settled);
-        assert!(is_refused(&ledger, "member-0", extended));
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::{
     commits::OwnBatch,
     quota::Charge,
     reads::delay_denial,
-    replay::answer_non_final_outcome,
+    replay::{AnswerReader, group_by_session, report_outcome},
     session::{Deliveries, Ticket},
 };
 
@@ -95,6 +95,7 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
         return deliveries.flush_answers();
     };
     let certificate = Bytes::from(encode(results.get_certificate()));
+    let mut lookups = Vec::new();
     for OwnBatch { batch, tickets } in batches {
         let Some(prover) = results.create_prover(&batch) else {
             for ticket in tickets {
@@ -104,8 +105,8 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
         };
         // A client that has disconnected is charged too.
         let now = api.principals.get_time();
-        let results = batch.get_transactions().iter().zip(prover.get_outcomes());
-        for (ticket, (transaction, &outcome)) in tickets.iter().zip(results) {
+        let outcomes = batch.get_transactions().iter().zip(prover.get_outcomes());
+        for (ticket, (transaction, &outcome)) in tickets.iter().zip(outcomes) {
             charge_outcome(api, ticket, now, transaction.get_bytes().len(), outcome);
         }
         for (index, ticket) in tickets
@@ -113,11 +114,21 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
             .enumerate()
             .filter(|(_, ticket)| !ticket.session.is_closed())
         {
+            let copy_transaction = || batch.get_transactions()[index].clone();
             let Some(proof) = prover.prove_outcome(index) else {
-                let transaction = batch.get_transactions()[index].clone();
-                start_non_final_answer(api, ticket, transaction, prover.get_outcomes()[index]);
+                let outcome = prover.get_outcomes()[index];
+                lookups.push((Lookup::NoEffect(copy_transaction(), outcome), ticket));
                 continue;
             };
+            if proof.outcome.is_duplicate() {
+                let receipt = SettlementReceipt {
+                    transaction: copy_transaction(),
+                    proof,
+                    certificate: results.get_certificate().clone(),
+                };
+                lookups.push((Lookup::Duplicate(receipt), ticket));
+                continue;
+            }
             let certificate = ticket.session.certificate_group.claim_certificate(
                 CertificateKind::Result,
                 height,
@@ -126,45 +137,58 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
             let settlement = Settlement {
                 proof: encode(&proof).into(),
                 certificate,
-                transaction: Bytes::new(),
+                ..Settlement::default()
             };
             deliveries.add_final(ticket, Event::Settlement(settlement));
         }
         deliveries.flush_answers();
     }
     deliveries.flush_answers();
+    for group in group_by_session(lookups) {
+        api.shards[group[0].1.session.shard_index].spawn(answer_lookups(api.clone(), group));
+    }
 }
 
-/// Answers a stored transaction that consumed no claim. Its ticket bounds the queued lookups.
-fn start_non_final_answer(
-    api: &Arc<ApiState>,
-    ticket: Ticket,
-    transaction: Transaction,
-    outcome: Outcome,
-) {
-    let (shard, api) = (&api.shards[ticket.session.shard_index], api.clone());
-    shard.spawn(async move {
-        let read_answer = move |api: &ApiState, principal: &Principal| {
-            Ok(answer_non_final_outcome(
-                api,
-                principal,
-                &transaction,
-                outcome,
-            ))
-        };
-        let started_at = Instant::now();
-        let answer = api
-            .read_pool
-            .run_read(&ticket.session.principal, read_answer)
-            .await;
-        if matches!(answer, Ok(Event::NonFinalOutcome(code)) if code == u32::from(Outcome::WrongKey.to_code())) {
-            delay_denial(started_at).await;
-        }
-        ticket.push_response(
-            answer
-                .unwrap_or_else(|status| Event::UnreadableSettlement(status.message().to_owned())),
-        );
+/// A stored transaction whose answer depends on earlier ones. Its ticket bounds the queued lookups.
+enum Lookup {
+    NoEffect(Transaction, Outcome),
+    Duplicate(SettlementReceipt),
+}
+
+/// Answers `group`, whose tickets are of one stream.
+async fn answer_lookups(api: Arc<ApiState>, group: Vec<(Lookup, Ticket)>) {
+    let (lookups, tickets): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+    let read_answers = move |api: &ApiState, principal: &Principal| {
+        let mut reader = AnswerReader::new(api, principal);
+        Ok(Vec::from_iter(lookups.iter().map(|lookup| match lookup {
+            Lookup::NoEffect(transaction, outcome) => {
+                reader.answer_non_final_outcome(transaction, *outcome)
+            }
+            Lookup::Duplicate(receipt) => reader.answer_duplicate(receipt),
+        })))
+    };
+    let started_at = Instant::now();
+    let answers = api
+        .read_pool
+        .run_read(&tickets[0].session.principal, read_answers)
+        .await;
+    let answers = answers.unwrap_or_else(|status| {
+        vec![Event::UnreadableSettlement(status.message().to_owned()); tickets.len()]
     });
+    let denial = report_outcome(Outcome::WrongKey);
+    let (denials, others): (Vec<_>, Vec<_>) = tickets
+        .into_iter()
+        .zip(answers)
+        .partition(|(_, answer)| *answer == denial);
+    others
+        .into_iter()
+        .for_each(|(ticket, answer)| ticket.push_response(answer));
+    if !denials.is_empty() {
+        delay_denial(started_at).await;
+    }
+    denials
+        .into_iter()
+        .for_each(|(ticket, answer)| ticket.push_response(answer));
 }
 
 /// Charges a transaction that did not settle to its submitter, unless screening has done so.
@@ -175,21 +199,23 @@ fn charge_outcome(
     size_bytes: usize,
     outcome: Outcome,
 ) {
-    if !outcome.consumes_sequence()
+    if (!outcome.consumes_sequence() || outcome.is_duplicate())
         && let Some(member) = ticket.session.principal.get_charged_member()
     {
         api.volume_quotas.record_unconsumed(member, size_bytes);
-        if matches!(outcome, Outcome::SequenceUsed | Outcome::IdUsed)
-            && !ticket.is_failure_charged
+        if matches!(
+            outcome,
+            Outcome::SequenceUsed | Outcome::IdUsed | Outcome::Duplicate(_)
+        ) && !ticket.is_failure_charged
             && api.volume_quotas.try_charge_copy(now, member, size_bytes)
         {
             return;
         }
     }
     let charge = match (outcome, ticket.is_failure_charged) {
-        (Outcome::Settled, true) => Charge::FailureRefund(size_bytes),
+        (Outcome::Settled | Outcome::Voided, true) => Charge::FailureRefund(size_bytes),
         (Outcome::Settled, false) => Charge::SettledCredit(size_bytes),
-        (_, true) => return,
+        (_, true) | (Outcome::Voided, _) => return,
         (_, false) => Charge::Failure(size_bytes),
     };
     ticket.session.principal.apply_charge(now, charge);
@@ -200,5 +226,6 @@ pub(crate) fn encode_settlement(receipt: &SettlementReceipt) -> Settlement {
         proof: encode(&receipt.proof).into(),
         certificate: encode(&receipt.certificate).into(),
         transaction: receipt.transaction.get_bytes().clone(),
+        holders: Vec::new(),
     }
 }

@@ -97,8 +97,18 @@ impl SubmitStream {
             .map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
         let network_check = transaction.check_network(self.api.context.committee.get_chain_id());
         network_check.map_err(|error| refuse_permanently(RefusalCause::WrongNetwork, error))?;
-        let name_check = transaction.check_names(self.api.context.genesis.has_only_checked_ids());
-        name_check.map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
+        let name_check = transaction
+            .check_names(self.api.context.genesis.has_only_checked_ids())
+            .map_err(Into::into);
+        name_check
+            .and_then(|()| {
+                self.api
+                    .context
+                    .genesis
+                    .get_rules()
+                    .check_version(&transaction)
+            })
+            .map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
         Ok(transaction)
     }
 

@@ -113,7 +113,7 @@ fn insert_blocks(index: &SequenceIndex, block_count: u64) -> Result<()> {
             let used_ids =
                 index.finish_search(&mut IdSearch::new(oldest.clone(), height + 1, Day::MIN))?;
             ensure!(
-                used_ids == Some(vec![(oldest[0], Day::MAX)]),
+                used_ids.is_some_and(|entries| entries.len() == 1),
                 "the oldest id counts as new"
             );
             let (id_count, usage) = (

@@ -11,8 +11,8 @@ use vatrena_types::{
 
 use crate::{NodeError, epochs::KnownEpoch, proto::KnownCertificates};
 
-/// The span of heights kept: at most 1 MB per kind of certificate at 64 validators.
-const MAX_CACHED_HEIGHTS: u64 = 512;
+/// The number of certificates kept: at most 1 MB per kind of certificate at 64 validators.
+const MAX_CACHED_HEIGHTS: usize = 512;
 
 /// A statement of which at most one per height is ever certified.
 pub(crate) trait HeightStatement: Statement + BorshDeserialize + PartialEq {
@@ -122,15 +122,11 @@ impl<T: HeightStatement> CertificateCache<T> {
         }
         candidate.verify_quorum(&self.epochs.get_latest().committee)?;
         let mut by_height = self.by_height.write();
-        by_height.insert(candidate.statement.get_height(), candidate.clone());
-        let highest = by_height
-            .last_key_value()
-            .map_or(Height(0), |(&height, _)| height);
-        while let Some(lowest) = by_height.first_entry()
-            && highest - *lowest.key() >= MAX_CACHED_HEIGHTS
-        {
-            lowest.remove();
+        // Evicting first keeps an old certificate for the next answers of a rerun, which omit it.
+        if by_height.len() >= MAX_CACHED_HEIGHTS {
+            by_height.pop_first();
         }
+        by_height.insert(candidate.statement.get_height(), candidate.clone());
         drop(by_height);
         self.inserted.notify_waiters();
         Ok(candidate)

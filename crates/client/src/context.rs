@@ -33,7 +33,6 @@ pub(crate) struct GroupContext {
     pub epoch_number: watch::Sender<u64>,
     /// The account whose record holds the directory of members.
     pub directory_holder: vatrena_types::AccountId,
-    pub id_retention: vatrena_types::IdRetention,
     pub has_only_checked_ids: bool,
     /// The nodes to connect to, by key and API address, if they are not the validators.
     pub other_nodes: Option<Vec<(PublicKey, String)>>,
@@ -91,7 +90,6 @@ impl GroupContext {
             read_limiter: ReadLimiter::new(),
             height_rounds: HeightRounds::default(),
             counters: Counters::default(),
-            id_retention: genesis.parameters.id_retention_days,
             has_only_checked_ids: genesis.has_only_checked_ids(),
             directory_holder: genesis.validators[0].name,
             chain_id: epochs.committee.get_chain_id(),

@@ -6,7 +6,7 @@ use vatrena_types::{
     BatchError, CertificateError, DecodeError, Outcome, ProofError, TransactionError,
 };
 
-use crate::proto::{FORGOTTEN_KEY, Refusal, RefusalCause};
+use crate::proto::{Refusal, RefusalCause};
 use crate::{ClientGroup, NodeIndex, witnesses::Witnesses};
 
 /// Why one validator did not deliver a verified answer. It says nothing about the others.
@@ -45,12 +45,6 @@ pub enum NodeError {
     /// the network may have forgotten.
     #[error("{0}")]
     Inconclusive(String),
-    /// The node reports that the sequence is unusable, and that it has forgotten the receipt.
-    #[error("{0}")]
-    ReceiptUnavailable(String),
-    /// A quorum reports [`Self::ReceiptUnavailable`]. It holds the message of the last one.
-    #[error("{0}")]
-    Forgotten(String),
 }
 
 impl NodeError {
@@ -98,9 +92,6 @@ impl Denials {
 
 impl From<tonic::Status> for NodeError {
     fn from(status: tonic::Status) -> Self {
-        if status.metadata().contains_key(FORGOTTEN_KEY) {
-            return Self::ReceiptUnavailable(status.message().to_owned());
-        }
         Self::Call {
             code: status.code(),
             message: status.message().to_owned(),
@@ -128,7 +119,8 @@ convert_to_invalid_answer!(
 /// A submission ended without a receipt.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum SubmitError {
-    /// The client has checked that no validator can accept these bytes.
+    /// The client has checked that no validator can accept these bytes now. That says nothing about earlier
+    /// submissions of the same payment.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
     /// This submission gave the transaction to no validator, and never will unless it gets a new
@@ -142,10 +134,6 @@ pub enum SubmitError {
     /// [`crate::Submission::wait_for_settlement`] returns the receipt of that one.
     #[error("the transaction was not ordered, because a different one has consumed its sequence")]
     NotOrdered,
-    /// The transaction has no effect and never will, as q validators confirm. There is no receipt,
-    /// since the credential may not read the payment that has its id.
-    #[error("rejected (id_used): another payer's payment has the UETR or the reference")]
-    IdUsed,
     /// The transaction has consumed no sequence, as q validators confirm. The same bytes can
     /// still take effect later unless `is_expired`.
     #[error(
@@ -193,14 +181,8 @@ impl ReadError {
     pub(crate) fn is_immediate(&self) -> bool {
         matches!(
             self.last_error,
-            NodeError::AccessDenied(_) | NodeError::Forgotten(_) | NodeError::TooManyReads { .. }
+            NodeError::AccessDenied(_) | NodeError::TooManyReads { .. }
         )
-    }
-
-    /// Whether the sequence is used or retired, and older than `id_retention_days`. Only the statement
-    /// has its outcome, so a retry cannot succeed.
-    pub fn is_forgotten(&self) -> bool {
-        matches!(self.last_error, NodeError::Forgotten(_))
     }
 
     /// Whether the credential is missing, invalid or insufficient, so that a retry cannot succeed.

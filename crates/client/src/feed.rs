@@ -83,7 +83,7 @@ pub struct FeedReader {
     client: Client,
     subject: FeedSubject,
     cursor: FeedCursor,
-    purpose: Purpose<'static>,
+    purpose: Purpose,
     /// The size of a page that the link is expected to deliver before a hedge.
     max_page_bytes: u32,
     /// Since when the present node has served no current page.

@@ -40,6 +40,7 @@ mod read_limiter;
 mod reads;
 mod receipts;
 mod scoped_log;
+mod settlement_reads;
 mod submission;
 pub mod transport;
 

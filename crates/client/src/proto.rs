@@ -19,9 +19,6 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 /// Metadata key of every response of a node that is past epoch 0.
 pub const EPOCH_KEY: &str = "vatrena-epoch";
 
-/// Metadata key of the `UNAVAILABLE` status of a lookup whose sequence is older than `id_retention_days`.
-pub const FORGOTTEN_KEY: &str = "vatrena-forgotten";
-
 /// Metadata key of `Submit` that names the stream's certificate group.
 pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 

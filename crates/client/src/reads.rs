@@ -10,23 +10,19 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    AbsenceNonce, AccountId, AccountProof, Assertion, Certificate, Claim, Committee, Day,
-    Directory, Height, Predicate, ProofError, SettlementReceipt, Transaction, ValidatorIndex,
-    ValidatorSet, decode,
+    AbsenceNonce, AccountId, AccountProof, Assertion, Certificate, Committee, Directory, Height,
+    Predicate, ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
-    Client, NodeError, NodeIndex, ReadError, Scope, Settled,
-    clock::get_unix_time_ms,
+    Client, NodeError, NodeIndex, ReadError,
     connection::Connection,
     error::Denials,
     proto::{
-        Absence, GetAccountRequest, GetSettlementRequest, GetStatusRequest, GetStatusResponse,
-        decode_signatures, get_account_response, get_settlement_response,
+        Absence, GetAccountRequest, GetStatusRequest, GetStatusResponse, decode_signatures,
+        get_account_response,
     },
-    receipts::check_settlement,
     transport::RpcClient,
-    witnesses::Witnesses,
 };
 
 /// The handshakes of many clients that start together may take this long.
@@ -34,8 +30,6 @@ const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// The pause after as many failures as the committee has validators.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MAX_FAN_OUT: usize = 8;
-/// A receipt needs the proof that it is current from this long before its id can be used again.
-const REUSE_MARGIN_MS: u64 = 3_600_000;
 
 pub(crate) enum Answer<T> {
     Proven(T),
@@ -46,7 +40,7 @@ pub(crate) enum Answer<T> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose<'a> {
+pub(crate) enum Purpose {
     /// A read that the application asked for.
     Query,
     /// Only establishes the client's own connection.
@@ -60,14 +54,12 @@ pub(crate) enum Purpose<'a> {
     },
     /// The lookup of a submitted transaction, which does not wait behind queries.
     Submission {
-        transaction: &'a Transaction,
         /// The validator whose settlement is overdue.
         late_validator: Option<NodeIndex>,
     },
 }
 
-/// The oldest block that an answer may rest on. A settlement receipt is final, so it is exempt;
-/// [`Client::find_current_settlement`] proves that no later one has its id.
+/// The oldest block that an answer may rest on. A settlement receipt is final, so it is exempt.
 #[derive(Clone, Copy)]
 pub(crate) struct Freshness<'a> {
     /// The bounds follow its latest epoch, of which it may learn during the read.
@@ -157,92 +149,6 @@ impl Client {
         Ok(())
     }
 
-    /// Returns the outcome of the transaction that consumed `sequence` of `payer`, or `None` if none
-    /// has done so up to a recent block at or above the high-water mark.
-    pub async fn get_settlement(
-        &self,
-        payer: AccountId,
-        sequence: u64,
-    ) -> Result<Option<Settled>, ReadError> {
-        self.get_settlement_by_claim(Claim::Sequence { payer, sequence })
-            .await
-    }
-
-    /// Like [`Self::get_settlement`], also for a UETR or a reference. On a network that forgets ids, it
-    /// returns the newest use of the id.
-    pub async fn get_settlement_by_claim(
-        &self,
-        claim: Claim,
-    ) -> Result<Option<Settled>, ReadError> {
-        self.get_dated_settlement(claim, None).await
-    }
-
-    /// Like [`Self::get_settlement_by_claim`]. On a network that forgets ids, it returns `None` if `claim`
-    /// is unused for a payment of `business_date`.
-    pub async fn get_dated_settlement(
-        &self,
-        claim: Claim,
-        business_date: Option<Day>,
-    ) -> Result<Option<Settled>, ReadError> {
-        self.find_current_settlement(&claim, business_date, Purpose::Query)
-            .await
-    }
-
-    /// Like [`Self::get_dated_settlement`], with `transaction`, which has `claim`, as proof of the payer's key.
-    /// A credential with only the scope `submit` is then denied only if another payer has used `claim`, or
-    /// `transaction` has a business date for which that use is no conflict.
-    pub async fn get_settlement_as_payer(
-        &self,
-        claim: Claim,
-        business_date: Option<Day>,
-        transaction: &Transaction,
-    ) -> Result<Option<Settled>, ReadError> {
-        let purpose = Purpose::Submission {
-            transaction,
-            late_validator: None,
-        };
-        self.find_current_settlement(&claim, business_date, purpose)
-            .await
-    }
-
-    /// An id that the network forgets can have several receipts. Without a `business_date`, one is the
-    /// answer only if the id cannot have been used again, or is proven unused for all later dates.
-    async fn find_current_settlement(
-        &self,
-        claim: &Claim,
-        business_date: Option<Day>,
-        purpose: Purpose<'_>,
-    ) -> Result<Option<Settled>, ReadError> {
-        let retention = self.get_group().context.id_retention;
-        let look_up = |date| {
-            let freshness = self.get_freshness(self.get_high_water_mark());
-            self.find_settlement(claim, date, freshness, purpose)
-        };
-        let Answer::Proven(mut settled) = look_up(business_date).await? else {
-            return Ok(None);
-        };
-        let today = Day::from_timestamp_ms(get_unix_time_ms() + REUSE_MARGIN_MS);
-        while business_date.is_none()
-            && matches!(claim, Claim::Payment { .. })
-            && let SettlementReceipt {
-                transaction, proof, ..
-            } = &settled.receipt
-            && let last_day = retention.compute_last_day(transaction, proof.header.timestamp_ms)
-            && let Some(date) = retention.find_reuse_date(last_day, today)
-        {
-            match look_up(Some(date)).await? {
-                Answer::Proven(later) => settled = later,
-                // Once this use is forgotten, a later one may be too.
-                Answer::Absent { timestamp_ms } => {
-                    return Ok(
-                        (Day::from_timestamp_ms(timestamp_ms) <= last_day).then_some(settled)
-                    );
-                }
-            }
-        }
-        Ok(Some(settled))
-    }
-
     /// Returns the verified state of an account, or `None` if it does not exist. The state includes every
     /// block up to a height that [`Self::get_head_height`] would have returned.
     pub async fn get_account(&self, name: AccountId) -> Result<Option<AccountProof>, ReadError> {
@@ -298,91 +204,6 @@ impl Client {
         timeout(self.get_timeout(), call)
             .await
             .unwrap_or(Err(NodeError::NoAnswer))
-    }
-
-    pub(crate) async fn find_settlement(
-        &self,
-        claim: &Claim,
-        business_date: Option<Day>,
-        freshness: Freshness<'_>,
-        purpose: Purpose<'_>,
-    ) -> Result<Answer<Settled>, ReadError> {
-        // A sequence is consumed for every date.
-        let business_date = business_date.filter(|_| matches!(claim, Claim::Payment { .. }));
-        let submitted = match purpose {
-            Purpose::Query | Purpose::Connect | Purpose::FirstPage | Purpose::NextPage { .. } => {
-                None
-            }
-            Purpose::Submission { transaction, .. } => Some(transaction),
-        };
-        let (group, context) = (self.get_group(), &self.get_group().context);
-        // Only the payer's signature lets such a credential learn an absence. With `read-own`, that
-        // concerns the customers of other members.
-        let cannot_read = || !group.has_scope(Scope::ReadAll);
-        let hedge_delay = context.policy.lock().get_timeout(Stage::Settlement);
-        let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
-            let nonce: AbsenceNonce = rand::random();
-            let request = GetSettlementRequest {
-                nonce: nonce.to_vec().into(),
-                transaction_id: submitted
-                    .map_or_else(Default::default, |own| own.get_id().0.to_vec().into()),
-                transaction: (submitted.filter(|_| cannot_read()))
-                    .map_or_else(Default::default, |own| own.get_bytes().clone()),
-                business_date: business_date.map_or(0, |date| date.0.into()),
-                known_certificates: context.result_certificates.list_known_certificates(),
-                ..GetSettlementRequest::from_claim(claim, freshness.get_minimum_height())
-            };
-            let settlement = match require_result(
-                rpc_client
-                    .get_settlement(request)
-                    .await?
-                    .into_inner()
-                    .result,
-            )? {
-                get_settlement_response::Result::Settlement(settlement) => settlement,
-                get_settlement_response::Result::Absence(absence) => {
-                    let predicate = Predicate::ClaimUnused {
-                        nonce,
-                        claim: claim.clone(),
-                        business_date: business_date.unwrap_or(Day(0)),
-                    };
-                    return Answer::verify_absence(
-                        absence,
-                        predicate,
-                        freshness,
-                        context.get_committee(),
-                    );
-                }
-            };
-            let transaction = context.decode_settled_transaction(&settlement.transaction)?;
-            let proof =
-                check_settlement(&settlement.proof, &transaction, [claim.clone()].into_iter())?;
-            let certificate = context
-                .result_certificates
-                .restore_certificate(decode(&settlement.certificate)?)?;
-            if certificate.statement != proof.header {
-                return Err(ProofError::StatementMismatch.into());
-            }
-            self.raise_high_water_mark(proof.header.height);
-            let receipt = SettlementReceipt {
-                transaction,
-                proof,
-                certificate,
-            };
-            if !(context.id_retention).is_receipt_in_force(&receipt, business_date) {
-                return Err(NodeError::create_invalid_answer(format!(
-                    "the receipt of {claim} is too old for the requested business date"
-                )));
-            }
-            Ok(Answer::Proven(Settled {
-                receipt,
-                holders: Vec::new(),
-                is_other_transaction: false,
-                validator_index,
-            }))
-        };
-        self.ask_nodes(self.compute_deadline(), hedge_delay, purpose, ask_validator)
-            .await
     }
 
     async fn find_current_account(
@@ -463,7 +284,7 @@ impl Client {
         &self,
         deadline: Instant,
         hedge_delay: Duration,
-        purpose: Purpose<'_>,
+        purpose: Purpose,
         ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
@@ -517,7 +338,7 @@ impl Client {
             asked.insert(ValidatorIndex(connection.validator_index));
             calls.push(start_call(connection));
         }
-        let (mut denials, mut forgetting_nodes) = (Denials::default(), Witnesses::default());
+        let mut denials = Denials::default();
         let (mut hedge_count, mut hedge_at) = (0, Instant::now() + hedge_delay);
         let mut call_count = calls.len();
         loop {
@@ -551,12 +372,6 @@ impl Client {
                     Err(error) => {
                         if let Some(last_error) = denials.record_error(group, validator_index, &error) {
                             return Err(create_error((validator_index, last_error)));
-                        }
-                        if let NodeError::ReceiptUnavailable(message) = &error {
-                            forgetting_nodes.add_node(group, validator_index);
-                            if forgetting_nodes.has_quorum(group) {
-                                return Err(create_error((validator_index, NodeError::Forgotten(message.clone()))));
-                            }
                         }
                         group.context.record_error(validator_index, &error);
                         asked.remove(ValidatorIndex(validator_index));

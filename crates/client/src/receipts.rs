@@ -1,10 +1,11 @@
 //! Verified results of a submission.
 
 use vatrena_types::{
-    Claim, CommitReceipt, Digest, Outcome, SettlementProof, SettlementReceipt, Transaction, decode,
+    Claim, CommitReceipt, Digest, Outcome, PaymentAnswer, ProofError, SettlementProof,
+    SettlementReceipt, Transaction, decode,
 };
 
-use crate::{NodeError, NodeIndex};
+use crate::{NodeError, NodeIndex, context::GroupContext, proto};
 
 /// The transaction is in the finalized log. That does not mean that it moved money.
 #[derive(Debug, Clone)]
@@ -29,12 +30,13 @@ impl Committed {
 /// only if [`Self::get_outcome`] is [`Outcome::Settled`].
 #[derive(Debug, Clone)]
 pub struct Settled {
-    /// Its transaction is the one that consumed the sequence.
+    /// That of the transaction that consumed the sequence. For a submission with ids it is the
+    /// [own receipt](vatrena_types::PaymentAnswer::own).
     pub receipt: SettlementReceipt,
     /// If the outcome of `receipt` is `duplicate`: the verified [holders](SettlementReceipt::is_holder_of) of
     /// its used ids, as far as the nodes have them and the credential may read them.
     pub holders: Vec<SettlementReceipt>,
-    /// Whether a transaction other than the submitted one consumed the sequence.
+    /// Whether `receipt` is of another transaction than the submitted one, such as an earlier signed copy.
     pub is_other_transaction: bool,
     /// The validator that delivered the receipt.
     pub validator_index: NodeIndex,
@@ -59,6 +61,78 @@ impl Settled {
     /// Returns the transaction that consumed the sequence.
     pub fn get_transaction(&self) -> &Transaction {
         &self.receipt.transaction
+    }
+
+    /// Returns the number of used ids of a duplicate that none of the holders has.
+    pub fn count_missing_holders(&self) -> usize {
+        self.receipt
+            .iter_fields_without_holder(&self.holders)
+            .count()
+    }
+
+    /// Verifies the `holders` of the verified `receipt` and, if there is a `submitted` transaction, that
+    /// the receipt answers it.
+    pub(crate) fn verify_answer(
+        context: &GroupContext,
+        validator_index: NodeIndex,
+        submitted: Option<&Transaction>,
+        mut receipt: SettlementReceipt,
+        holders: &[proto::Settlement],
+    ) -> Result<Self, NodeError> {
+        if holders.len() > PaymentAnswer::MAX_HOLDERS {
+            return Err(NodeError::create_invalid_answer(format!(
+                "{} holders, expected at most {}",
+                holders.len(),
+                PaymentAnswer::MAX_HOLDERS
+            )));
+        }
+        let holders = holders
+            .iter()
+            .map(|holder| verify_holder(context, &receipt, holder));
+        let mut holders = holders.collect::<Result<Vec<_>, _>>()?;
+        if let Some(submitted) = submitted.filter(|submitted| submitted.is_version_6()) {
+            let is_own =
+                |receipt: &SettlementReceipt| receipt.transaction.has_same_identity(submitted);
+            if !is_own(&receipt) {
+                return Err(ProofError::NotOwnReceipt.into());
+            }
+            // The node has answered with a later copy than the first.
+            if let Some(index) = holders.iter().position(is_own) {
+                receipt = std::mem::take(&mut holders).swap_remove(index);
+            }
+        }
+        Ok(Self {
+            is_other_transaction: submitted
+                .is_some_and(|submitted| submitted.get_id() != receipt.transaction.get_id()),
+            receipt,
+            holders,
+            validator_index,
+        })
+    }
+}
+
+fn verify_holder(
+    context: &GroupContext,
+    duplicate: &SettlementReceipt,
+    holder: &proto::Settlement,
+) -> Result<SettlementReceipt, NodeError> {
+    let transaction = context.decode_settled_transaction(&holder.transaction)?;
+    let proof: SettlementProof = decode(&holder.proof)?;
+    proof.check_outcome(&transaction.get_id())?;
+    let holder = SettlementReceipt {
+        certificate: context
+            .result_certificates
+            .verify_encoded(&proof.header, &holder.certificate)?,
+        transaction,
+        proof,
+    };
+    let header = &duplicate.proof.header;
+    let horizon = context
+        .get_genesis()
+        .find_horizon(header.height, header.timestamp_ms);
+    match holder.is_holder_of(duplicate, horizon) {
+        true => Ok(holder),
+        false => Err(ProofError::NotHolder.into()),
     }
 }
 

@@ -19,7 +19,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{
-    Assertion, AssertionCertificate, Day, Digest, FeedCursor, FeedSubject, Height,
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height,
     MAX_FEED_PAGE_ENTRIES, MAX_FEED_RANGE_RESULTS, PeerIndex, Predicate, Signer, ValidatorIndex,
 };
 
@@ -167,14 +167,13 @@ impl Settlements {
             Predicate::AccountAbsent { name, .. } => {
                 self.read_ledger(|ledger| ledger.find_account(name).is_none())
             }
-            Predicate::ClaimUnused {
-                claim,
-                business_date,
-                ..
-            } => {
-                let day = Day::from_timestamp_ms(assertion.timestamp_ms);
-                self.find_position(claim, Some(*business_date), day)?
-                    .is_none()
+            Predicate::ClaimUnused { claim, .. } => {
+                let horizon = self
+                    .genesis
+                    .find_horizon(assertion.height, assertion.timestamp_ms);
+                let found = self.list_positions(claim, horizon)?;
+                found.check_complete()?;
+                found.positions.is_empty()
             }
             &Predicate::FeedRange {
                 subject,

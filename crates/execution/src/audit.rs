@@ -66,6 +66,7 @@ pub fn audit_log(
     let committee = genesis.build_committee();
     let log = StoredLog::open(directory, &committee)?;
     let mut replay = Replay::new(
+        genesis,
         &committee,
         load_genesis_ledger(genesis, directory)?,
         log.get_finalized_height(),

@@ -11,15 +11,13 @@ use vatrena_replica::{
     routing::ControlInput,
 };
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
-use vatrena_storage::{
-    feed_index::BlockPostings,
-    sequence_index::{Entry, Key, Position},
-};
+use vatrena_storage::{feed_index::BlockPostings, sequence_index::Entry};
 use vatrena_types::{Batch, BlockHeader, Outcome};
 
 use super::{
     ExecutionContext, Shared,
     boundary::EpochEnd,
+    claims::BlockClaims,
     reader::{Chunk, IdCheck, read_certified_outcomes, request_records_if_needed},
     receive_item,
     state::StateInput,
@@ -134,8 +132,9 @@ impl Executor {
             return Ok(false);
         };
         while !self.context.is_stopping() {
-            if let Some(used_ids) = self.shared.index.finish_search(&mut search)? {
-                self.used_ids.add_ids(used_ids);
+            if let Some(entries) = self.shared.index.finish_search(&mut search)? {
+                BlockClaims::from_header(&self.context.genesis, &chunk.block)
+                    .load_entries(&mut self.used_ids, entries);
                 return Ok(true);
             }
             let sizes = chunk
@@ -171,27 +170,24 @@ impl Executor {
         };
         let mut executed_bytes = self.shared.executed_bytes.lock();
         for (transaction, execution) in transactions.iter().zip(&executions) {
-            if let Some(index) = execution.consumer {
+            // Any validator can order further copies of a payment, so duplicates are not its member's volume.
+            if let Some(index) = execution.consumer
+                && !execution.outcome.is_duplicate()
+            {
                 let role = ledger.get_accounts()[index as usize].role;
                 executed_bytes[self.context.genesis.get_volume_holder(role)] +=
                     transaction.get_bytes().len() as u64;
             }
         }
         drop((executed_bytes, ledger));
-        let retention = self.context.genesis.parameters.id_retention_days;
+        let claims = BlockClaims::from_header(&self.context.genesis, block);
         for (transaction, execution) in transactions.iter().zip(&executions) {
             if let Some(account) = execution.consumer {
-                let position = Position {
-                    height: block.height,
-                    ordinal: self.transaction_count,
-                };
-                let last_day = retention.compute_last_day(transaction, block.timestamp_ms);
-                let keys = Key::iter_consumed(transaction, account);
-                self.index_entries.extend(keys.map(|key| Entry {
-                    key,
-                    position,
-                    last_day,
-                }));
+                self.index_entries.extend(claims.iter_entries(
+                    transaction,
+                    account,
+                    self.transaction_count,
+                ));
             }
             self.transaction_count += 1;
         }

@@ -68,7 +68,7 @@ pub fn check_run_file(page_content: &[u8], footer: &[u8]) {
             .map(|entry| entry.key)
             .chain([Key::default()])
         {
-            _ = index.find_position(key, Day::MIN);
+            _ = index.find_entries(key, Day::MIN);
         }
     }
 }

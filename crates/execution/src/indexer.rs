@@ -7,11 +7,11 @@ use anyhow::{Context as _, Result};
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{
     LogError,
-    sequence_index::{Entry, Key, Position, is_run_complete},
+    sequence_index::{Entry, Restoration, is_run_complete},
 };
 use vatrena_types::Height;
 
-use super::{ExecutionContext, Shared};
+use super::{ExecutionContext, Shared, claims::BlockClaims};
 
 /// Maintenance steps per rebuilt run. It exceeds the number of times that an entry is merged, so merges
 /// keep up with a rebuild.
@@ -31,6 +31,7 @@ pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> R
     })?;
     let shared = shared.clone();
     context.spawn_thread("index-merge", move |context| {
+        let mut restoration = None;
         while !context.is_stopping() {
             let has_rebuilt = match shared.index.find_gap() {
                 Some(gap) if *gap.end() <= shared.results.get_certified_height() => {
@@ -44,7 +45,7 @@ pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> R
                     };
                     rebuild_run(context, &shared, gap)?
                 }
-                _ => false,
+                _ => restore_sequences(context, &shared, &mut restoration)?,
             };
             let mut step_count = 0;
             while step_count < MAINTENANCE_STEP_COUNT
@@ -66,8 +67,43 @@ fn rebuild_run(
     shared: &Shared,
     gap: RangeInclusive<Height>,
 ) -> Result<bool> {
-    let (mut entries, mut block_count, first_height) = (Vec::new(), 0, *gap.start());
-    for height in Height::iter_range(gap) {
+    let first_height = *gap.start();
+    let (block_count, entries) = read_blocks(context, shared, gap)?;
+    if block_count > 0 {
+        shared
+            .index
+            .add_run(first_height..=first_height + block_count - 1, entries)?;
+    }
+    Ok(block_count > 0)
+}
+
+/// Starts or advances `restoration`, and returns whether any block was available.
+fn restore_sequences(
+    context: &ExecutionContext,
+    shared: &Shared,
+    restoration: &mut Option<Restoration>,
+) -> Result<bool> {
+    let Some(current) = restoration
+        .take()
+        .or_else(|| shared.index.start_restoration())
+    else {
+        return Ok(false);
+    };
+    let (first_height, last_height) = current.get_missing_heights().into_inner();
+    let heights = first_height..=last_height.min(shared.results.get_certified_height());
+    let (block_count, entries) = read_blocks(context, shared, heights)?;
+    *restoration = shared.index.restore_blocks(current, block_count, entries)?;
+    Ok(block_count > 0)
+}
+
+/// Reads the oldest blocks of `heights`, for at most one run, and returns their count and their entries.
+fn read_blocks(
+    context: &ExecutionContext,
+    shared: &Shared,
+    heights: RangeInclusive<Height>,
+) -> Result<(u64, Vec<Entry>)> {
+    let (mut entries, mut block_count) = (Vec::new(), 0);
+    for height in Height::iter_range(heights) {
         if is_run_complete(entries.len(), block_count) || context.is_stopping() {
             break;
         }
@@ -77,12 +113,7 @@ fn rebuild_run(
         entries.extend(block_entries);
         block_count += 1;
     }
-    if block_count > 0 {
-        shared
-            .index
-            .add_run(first_height..=first_height + block_count - 1, entries)?;
-    }
-    Ok(block_count > 0)
+    Ok((block_count, entries))
 }
 
 /// Returns `None` while the block's results or batches are being repaired.
@@ -101,8 +132,8 @@ fn read_entries(
         }
         return Ok(None);
     };
-    let retention = context.genesis.parameters.id_retention_days;
     let timestamp_ms = block.get_certificate().statement.timestamp_ms;
+    let claims = BlockClaims::new(&context.genesis, height, timestamp_ms);
     let (mut entries, mut ordinal) = (Vec::new(), 0);
     for results in block.get_batches() {
         let batch = match context
@@ -122,13 +153,7 @@ fn read_entries(
                         body.payer
                     )
                 })?;
-                let last_day = retention.compute_last_day(transaction, timestamp_ms);
-                let position = Position { height, ordinal };
-                entries.extend(Key::iter_consumed(transaction, account).map(|key| Entry {
-                    key,
-                    position,
-                    last_day,
-                }));
+                entries.extend(claims.iter_entries(transaction, account, ordinal));
             }
             ordinal += 1;
         }

@@ -19,11 +19,13 @@ mod assertions;
 pub mod audit;
 mod boundary;
 mod certification;
+mod claims;
 mod context;
 mod executor;
 mod feeds;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod id_lookups;
 mod indexer;
 mod reader;
 mod settlements;
@@ -46,7 +48,7 @@ use vatrena_storage::{
     NodeDirectory, ResultStore, feed_index::FeedIndex, sequence_index::SequenceIndex,
     snapshot_store::load_snapshot,
 };
-use vatrena_types::{Day, Genesis, Height};
+use vatrena_types::{Genesis, Height};
 
 pub use self::{
     assertions::{AssertionInput, AssertionQueue},
@@ -137,7 +139,10 @@ pub fn start_threads(
         first_height: context.committee.get_first_height(),
         index: SequenceIndex::open(
             context.directory.get_sequence_index_directory(),
-            (height + 1, Day::from_timestamp_ms(timestamp_ms)),
+            (
+                height + 1,
+                context.genesis.find_horizon(height, timestamp_ms),
+            ),
             context.id_filter_bytes,
         )?,
         feed_index: FeedIndex::open(context.directory.get_feed_index_directory(), height + 1)?,
@@ -158,7 +163,7 @@ pub fn start_threads(
         .supervisor
         .create_queue("checkpoints", BACKLOG_QUEUE_BYTES);
 
-    let settlements = Settlements::new(context.log.clone(), shared.clone());
+    let settlements = Settlements::new(context, shared.clone());
     feeds::start_threads(context, &settlements)?;
     assertions::start_threads(
         context,

@@ -10,9 +10,9 @@ use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{LogError, sequence_index::IdSearch};
-use vatrena_types::{Batch, BlockHeader, Day, Height, Outcome, Transaction};
+use vatrena_types::{Batch, BlockHeader, Height, Outcome, Transaction};
 
-use crate::{ExecutionContext, Shared, receive_item};
+use crate::{ExecutionContext, Shared, claims::BlockClaims, receive_item};
 
 /// A chunk ends with the batch that reaches this size, so it holds less than 2 MiB of batches.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -98,16 +98,13 @@ fn send_block(
     let Some(header) = wait_for_data(context, read_header)? else {
         return Ok(false);
     };
+    let claims = BlockClaims::from_header(&context.genesis, &header);
     let (mut outcomes, mut sent_count) = (None, 0);
     let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
         let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());
         let ordinals = sent_count..sent_count + transactions().count();
         sent_count = ordinals.end;
-        let mut ids = (transactions()
-            .flat_map(Transaction::get_id_digests)
-            .copied())
-        .peekable();
-        let id_check = if ids.peek().is_some() {
+        let id_check = if transactions().any(Transaction::has_ids) {
             if outcomes.is_none() {
                 outcomes = wait_for_outcomes(context, shared, &header)?;
             }
@@ -118,10 +115,10 @@ fn send_block(
                 {
                     Some(outcomes) => IdCheck::Certified(outcomes.to_vec()),
                     None => {
-                        let day = Day::from_timestamp_ms(header.timestamp_ms);
+                        let search = claims.create_search(transactions());
                         let (reply_sender, reply) = crossbeam_channel::bounded(1);
                         // The receiver is gone only when the node stops.
-                        _ = searches.send((IdSearch::new(ids, height, day), reply_sender));
+                        _ = searches.send((search, reply_sender));
                         IdCheck::Search(reply)
                     }
                 },

@@ -10,13 +10,13 @@ use tokio::sync::watch;
 use vatrena_ledger::{AccountIndex, BatchProver, Ledger, SettledBlock, UsedIds};
 use vatrena_storage::{
     FinalizedLog, LanePosition, LogError, ResultStore,
-    sequence_index::{Key, Lookup, Position, SequenceIndex},
+    sequence_index::{Key, Position, SequenceIndex},
 };
 use vatrena_types::{
-    AccountProof, Batch, Claim, Day, Height, IdDigest, IdRetention, SettlementReceipt, Transaction,
+    AccountProof, Batch, Claim, Day, Genesis, Height, SettlementReceipt, Transaction,
 };
 
-use super::Shared;
+use super::{ExecutionContext, Shared, claims::BlockClaims};
 
 /// Clients retry together, so their lookups fall in the same batches. A full batch takes about 2 MiB.
 const MAX_CACHED_PROVERS: usize = 32;
@@ -28,20 +28,29 @@ pub enum LookupError {
     /// Another validator can answer now, and this one later.
     #[error("the {0} is being rebuilt or repaired on this node")]
     Unavailable(&'static str),
-    /// Versions up to 0.4.0 let the entries of sequences expire.
-    #[error(
-        "{0} is used, and an earlier version has dropped it from the sequence index; its outcome is in the statement"
-    )]
-    Forgotten(Claim),
-    #[error(
-        "{0} is retired, or an earlier version has dropped it from the sequence index; the statement shows which"
-    )]
-    ForgottenOrRetired(Claim),
     /// The answer follows once the executed blocks are certified.
-    #[error("the outcome of {0} is not certified yet")]
-    Uncertified(Claim),
+    #[error("the results of block {0} are not certified yet")]
+    Uncertified(Height),
     #[error("{0:#}")]
     Internal(anyhow::Error),
+}
+
+/// The result of a search in the index.
+pub(crate) struct ClaimPositions {
+    /// Distinct, in log order.
+    pub positions: Vec<Position>,
+    /// False if a gap may hide further positions, or a merge may have dropped them.
+    is_complete: bool,
+}
+
+impl ClaimPositions {
+    /// Call it before concluding that something is absent.
+    pub fn check_complete(&self) -> Result<(), LookupError> {
+        match self.is_complete {
+            true => Ok(()),
+            false => Err(LookupError::Unavailable("sequence index")),
+        }
+    }
 }
 
 /// What it returns is certified unless noted. The methods that say so block on the disk or, for a few
@@ -50,24 +59,19 @@ pub enum LookupError {
 pub struct Settlements {
     pub(super) log: Arc<FinalizedLog>,
     pub(super) shared: Arc<Shared>,
-    id_retention: IdRetention,
+    pub(super) genesis: Arc<Genesis>,
     /// The batches of the latest lookups, newest first.
     provers: Arc<Mutex<VecDeque<(LanePosition, CachedProver)>>>,
 }
 
 impl Settlements {
-    pub(super) fn new(log: Arc<FinalizedLog>, shared: Arc<Shared>) -> Self {
-        let id_retention = shared.ledger.read().get_id_retention();
+    pub(super) fn new(context: &ExecutionContext, shared: Arc<Shared>) -> Self {
         Self {
-            log,
-            id_retention,
+            log: context.log.clone(),
+            genesis: context.genesis.clone(),
             shared,
             provers: Arc::default(),
         }
-    }
-
-    pub fn get_id_retention(&self) -> IdRetention {
-        self.id_retention
     }
 
     /// For the background scan.
@@ -111,28 +115,17 @@ impl Settlements {
             .map(Some)
     }
 
-    /// Returns the receipt of the newest transaction that consumed `claim`, or `None` if no executed block
-    /// has one. Blocks.
-    pub fn find_settlement(&self, claim: &Claim) -> Result<Option<SettlementReceipt>, LookupError> {
-        self.find_dated_settlement(claim, None)
-    }
-
-    /// Like [`Self::find_settlement`], but only if that makes `claim` used for a payment of `business_date`.
-    pub fn find_dated_settlement(
+    /// Returns the receipt of the transaction at `position`. Blocks.
+    pub(super) fn read_receipt(
         &self,
-        claim: &Claim,
-        business_date: Option<Day>,
-    ) -> Result<Option<SettlementReceipt>, LookupError> {
-        let Some(Position { height, ordinal }) =
-            self.find_position(claim, business_date, self.get_state_day())?
-        else {
-            return Ok(None);
-        };
-        let block =
-            (self.get_block(height)?).ok_or_else(|| LookupError::Uncertified(claim.clone()))?;
+        Position { height, ordinal }: Position,
+    ) -> Result<SettlementReceipt, LookupError> {
+        let block = self
+            .get_block(height)?
+            .ok_or(LookupError::Uncertified(height))?;
         let report_mismatch = || {
             LookupError::Internal(anyhow::anyhow!(
-                "the index, the results and the log disagree on {claim} at height {height}"
+                "the index, the results and the log disagree on transaction {ordinal} at height {height}"
             ))
         };
         let (results, index) = block
@@ -140,38 +133,11 @@ impl Settlements {
             .ok_or_else(report_mismatch)?;
         let cached = self.get_prover(&block, (results.lane, results.lane_height))?;
         let (batch, prover) = cached.as_deref().ok_or_else(report_mismatch)?;
-        let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
-        let transaction = batch.get_transactions()[index].clone();
-        if !transaction.has_claim(claim) {
-            return Err(report_mismatch());
-        }
-        Ok(Some(SettlementReceipt {
-            transaction,
-            proof,
+        Ok(SettlementReceipt {
+            proof: prover.prove_outcome(index).ok_or_else(report_mismatch)?,
+            transaction: batch.get_transactions()[index].clone(),
             certificate: block.get_certificate().clone(),
-        }))
-    }
-
-    /// Returns the certified receipt of a transaction that consumed one of the claims of `submitted`.
-    /// `None` is no absence, since such a transaction may be uncertified. Blocks.
-    pub fn find_first_settlement(
-        &self,
-        submitted: &Transaction,
-    ) -> Result<Option<SettlementReceipt>, LookupError> {
-        let (mut claims, date) = (submitted.get_claims(), submitted.get_business_date());
-        claims
-            .find_map(|claim| match self.find_dated_settlement(&claim, date) {
-                Err(LookupError::Uncertified(_)) => None,
-                result => result.transpose(),
-            })
-            .transpose()
-    }
-
-    /// Returns whether the index shows that a claim of `submitted` is consumed. It reads no batch. Blocks.
-    pub fn has_consumed_claim(&self, submitted: &Transaction) -> bool {
-        let (date, day) = (submitted.get_business_date(), self.get_state_day());
-        (submitted.get_claims())
-            .any(|claim| matches!(self.find_position(&claim, date, day), Ok(Some(_))))
+        })
     }
 
     /// The height of the state from which [`Self::prove_account`] proves.
@@ -195,17 +161,20 @@ impl Settlements {
         read(&self.shared.ledger.read())
     }
 
-    /// Returns those of `digests` that are used at `timestamp_ms`. It may omit some, rather than wait
-    /// for a rebuild or for many reads. Blocks.
-    pub fn find_known_ids(&self, digests: &[IdDigest], timestamp_ms: u64) -> UsedIds {
-        let day = Day::from_timestamp_ms(timestamp_ms);
+    /// Returns the claims on the ids of `transactions` that are in force at `timestamp_ms`. It may omit some,
+    /// rather than wait for a rebuild or for many reads. Blocks.
+    pub fn find_known_ids<'a>(
+        &self,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+        timestamp_ms: u64,
+    ) -> UsedIds {
+        let claims = BlockClaims::new(&self.genesis, Height::MAX, timestamp_ms);
+        let entries = self
+            .shared
+            .index
+            .find_known_ids(claims.create_search(transactions));
         let mut used_ids = UsedIds::default();
-        used_ids.add_ids(
-            self.shared
-                .index
-                .find_known_ids(digests, day)
-                .unwrap_or_default(),
-        );
+        claims.load_entries(&mut used_ids, entries.unwrap_or_default());
         used_ids
     }
 
@@ -254,55 +223,72 @@ impl Settlements {
             })
     }
 
-    fn get_state_day(&self) -> Day {
-        self.shared.certified_state.read().get_day()
+    pub(super) fn get_state_horizon(&self) -> Day {
+        self.shared
+            .certified_state
+            .read()
+            .get_horizon(&self.genesis)
     }
 
-    /// Returns where an executed block has consumed `claim` for a payment of `business_date`, among the
-    /// claims that are remembered on `day`. `None` is an absence, both for the node that reports it and
-    /// for the validators that sign it. It reads no batch. Blocks.
-    pub(crate) fn find_position(
+    /// Lists, in log order, where executed blocks have made the claims on `claim` that are in force at
+    /// `horizon`. It reads no batch. Blocks.
+    pub(crate) fn list_positions(
         &self,
         claim: &Claim,
-        business_date: Option<Day>,
-        day: Day,
-    ) -> Result<Option<Position>, LookupError> {
+        horizon: Day,
+    ) -> Result<ClaimPositions, LookupError> {
         let (payer, sequence) = match *claim {
             Claim::Payment { member, ref id } => {
-                let day = business_date.map_or(day, |date| {
-                    self.id_retention.compute_required_day(date, day)
-                });
-                return self.find_indexed_position(Key::from_id(id.compute_digest(member)), day);
+                return self.list_indexed_positions(
+                    id.iter_probed_digests(member).map(Key::from_id),
+                    horizon,
+                );
             }
             Claim::Sequence { payer, sequence } => (payer, sequence),
         };
         // The ledger filters out unused sequences, so a miss does not have to read every run.
         let index = match self.shared.ledger.read().find_account(&payer) {
             Some((index, account)) if account.sequences.contains_sequence(sequence) => index,
-            _ => return Ok(None),
+            _ => {
+                return Ok(ClaimPositions {
+                    positions: Vec::new(),
+                    is_complete: true,
+                });
+            }
         };
         // The state is read first: the index has every block of a certified state.
-        let (is_certified, is_consumed) = (self.shared.certified_state.read().get_sequences(index))
-            .map_or((false, false), |set| {
-                (set.contains_sequence(sequence), set.is_consumed(sequence))
-            });
-        // This precedes the lookup, after which an incomplete run may have been deleted.
-        let has_all_sequences = self.shared.index.has_all_sequences();
-        match self.find_indexed_position(Key::from_sequence(index, sequence), day)? {
-            None if !is_certified => Err(LookupError::Uncertified(claim.clone())),
-            None if is_consumed => Err(LookupError::Forgotten(claim.clone())),
-            None if !has_all_sequences => Err(LookupError::ForgottenOrRetired(claim.clone())),
+        let state = self.shared.certified_state.read();
+        let is_certified = state
+            .get_sequences(index)
+            .is_some_and(|set| set.contains_sequence(sequence));
+        drop(state);
+        let found = self.list_indexed_positions([Key::from_sequence(index, sequence)], horizon)?;
+        match found.positions[..] {
+            [] if !found.is_complete => Ok(found),
+            [] if !is_certified => Err(LookupError::Uncertified(self.get_certified_height() + 1)),
             // Without a position, the sequence is retired, and no transaction has consumed it.
-            position => Ok(position),
+            _ => Ok(found),
         }
     }
 
-    fn find_indexed_position(&self, key: Key, day: Day) -> Result<Option<Position>, LookupError> {
-        match self.shared.index.find_position(key, day) {
-            Ok(Lookup::Found(position)) => Ok(Some(position)),
-            Ok(Lookup::Absent) => Ok(None),
-            Ok(Lookup::Unknown) => Err(LookupError::Unavailable("sequence index")),
-            Err(error) => Err(LookupError::Internal(error.into())),
+    /// Lists the distinct positions of the entries of `keys` whose date is at least `first_date`, in log order.
+    pub(super) fn list_indexed_positions(
+        &self,
+        keys: impl IntoIterator<Item = Key>,
+        first_date: Day,
+    ) -> Result<ClaimPositions, LookupError> {
+        let (mut positions, mut is_complete) = (Vec::new(), true);
+        for key in keys {
+            let lookup = self.shared.index.find_entries(key, first_date);
+            let lookup = lookup.map_err(|error| LookupError::Internal(error.into()))?;
+            is_complete &= lookup.is_complete;
+            positions.extend(lookup.entries.iter().map(|entry| entry.position));
         }
+        positions.sort_unstable();
+        positions.dedup();
+        Ok(ClaimPositions {
+            positions,
+            is_complete,
+        })
     }
 }

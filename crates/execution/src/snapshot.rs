@@ -9,7 +9,7 @@ use anyhow::Result;
 use crossbeam_channel::Sender;
 use vatrena_ledger::{AccountState, StateTree};
 use vatrena_storage::snapshot_store::{encode_snapshot, free_snapshot_space, write_snapshot};
-use vatrena_types::{Day, Height, StateCertificate, StateHeader};
+use vatrena_types::{Height, StateCertificate, StateHeader};
 
 use crate::{ExecutionContext, Shared, receive_item};
 
@@ -76,7 +76,7 @@ pub fn start_thread(
     };
     context.metrics.snapshot_height.set(u64::from(last_height));
     context.spawn_thread("snapshot-writer", move |context| {
-        let mut previous_day = shared.certified_state.read().get_day();
+        let mut previous_horizon = shared.certified_state.read().get_horizon(&context.genesis);
         while let Some((header, contents)) = receive_item(context, &snapshots) {
             if !free_snapshot_space(&directory, contents.len() as u64)? {
                 let (height, size_bytes) = (header.height.0, contents.len());
@@ -91,9 +91,11 @@ pub fn start_thread(
             // The snapshot is the cursor, so the records up to its height become durable first.
             shared.results.sync_records()?;
             write_snapshot(&directory, &contents, || context.is_stopping())?;
-            // A restart may fall back on the previous snapshot, and then needs the ids of its day.
-            shared.index.release_expired_entries(previous_day);
-            previous_day = Day::from_timestamp_ms(header.timestamp_ms);
+            // A restart may fall back on the previous snapshot, and then needs the claims of its horizon.
+            shared.index.release_expired_entries(previous_horizon);
+            previous_horizon = context
+                .genesis
+                .find_horizon(header.height, header.timestamp_ms);
             context
                 .metrics
                 .snapshot_height

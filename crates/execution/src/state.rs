@@ -50,10 +50,13 @@ impl CertifiedState {
         }
     }
 
-    /// Returns the day of the checkpoint's block.
-    pub fn get_day(&self) -> Day {
-        (self.certificate.as_ref()).map_or(Day::MIN, |certificate| {
-            Day::from_timestamp_ms(certificate.statement.timestamp_ms)
+    /// Returns the horizon of the state's block.
+    pub fn get_horizon(&self, genesis: &vatrena_types::Genesis) -> Day {
+        self.certificate.as_ref().map_or(Day::MIN, |certificate| {
+            genesis.find_horizon(
+                certificate.statement.height,
+                certificate.statement.timestamp_ms,
+            )
         })
     }
 

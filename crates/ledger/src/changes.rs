@@ -36,7 +36,7 @@ impl Network {
 impl Ledger {
     /// Sets what the accounts do not contain. `genesis` must be in the epoch of the last executed block.
     pub fn set_network(&mut self, genesis: &Genesis) {
-        self.set_id_retention(genesis.parameters.id_retention_days);
+        self.rules = genesis.get_rules();
         self.network.genesis = Some(Arc::new(genesis.clone()));
     }
 

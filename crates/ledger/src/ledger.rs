@@ -7,15 +7,15 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use vatrena_types::{
-    AccountId, CurrencyCode, Day, Directory, Genesis, IdDigest, IdRetention, Operation, Outcome,
-    Role, Transaction, TransactionBody, ValidatorIndex,
+    AccountId, CurrencyCode, Directory, Genesis, IdMask, Operation, Outcome, Role, Rules,
+    Transaction, TransactionBody, ValidatorIndex,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::changes::Network;
 use crate::members::{self, Members};
 use crate::second_key::{ApprovalCounts, check_approval};
-use crate::{AccountIndex, AccountState, operations};
+use crate::{AccountIndex, AccountState, IdClaim, UsedIds, operations};
 
 /// The accounts of this many transactions fit the L1 cache.
 const PREFETCH_TRANSACTIONS: usize = 32;
@@ -26,25 +26,6 @@ pub enum LedgerError {
     DuplicateAccount(AccountId),
     #[error("the {currency} balances sum to {sum} minor units, expected 0")]
     NotConserved { currency: CurrencyCode, sum: i128 },
-}
-
-/// Consumed payment ids that are not forgotten, each with its last day. There are too many for memory, so
-/// the ledger's caller stores them, and passes in at least those that the transactions at hand carry.
-#[derive(Debug, Clone, Default)]
-pub struct UsedIds(foldhash::HashMap<IdDigest, Day>);
-
-impl UsedIds {
-    /// Adds ids with their last days. An id that was consumed repeatedly keeps the latest.
-    pub fn add_ids(&mut self, ids: impl IntoIterator<Item = (IdDigest, Day)>) {
-        for (digest, last_day) in ids {
-            let stored_day = self.0.entry(digest).or_insert(last_day);
-            *stored_day = last_day.max(*stored_day);
-        }
-    }
-
-    pub fn clear_ids(&mut self) {
-        self.0.clear();
-    }
 }
 
 /// What executing one transaction did.
@@ -65,7 +46,7 @@ pub struct Ledger {
     issuers: BTreeMap<CurrencyCode, AccountIndex>,
     pub(crate) members: Members,
     pub(crate) network: Network,
-    id_retention: IdRetention,
+    pub(crate) rules: Rules,
     /// One bit per account, set if it changed since the last [`Self::take_changes`].
     changed_bitmap: Vec<u64>,
     pub(crate) approval_counts: ApprovalCounts,
@@ -132,13 +113,9 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Sets the parameter of the genesis file, which is no part of the accounts.
-    pub fn set_id_retention(&mut self, id_retention: IdRetention) {
-        self.id_retention = id_retention;
-    }
-
-    pub fn get_id_retention(&self) -> IdRetention {
-        self.id_retention
+    /// Returns the rules of the next block.
+    pub fn get_rules(&self) -> Rules {
+        self.rules
     }
 
     /// Returns the accounts in order of creation.
@@ -178,31 +155,7 @@ impl Ledger {
         timestamp_ms: u64,
         used_ids: &mut UsedIds,
     ) -> Execution {
-        let payer = match self.authorize_transaction(transaction, timestamp_ms, used_ids) {
-            Ok(payer) => payer,
-            Err(outcome) => {
-                return Execution {
-                    outcome,
-                    consumer: None,
-                };
-            }
-        };
-        match transaction.get_id_digests() {
-            [] => self.consume_sequence(payer, transaction.get_body().sequence),
-            digests => {
-                let last_day = self
-                    .id_retention
-                    .compute_last_day(transaction, timestamp_ms);
-                used_ids.add_ids(digests.iter().map(|&digest| (digest, last_day)));
-            }
-        }
-        let outcome = check_approval(self, payer, transaction, timestamp_ms)
-            .and_then(|()| operations::apply_operation(self, payer, transaction))
-            .err();
-        Execution {
-            outcome: outcome.unwrap_or(Outcome::Settled),
-            consumer: Some(payer),
-        }
+        self.execute_or_replay(transaction, timestamp_ms, used_ids, None)
     }
 
     /// Executes the transactions of one batch in order; see [`Self::execute_transaction`].
@@ -212,20 +165,11 @@ impl Ledger {
         timestamp_ms: u64,
         used_ids: &mut UsedIds,
     ) -> Vec<Execution> {
-        let mut executions = Vec::with_capacity(transactions.len());
-        for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
-            self.prefetch_accounts(group);
-            executions.extend(
-                group.iter().map(|transaction| {
-                    self.execute_transaction(transaction, timestamp_ms, used_ids)
-                }),
-            );
-        }
-        executions
+        self.replay_batch(transactions, &[], timestamp_ms, used_ids)
     }
 
     /// Like [`Self::execute_batch`], but `used_ids` need not have the ids of earlier blocks: the certified
-    /// `outcomes` say which transactions repeat an id. All other outcomes are computed.
+    /// `outcomes` say which ids were used. All other outcomes are computed.
     pub fn replay_batch(
         &mut self,
         transactions: &[Transaction],
@@ -234,17 +178,70 @@ impl Ledger {
         used_ids: &mut UsedIds,
     ) -> Vec<Execution> {
         let mut executions = Vec::with_capacity(transactions.len());
-        for run in outcomes.split_inclusive(|&outcome| outcome == Outcome::IdUsed) {
-            let is_repetition = run.ends_with(&[Outcome::IdUsed]);
-            let others =
-                &transactions[executions.len()..][..run.len() - usize::from(is_repetition)];
-            executions.extend(self.execute_batch(others, timestamp_ms, used_ids));
-            executions.extend(is_repetition.then_some(Execution {
-                outcome: Outcome::IdUsed,
-                consumer: None,
+        let mut outcomes = outcomes.iter().copied();
+        for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
+            self.prefetch_accounts(group);
+            executions.extend(group.iter().map(|transaction| {
+                self.execute_or_replay(transaction, timestamp_ms, used_ids, outcomes.next())
             }));
         }
         executions
+    }
+
+    fn execute_or_replay(
+        &mut self,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+        certified_outcome: Option<Outcome>,
+    ) -> Execution {
+        let authorization = match certified_outcome {
+            Some(Outcome::IdUsed) => Err(Outcome::IdUsed),
+            _ => self.authorize_transaction(transaction, timestamp_ms, used_ids),
+        };
+        let payer = match authorization {
+            Ok(payer) => payer,
+            Err(outcome) => {
+                return Execution {
+                    outcome,
+                    consumer: None,
+                };
+            }
+        };
+        let used_fields = match certified_outcome {
+            Some(outcome) => outcome.get_used_ids(),
+            None if transaction.is_version_6() => used_ids.find_used_fields(transaction),
+            None => IdMask::default(),
+        };
+        self.consume_claims(payer, transaction, timestamp_ms, used_ids);
+        let result = match used_fields.is_empty() {
+            true => check_approval(self, payer, transaction, timestamp_ms)
+                .and_then(|()| operations::apply_operation(self, payer, transaction)),
+            false => Err(Outcome::Duplicate(used_fields)),
+        };
+        Execution {
+            outcome: result.err().unwrap_or(Outcome::Settled),
+            consumer: Some(payer),
+        }
+    }
+
+    fn consume_claims(
+        &mut self,
+        payer: AccountIndex,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+    ) {
+        if !transaction.has_ids() {
+            return self.consume_sequence(payer, transaction.get_body().sequence);
+        }
+        let claim = IdClaim {
+            date: self.rules.compute_claim_date(transaction, timestamp_ms),
+            is_legacy: !transaction.is_version_6(),
+        };
+        for &digest in transaction.get_id_digests() {
+            used_ids.add_claim(digest, claim);
+        }
     }
 
     /// Returns the accounts that changed since the last call, in ascending order of index.
@@ -295,32 +292,31 @@ impl Ledger {
 
     /// Returns the payer if the transaction may consume its sequence or its ids.
     ///
-    /// Those are checked first, so a repeated transaction is reported as such even after it has expired
-    /// or its key has been replaced.
+    /// A used sequence is reported even after the transaction has expired or its key has been replaced.
+    /// A used id does not fail version 6, which claims its other ids all the same.
     pub fn authorize_transaction(
         &self,
         transaction: &Transaction,
         timestamp_ms: u64,
         used_ids: &UsedIds,
     ) -> Result<AccountIndex, Outcome> {
-        let (body, id_digests) = (transaction.get_body(), transaction.get_id_digests());
+        let body = transaction.get_body();
         let (index, payer) = self
             .find_account(&body.payer)
             .ok_or(Outcome::UnknownPayer)?;
-        let (uses_sequence, sequences) = (id_digests.is_empty(), &payer.sequences);
-        let is_used = |digest| {
-            used_ids.0.get(digest).is_some_and(|&last_day| {
-                (self.id_retention).covers_date(last_day, transaction.get_business_date())
-            })
-        };
-        if transaction.is_version_6() {
+        let (uses_sequence, sequences) = (!transaction.has_ids(), &payer.sequences);
+        let find_claim_date = |digest| Some(used_ids.get_claim(digest)?.date);
+        if self.rules.check_version(transaction).is_err() {
             Err(Outcome::InactiveVersion)
         } else if transaction
             .get_payment_header()
             .is_some_and(|header| payer.get_member() != Some(header.member))
         {
             Err(Outcome::WrongMember)
-        } else if id_digests.iter().any(is_used) {
+        } else if self
+            .rules
+            .is_legacy_repetition(transaction, find_claim_date)
+        {
             Err(Outcome::IdUsed)
         } else if uses_sequence && sequences.contains_sequence(body.sequence) {
             Err(if sequences.is_consumed(body.sequence) {
@@ -333,8 +329,8 @@ impl Ledger {
         } else if timestamp_ms > body.expires_at_ms {
             Err(Outcome::Expired)
         } else if self
-            .id_retention
-            .check_transaction(transaction, timestamp_ms)
+            .rules
+            .check_business_date(transaction, timestamp_ms)
             .is_err()
         {
             Err(Outcome::DateOutOfRange)

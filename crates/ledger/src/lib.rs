@@ -21,13 +21,14 @@ mod second_key;
 mod settlement_accounts;
 mod state_chunk;
 mod state_tree;
+mod used_ids;
 
 pub use account_state::{AccountIndex, AccountState};
 pub use block_results::{
     BatchProver, BatchResults, BlockResults, Certificates, RecordPart, ResultRecord, SettledBlock,
 };
 pub use checkpoint::{CheckpointSchedule, is_checkpoint};
-pub use ledger::{Execution, Ledger, LedgerError, UsedIds};
+pub use ledger::{Execution, Ledger, LedgerError};
 pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use results::{
     build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,
@@ -35,3 +36,4 @@ pub use results::{
 pub use second_key::MAX_APPROVALS_PER_BLOCK;
 pub use state_chunk::{MAX_CHUNK_ACCOUNTS, StateChunk};
 pub use state_tree::{StateTree, TreeUpdate};
+pub use used_ids::{IdClaim, UsedIds};

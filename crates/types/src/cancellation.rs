@@ -5,6 +5,7 @@
 
 use crate::{
     MessageSigner, Operation, PaymentDetails, Transaction, TransactionBody, TransactionError,
+    VoidReason,
 };
 
 /// It is stored on the ledger.
@@ -13,22 +14,41 @@ const CANCELLATION_REMITTANCE: &[u8] = b"cancelled after its deadline";
 const NO_CURRENCY: &str = "XXX";
 
 impl Transaction {
-    /// Signs a payment of zero with this transaction's claims. The ledger rejects it, so no reader takes
-    /// it for a success. Its receipt proves that no transaction with one of those claims takes effect.
-    /// If another transaction has used one of two ids, it has no effect, and the other id needs its own.
+    /// Signs a transaction with this one's claims that moves nothing: a `Void` with its ids and business date,
+    /// or a payment of zero with its sequence. If it executes, no transaction with one of those claims does.
     pub fn sign_cancellation(
         &self,
         expires_at_ms: u64,
         nonce: [u8; 16],
         key: &impl MessageSigner,
     ) -> Result<Self, TransactionError> {
-        let body = *self.get_body();
+        let body = TransactionBody {
+            expires_at_ms,
+            ..*self.get_body()
+        };
+        if let Some(header) = self.get_payment_header().filter(|_| self.has_ids()) {
+            let details = PaymentDetails {
+                member: header.member,
+                uetr: header.uetr,
+                reference: header.reference.clone(),
+                instruction_id: header.instruction_id.clone(),
+                business_date: header.business_date,
+                ..PaymentDetails::default()
+            };
+            let body = TransactionBody {
+                sequence: 0,
+                operation: Operation::Void {
+                    reason: VoidReason::CANCELLED,
+                },
+                ..body
+            };
+            return Self::sign_with_ids(body, &details, nonce, CANCELLATION_REMITTANCE, key);
+        }
         let currency = match body.operation {
             Operation::Pay { currency, .. } => currency,
             _ => NO_CURRENCY.parse().expect("the code is valid"),
         };
         let body = TransactionBody {
-            expires_at_ms,
             operation: Operation::Pay {
                 payee: body.payer,
                 currency,
@@ -36,22 +56,15 @@ impl Transaction {
             },
             ..body
         };
-        let details = self
-            .get_details()
-            .filter(|_| !self.get_id_digests().is_empty());
-        let details = details.map(|details| PaymentDetails {
-            member: details.member,
-            uetr: details.uetr,
-            reference: details.reference.clone(),
-            business_date: self.get_business_date(),
-            ..PaymentDetails::default()
-        });
-        Self::sign_with_nonce(body, details.as_ref(), nonce, CANCELLATION_REMITTANCE, key)
+        Self::sign_with_nonce(body, None, nonce, CANCELLATION_REMITTANCE, key)
     }
 
     /// Returns whether this is a result of [`Self::sign_cancellation`].
     pub fn is_cancellation(&self) -> bool {
-        matches!(self.get_body().operation, Operation::Pay { amount: 0, .. })
-            && self.get_remittance() == CANCELLATION_REMITTANCE
+        match self.get_body().operation {
+            Operation::Void { reason } => reason == VoidReason::CANCELLED,
+            Operation::Pay { amount: 0, .. } => self.get_remittance() == CANCELLATION_REMITTANCE,
+            _ => false,
+        }
     }
 }

@@ -27,8 +27,10 @@ mod genesis;
 mod head_proof;
 mod height;
 mod height_set;
+mod id_rules;
 mod indexes;
 mod input;
+mod legacy_ids;
 pub mod merkle;
 mod parallel_hash;
 mod payment;
@@ -36,7 +38,6 @@ mod payment_answer;
 mod payment_ids;
 mod receipt;
 mod reserved_names;
-mod retention;
 mod rules;
 mod sequence_pages;
 mod sequences;
@@ -89,7 +90,9 @@ pub use genesis::{
 pub use head_proof::{HeadBound, HeadProof};
 pub use height::Height;
 pub use height_set::HeightSet;
+pub use id_rules::BusinessDateError;
 pub use indexes::{PeerIndex, ValidatorIndex};
+pub use legacy_ids::IdRetention;
 pub use payment::{Claim, IdDigest, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr};
 pub use payment_answer::PaymentAnswer;
 pub use payment_ids::{IdField, IdMask};
@@ -97,7 +100,6 @@ pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,
 };
-pub use retention::{BusinessDateError, IdRetention};
 pub use rules::{ProtocolVersion, Rules, compute_default_ready_count};
 pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
 pub use signature_batch::{

@@ -97,6 +97,19 @@ impl PaymentId {
         }
     }
 
+    /// Iterates over the digests under which a transaction of any version has claimed this id of `member`.
+    pub fn iter_probed_digests(
+        &self,
+        member: ValidatorIndex,
+    ) -> impl Iterator<Item = IdDigest> + use<> {
+        let uetr = match self {
+            Self::Reference(text) => text.parse_uetr(),
+            Self::Uetr(_) => None,
+        };
+        std::iter::once(self.compute_digest(member))
+            .chain(uetr.map(|uetr| uetr.compute_digest(member)))
+    }
+
     /// Returns the value by which the ledger knows this id of `member`. It does not apply [`Self::to_canonical`].
     pub fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
         match self {
@@ -130,7 +143,7 @@ impl IdDigest {
     }
 }
 
-/// What a transaction consumes. One transaction at most consumes each claim, and its outcome is final.
+/// What a transaction consumes. Only the first transaction with a claim can move money, and its outcome is final.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Claim {
     Sequence {

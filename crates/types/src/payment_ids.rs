@@ -149,10 +149,15 @@ impl Transaction {
         })
     }
 
+    /// Iterates over every digest whose claim makes the id of a field used.
+    #[inline]
+    pub fn iter_probed_digests(&self) -> impl Iterator<Item = (IdField, IdDigest)> {
+        self.iter_id_fields().chain(self.iter_legacy_digests())
+    }
+
     /// Returns whether `other`, of any version, claims the id in this transaction's `field`.
     pub fn shares_id(&self, field: IdField, other: &Self) -> bool {
-        let mut digests = self.iter_id_fields().chain(self.iter_legacy_digests());
-        digests.any(|(own_field, digest)| {
+        self.iter_probed_digests().any(|(own_field, digest)| {
             own_field == field && other.get_id_digests().contains(&digest)
         })
     }

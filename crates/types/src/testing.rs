@@ -25,6 +25,16 @@ pub fn sign_without_nonce(
         .expect("the transaction is valid")
 }
 
+/// Signs a payment or a `ReserveId` with ids as releases before 0.6.0 did: version 2, or 5 with a business date.
+pub fn sign_legacy_payment(
+    body: TransactionBody,
+    details: &PaymentDetails,
+    remittance: &[u8],
+    key: &SecretKey,
+) -> Transaction {
+    sign_without_nonce(body, Some(details), remittance, key)
+}
+
 pub fn parse_account(name: &str) -> AccountId {
     name.parse().expect("the test uses a valid account name")
 }
@@ -71,9 +81,22 @@ impl TestNetwork {
             members: Vec::new(),
             epoch: Default::default(),
         };
+        Self::from_genesis(genesis)
+    }
+
+    /// Like [`Self::new`], for a network that starts with the rule of transaction version 6.
+    pub fn with_payment_ids(validator_count: usize, window_days: Option<u16>) -> Self {
+        let mut genesis = Self::new(validator_count).genesis;
+        genesis.version = crate::GENESIS_VERSION;
+        genesis.parameters.id_retention_days = crate::IdRetention(window_days);
+        Self::from_genesis(genesis)
+    }
+
+    /// `genesis` must have the validators' keys of [`Self::new`].
+    pub fn from_genesis(genesis: Genesis) -> Self {
         let committee = Arc::new(genesis.build_committee());
-        let signers = keys
-            .into_iter()
+        let signers = (0..genesis.validators.len())
+            .map(|index| derive_key(&format!("validator-{index}")))
             .filter_map(|key| Signer::new(committee.clone(), key))
             .collect();
         Self {

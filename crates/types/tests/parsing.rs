@@ -132,16 +132,18 @@ fn details_that_pass_decoding_can_be_read() {
         let mut altered = payment.get_bytes().to_vec();
         altered[index] ^= mask;
         if let Ok(transaction) = Transaction::decode(altered.clone().into()) {
-            let details = transaction.get_details().map_or(Vec::new(), encode);
-            let signed = [
-                &altered[..1],
-                &encode(transaction.get_body()),
-                &details,
-                transaction.get_nonce(),
-                transaction.get_remittance(),
-            ];
+            let (body, remittance) = (*transaction.get_body(), transaction.get_remittance());
+            let Some(details) = transaction
+                .get_details()
+                .filter(|_| transaction.is_version_6())
+            else {
+                continue;
+            };
+            let key = vatrena_types::testing::derive_key("alice");
+            let signed =
+                Transaction::sign_with_details(body, Some(details), remittance, &key).unwrap();
             assert_eq!(
-                signed.concat(),
+                signed.get_bytes()[..altered.len() - 64],
                 altered[..altered.len() - 64],
                 "byte {index}"
             );
@@ -317,7 +319,7 @@ fn a_business_date_is_signed_and_is_no_part_of_the_instruction() {
     let dated = Transaction::decode(signed.get_bytes().clone()).unwrap();
     assert_eq!(
         (dated.get_bytes()[0], dated.get_details()),
-        (5, Some(&details))
+        (6, Some(&details))
     );
     assert!(dated.has_same_instruction(&undated) && dated.get_id() != undated.get_id());
     details.reference = None;

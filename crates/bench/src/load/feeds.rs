@@ -65,7 +65,10 @@ fn record_page(context: &LoadContext, page: &FeedPage, history: &mut FeedHistory
     let mut block_time_s = 0.0;
     for entry in &page.entries {
         let header = &entry.proof.header;
-        if let Some(payment) = describe_payment(&entry.transaction) {
+        // The replay expects the first copy of each payment. A later copy with ids is a duplicate.
+        if let Some(payment) = describe_payment(&entry.transaction)
+            && !entry.proof.outcome.is_duplicate()
+        {
             let verdict = Verdict::from_outcome(entry.proof.outcome);
             history.record_entry(&payment, header.height.0, verdict);
         }

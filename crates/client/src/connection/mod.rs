@@ -9,6 +9,7 @@ use std::{
 };
 
 use foldhash::HashMap;
+use futures_util::FutureExt;
 pub(crate) use inbox::{Event, Inbox};
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::AbortHandle, time::Instant};
@@ -199,6 +200,9 @@ async fn wait_for_retirement(
     NodeError::Connection(format!("a change has retired the key of node {index}"))
 }
 
+/// Responses that have already arrived are verified together, up to this many.
+const MAX_RESPONSE_GROUP_SIZE: usize = 128;
+
 /// Connects, and handles the stream's responses until one is invalid or the connection fails.
 async fn run_stream(
     context: &GroupContext,
@@ -229,7 +233,18 @@ async fn run_stream(
     };
     let mut is_announced = false;
     while let Some(response) = stream.message().await? {
-        handler.handle_response(response).await?;
+        let (mut responses, mut next) = (vec![response], None);
+        while responses.len() < MAX_RESPONSE_GROUP_SIZE {
+            match stream.message().now_or_never() {
+                Some(Ok(Some(response))) => responses.push(response),
+                other => {
+                    next = other;
+                    break;
+                }
+            }
+        }
+        handler.handle_responses(responses).await?;
+        next.transpose()?;
         // The first response carries the expected delay, which routing should know from the start.
         if !std::mem::replace(&mut is_announced, true) {
             rpc_sender.send_replace(Some(Ok(handler.rpc_client.clone())));

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    Certificate, CommitProof, CommitReceipt, Outcome, SettlementReceipt, Transaction, decode,
+    Certificate, CommitProof, CommitReceipt, Outcome, SettlementReceipt, Transaction,
+    TransactionError, decode, verify_signatures,
 };
 
 use super::{CopyTable, Event};
@@ -34,12 +35,50 @@ pub(super) struct ResponseHandler<'a> {
 }
 
 impl ResponseHandler<'_> {
-    /// Verifies a response and delivers its event. An error ends the connection.
-    pub async fn handle_response(&self, response: SubmitResponse) -> Result<(), NodeError> {
+    /// Verifies `responses` and delivers their events. An error ends the connection.
+    pub async fn handle_responses(&self, responses: Vec<SubmitResponse>) -> Result<(), NodeError> {
+        let decode_transaction = |response: &SubmitResponse| match &response.event {
+            Some(submit_response::Event::Settlement(settlement))
+                if !settlement.transaction.is_empty() =>
+            {
+                let transaction = Transaction::decode(settlement.transaction.clone());
+                Some(transaction.and_then(|transaction| {
+                    transaction
+                        .check_network(self.context.chain_id)
+                        .map(|()| transaction)
+                }))
+            }
+            _ => None,
+        };
+        let transactions = responses.iter().filter_map(decode_transaction);
+        let transactions = transactions.collect::<Result<Vec<_>, _>>()?;
+        // In a rerun every answer has the transaction of the first run, and a batch verifies faster.
+        let checks: Vec<_> = transactions
+            .iter()
+            .map(Transaction::get_signature_check)
+            .collect();
+        if !checks.is_empty() && !verify_signatures(&checks) {
+            return Err(TransactionError::InvalidSignature.into());
+        }
+        let mut transactions = transactions.into_iter();
+        for response in responses {
+            self.handle_response(response, &mut transactions).await?;
+        }
+        Ok(())
+    }
+
+    /// If `response` has a transaction, that is the next of the verified `transactions`.
+    async fn handle_response(
+        &self,
+        response: SubmitResponse,
+        transactions: &mut impl Iterator<Item = Transaction>,
+    ) -> Result<(), NodeError> {
         // An empty event is one that a later version of the API has added.
         let Some(event) = response.event else {
             return Ok(());
         };
+        let has_transaction = matches!(&event, submit_response::Event::Settlement(settlement) if !settlement.transaction.is_empty());
+        let transaction = has_transaction.then(|| transactions.next()).flatten();
         let inbox = self
             .copies
             .lock()
@@ -60,7 +99,7 @@ impl ResponseHandler<'_> {
             )),
             (submit_response::Event::Settlement(settlement), Some(inbox)) => {
                 Event::Settled(Box::new(
-                    self.verify_settlement(settlement, &inbox.transaction)
+                    self.verify_settlement(settlement, transaction, &inbox.transaction)
                         .await?,
                 ))
             }
@@ -167,14 +206,10 @@ impl ResponseHandler<'_> {
     async fn verify_settlement(
         &self,
         settlement: proto::Settlement,
+        transaction: Option<Transaction>,
         submitted: &Transaction,
     ) -> Result<Settled, NodeError> {
-        let transaction = match settlement.transaction.is_empty() {
-            true => submitted.clone(),
-            false => self
-                .context
-                .decode_settled_transaction(&settlement.transaction)?,
-        };
+        let transaction = transaction.unwrap_or_else(|| submitted.clone());
         let proof = check_settlement(&settlement.proof, &transaction, submitted.get_claims())?;
         let cache = &self.context.result_certificates;
         let certificate = self
@@ -185,16 +220,18 @@ impl ResponseHandler<'_> {
                 &settlement.certificate,
             )
             .await?;
-        Ok(Settled {
-            holders: Vec::new(),
-            is_other_transaction: transaction.get_id() != submitted.get_id(),
-            receipt: SettlementReceipt {
-                transaction,
-                proof,
-                certificate,
-            },
-            validator_index: self.validator_index,
-        })
+        let receipt = SettlementReceipt {
+            transaction,
+            proof,
+            certificate,
+        };
+        Settled::verify_answer(
+            self.context,
+            self.validator_index,
+            Some(submitted),
+            receipt,
+            &settlement.holders,
+        )
     }
 
     /// Returns the certificate on `statement` from the cache, from `attached`, from another

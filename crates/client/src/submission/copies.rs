@@ -55,9 +55,6 @@ impl Submission {
     /// Returns the error once a correct validator must be among those that object in one way.
     pub(super) fn find_objection(&self) -> Option<SubmitError> {
         let group = self.client.get_group();
-        if self.id_conflict_reporters.has_quorum(group) {
-            return Some(SubmitError::IdUsed);
-        }
         match &self.last_error {
             (_, NodeError::Refused(refusal))
                 if self.quota_refusers.has_quorum(group) && self.copies.is_empty() =>
@@ -72,16 +69,12 @@ impl Submission {
     pub(super) fn request_reports(&mut self, denial: NodeError) {
         self.lookup_denial = Some(denial);
         let group = self.client.get_group().clone();
-        let reporters = [self.wrong_key_reporters, self.id_conflict_reporters]
-            .map(|witnesses| witnesses.get_nodes(&group));
+        let reporters = self.wrong_key_reporters.get_nodes(&group);
         for index in group
             .iter_nodes()
             .filter(|&index| group.context.get_endpoint(index).is_ok())
         {
-            if !reporters
-                .iter()
-                .any(|nodes| nodes.contains(ValidatorIndex(index)))
-            {
+            if !reporters.contains(ValidatorIndex(index)) {
                 self.send_copy_to(ValidatorIndex(index));
             }
         }
@@ -98,24 +91,25 @@ impl Submission {
             });
         }
         let group = self.client.get_group();
-        let report_count = (self.wrong_key_reporters.get_nodes(group).len())
-            .max(self.id_conflict_reporters.get_nodes(group).len());
+        let report_count = self.wrong_key_reporters.get_nodes(group).len();
         let is_undecidable = report_count + self.copies.len() < group.get_witness_count();
         (self.lookup_denial.take_if(|_| is_undecidable)).map(SubmitError::AccessDenied)
     }
 
     /// Counts each objection as a lost copy, after the transaction has moved money.
     pub(super) fn score_false_objections(&self) {
-        for objectors in [self.quota_refusers, self.id_conflict_reporters] {
-            for ValidatorIndex(index) in objectors.get_nodes(self.client.get_group()).iter() {
-                let context = self.get_context();
-                let [started_at, now] =
-                    [self.history.started_at, Instant::now()].map(|time| context.get_time(time));
-                context
-                    .policy
-                    .lock()
-                    .record_loss(index, Stage::Commit, started_at, now);
-            }
+        for ValidatorIndex(index) in self
+            .quota_refusers
+            .get_nodes(self.client.get_group())
+            .iter()
+        {
+            let context = self.get_context();
+            let [started_at, now] =
+                [self.history.started_at, Instant::now()].map(|time| context.get_time(time));
+            context
+                .policy
+                .lock()
+                .record_loss(index, Stage::Commit, started_at, now);
         }
     }
 
@@ -152,13 +146,8 @@ impl Submission {
     ) -> T {
         let group = self.client.get_group();
         let context = &group.context;
-        let objectors = [self.quota_refusers, self.id_conflict_reporters]
-            .map(|witnesses| witnesses.get_nodes(group));
-        let is_excluded = |index| {
-            objectors
-                .iter()
-                .any(|nodes| nodes.contains(ValidatorIndex(index)))
-        };
+        let objectors = self.quota_refusers.get_nodes(group);
+        let is_excluded = |index| objectors.contains(ValidatorIndex(index));
         let mut policy = context.policy.lock();
         update(
             &mut self.attempts,

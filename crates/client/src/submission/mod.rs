@@ -1,9 +1,8 @@
 //! One transaction from its first copy to its settlement.
 //!
-//! Any number of copies is safe, because the ledger executes a (payer, sequence) at most once.
+//! Any number of copies is safe, because the ledger executes a sequence or a payment id at most once.
 
 mod copies;
-mod retention;
 
 use std::{
     pin::pin,
@@ -14,7 +13,7 @@ use std::{
 use futures_util::future::{BoxFuture, OptionFuture};
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 use vatrena_load_control::Attempts;
 use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
@@ -25,13 +24,15 @@ use crate::{
     connection::{Event, Inbox, TransactionCopy},
     context::GroupContext,
     error::Denials,
-    reads::{Answer, Purpose},
+    reads::Answer,
     witnesses::Witnesses,
 };
 
 /// A transaction that has not been sent by this fraction of its timeout is never sent. Otherwise a
 /// queue would send each transaction just before its deadline, and confirm none.
 const SEND_DEADLINE_DIVISOR: u32 = 2;
+/// How long other validators are asked for the holders that an answer lacks.
+const HOLDER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A transaction on its way. All waits are cancel-safe, and can be repeated after
 /// [`Submission::set_deadline`]. Dropping the handle stops the retries but revokes nothing.
@@ -51,11 +52,13 @@ pub struct Submission {
     backlog_release: Option<oneshot::Receiver<()>>,
     last_error: (NodeIndex, NodeError),
     invalidity: Option<TransactionError>,
+    /// Set while the first copy is not sent, because the rules of the latest known epoch refuse it.
+    needs_current_rules: bool,
+    /// Set while `settled` lacks a holder that another validator may have.
+    needs_holders: bool,
     denials: Denials,
     /// The validators that have refused it as an expected rejection.
     quota_refusers: Witnesses,
-    /// Those that report its id as used by a payment that the credential may not read.
-    id_conflict_reporters: Witnesses,
     /// Those that report `wrong_key`.
     wrong_key_reporters: Witnesses,
     /// Set while all validators are asked for their reports, because the lookup is denied.
@@ -90,7 +93,14 @@ struct LiveCopy {
     is_committed: bool,
 }
 
-type Lookup = BoxFuture<'static, Result<Answer<Settled>, ReadError>>;
+type Lookup = BoxFuture<'static, Result<Answer<Option<Settled>>, ReadError>>;
+
+/// Checks the version and the business date of `transaction` against the latest epoch that `client` knows.
+fn check_rules(client: &Client, transaction: &Transaction) -> Result<(), TransactionError> {
+    let rules = client.get_group().get_genesis().get_rules();
+    rules.check_version(transaction)?;
+    Ok(rules.check_business_date(transaction, client.get_ledger_time_ms())?)
+}
 
 impl Submission {
     pub(crate) fn start(client: Client, transaction: Transaction, now: Instant) -> Self {
@@ -99,18 +109,14 @@ impl Submission {
         let mut submission = Self {
             invalidity: transaction
                 .check_network(context.chain_id)
-                .and_then(|()| {
-                    transaction.check_names(context.has_only_checked_ids)?;
-                    Ok(context
-                        .id_retention
-                        .check_transaction(&transaction, get_unix_time_ms())?)
-                })
+                .and_then(|()| Ok(transaction.check_names(context.has_only_checked_ids)?))
                 .err(),
+            needs_current_rules: check_rules(&client, &transaction).is_err(),
+            needs_holders: false,
             expires_at: now.checked_add(Duration::from_millis(validity_ms)),
             inbox: Inbox::new(transaction),
             denials: Denials::default(),
             quota_refusers: Witnesses::default(),
-            id_conflict_reporters: Witnesses::default(),
             wrong_key_reporters: Witnesses::default(),
             lookup_denial: None,
             history: SubmissionHistory {
@@ -134,7 +140,7 @@ impl Submission {
             is_waiting_for_expiry: false,
             client,
         };
-        if submission.invalidity.is_none() {
+        if submission.invalidity.is_none() && !submission.needs_current_rules {
             submission.send_first_copy(now);
         }
         submission
@@ -171,7 +177,10 @@ impl Submission {
     /// Sends a further copy to a member of the committee, unless it has one already.
     pub fn send_copy_to(&mut self, validator_index: impl Into<ValidatorIndex>) {
         let validator_index = NodeIndex::from(validator_index.into());
-        if self.invalidity.is_none() && self.find_copy(validator_index).is_none() {
+        if self.invalidity.is_none()
+            && !self.needs_current_rules
+            && self.find_copy(validator_index).is_none()
+        {
             let now = Instant::now();
             self.send_copy(
                 self.client
@@ -192,15 +201,15 @@ impl Submission {
             .expect("the wait ends with a commit"))
     }
 
-    /// Waits for the verified, final outcome of the transaction's (payer, sequence).
+    /// Waits for the verified, final outcome of the transaction's sequence, or for the answer to its ids.
     ///
     /// If that ends credentials, it also waits [`crate::get_revocation_delay`], beyond the deadline if necessary.
     pub async fn wait_for_settlement(&mut self) -> Result<&Settled, SubmitError> {
-        let result = self
-            .run_until(|submission| submission.settled.is_some())
-            .await;
-        self.check_conclusive(&result)?;
-        result?;
+        self.run_until(|submission| submission.settled.is_some())
+            .await?;
+        if self.needs_holders {
+            Box::pin(self.look_up_holders()).await;
+        }
         if let Some(time) = self.revocation_effective_at {
             sleep_until(time).await;
         }
@@ -228,35 +237,44 @@ impl Submission {
         self.wait_for_settlement().await
     }
 
-    /// Fails if `result` may be wrong because the network forgets ids.
-    fn check_conclusive(&mut self, result: &Result<(), SubmitError>) -> Result<(), SubmitError> {
-        let (context, elapsed) = (self.get_context(), self.history.started_at.elapsed());
-        if context.id_retention.is_unlimited() || self.get_transaction().get_id_digests().is_empty()
+    /// Replaces `settled` if other validators give an answer with more holders in time.
+    async fn look_up_holders(&mut self) {
+        let deadline = self.deadline.min(Instant::now() + HOLDER_LOOKUP_TIMEOUT);
+        if let Ok(Ok(Answer::Proven(Some(other)))) = timeout_at(deadline, self.start_lookup()).await
+            && let Some(settled) = &mut self.settled
+            && other.count_missing_holders() < settled.count_missing_holders()
         {
-            return Ok(());
+            **settled = other;
         }
-        let latest_ms = get_unix_time_ms() + context.get_genesis().parameters.max_clock_skew_ms;
-        let latest_ms = latest_ms.max(self.absence_timestamp_ms);
-        let result =
-            (result.as_ref()).map(|()| self.settled.as_deref().expect("the wait has ended"));
-        let cause = retention::explain_inconclusive_result(
-            context.id_retention,
-            self.get_transaction(),
-            result,
-            latest_ms,
-        );
-        let Some(message) = cause else {
-            return Ok(());
-        };
-        let settled = self.settled.take();
-        Err(SubmitError::Unknown {
-            elapsed,
-            validator_index: settled.map_or(self.last_error.0, |settled| settled.validator_index),
-            last_error: NodeError::Inconclusive(message),
-        })
+        self.needs_holders = false;
+    }
+
+    /// Learns the current epoch, and then sends the first copy or records why its rules refuse it.
+    async fn apply_current_rules(&mut self) -> Result<(), SubmitError> {
+        let client = self.client.get_committee_client().unwrap_or(&self.client);
+        let head = timeout_at(self.deadline, client.get_head_height()).await;
+        let now = Instant::now();
+        if let Err(error) = head.unwrap_or_else(|_| Err(client.create_timeout_error())) {
+            return Err(match error.is_access_denied() {
+                true => SubmitError::AccessDenied(error.last_error),
+                false => SubmitError::NotSent {
+                    elapsed: now - self.history.started_at,
+                    last_error: error.last_error,
+                },
+            });
+        }
+        self.needs_current_rules = false;
+        self.invalidity = check_rules(&self.client, self.get_transaction()).err();
+        if self.invalidity.is_none() {
+            self.send_first_copy(now);
+        }
+        Ok(())
     }
 
     async fn run_until(&mut self, is_done: fn(&Self) -> bool) -> Result<(), SubmitError> {
+        if self.needs_current_rules && self.invalidity.is_none() {
+            Box::pin(self.apply_current_rules()).await?;
+        }
         let mut lookup: Option<Lookup> = None;
         let mut timer = pin!(sleep_until(self.deadline));
         while !is_done(self) {
@@ -379,10 +397,6 @@ impl Submission {
                     self.wrong_key_reporters
                         .add_node(self.client.get_group(), validator_index);
                 }
-                if outcome == Outcome::IdUsed {
-                    self.id_conflict_reporters
-                        .add_node(self.client.get_group(), validator_index);
-                }
             }
             Event::Failed(error) => {
                 if let NodeError::Refused(refusal) = &error {
@@ -427,15 +441,39 @@ impl Submission {
 
     fn handle_lookup(
         &mut self,
-        result: Result<Answer<Settled>, ReadError>,
+        result: Result<Answer<Option<Settled>>, ReadError>,
     ) -> Result<(), SubmitError> {
         match result {
-            Ok(Answer::Proven(mut settled)) => {
+            // The index omits a duplicate that adds no claim, so only a further copy gets a receipt.
+            Ok(Answer::Proven(None)) if !self.is_expired() && self.reported_outcome.is_none() => {
+                let now = Instant::now();
+                self.update_attempts(now, |attempts, policy, _, now| {
+                    attempts.record_lookup_result(policy, now);
+                    attempts.restart_attempts(now);
+                });
+                self.committed = None;
+                self.copies.clear();
+            }
+            Ok(Answer::Proven(None)) if !self.is_expired() && self.needs_final_outcome => {
+                self.is_waiting_for_expiry = true;
+                self.copies.clear();
+            }
+            Ok(Answer::Proven(None)) => {
+                let message = format!(
+                    "the transaction has no receipt{}, and another one has its id",
+                    self.reported_outcome
+                        .map_or(String::new(), |outcome| format!(
+                            " (a validator reports {outcome})"
+                        ))
+                );
+                return Err(
+                    self.create_unknown_error(self.last_error.0, NodeError::Inconclusive(message))
+                );
+            }
+            Ok(Answer::Proven(Some(settled))) => {
                 self.update_attempts(Instant::now(), |attempts, policy, _, now| {
                     attempts.record_lookup_result(policy, now)
                 });
-                settled.is_other_transaction =
-                    settled.get_transaction().get_id() != self.get_transaction().get_id();
                 self.accept_settlement(Box::new(settled));
             }
             Ok(Answer::Absent { timestamp_ms }) => {
@@ -462,9 +500,6 @@ impl Submission {
                     self.request_reports(error.last_error);
                 }
             }
-            Err(error) if error.is_forgotten() => {
-                return Err(self.create_unknown_error(error.validator_index, error.last_error));
-            }
             Err(error) => self.last_error = (error.validator_index, error.last_error),
         }
         Ok(())
@@ -490,7 +525,7 @@ impl Submission {
             (self.revocation_effective_at).get_or_insert_with(|| Instant::now() + delay);
         }
         self.client.raise_high_water_mark(settled.get_height());
-        self.settled.get_or_insert(settled);
+        self.needs_holders = self.settled.get_or_insert(settled).count_missing_holders() > 0;
     }
 
     fn start_lookup(&self) -> Lookup {
@@ -503,7 +538,12 @@ impl Submission {
             .committed
             .as_ref()
             .map_or(0, |committed| committed.get_height());
-        let is_expired = self.expires_at.is_some_and(|time| time <= Instant::now());
+        let height = height.max(
+            self.settled
+                .as_ref()
+                .map_or(0, |settled| settled.get_height()),
+        );
+        let is_expired = self.is_expired();
         let expires_at_ms = self.get_transaction().get_body().expires_at_ms;
         let late_validator = self
             .copies
@@ -511,7 +551,6 @@ impl Submission {
             .find(|live| live.is_committed)
             .map(|live| live.copy.get_validator_index());
         let transaction = self.get_transaction().clone();
-        let date = transaction.get_business_date();
         Box::pin(async move {
             let mut earliest_ms = u64::MAX;
             // An earlier attempt may have only one of the ids, so an expiry needs the absence of each.
@@ -519,11 +558,10 @@ impl Submission {
                 let mut freshness = client.get_freshness(height);
                 freshness.minimum_timestamp_ms =
                     (is_expired || index > 0).then(|| expires_at_ms.saturating_add(1));
-                let purpose = Purpose::Submission {
-                    transaction: &transaction,
-                    late_validator,
-                };
-                match (client.find_settlement(claim, date, freshness, purpose)).await? {
+                match client
+                    .find_answer(&transaction, claim, freshness, late_validator)
+                    .await?
+                {
                     Answer::Absent { timestamp_ms } if timestamp_ms > expires_at_ms => {
                         earliest_ms = earliest_ms.min(timestamp_ms);
                     }
@@ -534,6 +572,10 @@ impl Submission {
                 timestamp_ms: earliest_ms,
             })
         })
+    }
+
+    fn is_expired(&self) -> bool {
+        self.expires_at.is_some_and(|time| time <= Instant::now())
     }
 
     fn get_context(&self) -> &GroupContext {

@@ -2,6 +2,7 @@
 
 mod failover;
 mod mock;
+mod payment_ids;
 mod proofs;
 mod reads;
 mod slow_link;

@@ -5,22 +5,22 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use tempfile::TempDir;
 use vatrena_ledger::{Ledger, UsedIds};
-use vatrena_storage::sequence_index::{
-    DEFAULT_FILTER_MIB, Entry, IdSearch, Key, Position, SequenceIndex,
-};
-use vatrena_types::{Batch, BlockHeader, Day, Height, IdRetention, Outcome};
+use vatrena_storage::sequence_index::{DEFAULT_FILTER_MIB, Entry, SequenceIndex};
+use vatrena_types::{Batch, BlockHeader, Day, Genesis, Height, Outcome};
+
+use crate::claims::BlockClaims;
 
 pub struct IdStore {
     index: SequenceIndex,
     _directory: TempDir,
-    retention: IdRetention,
+    genesis: Genesis,
     // The block in progress.
     used_ids: UsedIds,
     entries: Vec<Entry>,
 }
 
 impl IdStore {
-    pub fn create_temporary(retention: IdRetention) -> Result<Self> {
+    pub fn create_temporary(genesis: Genesis) -> Result<Self> {
         let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
         Ok(Self {
             index: SequenceIndex::open(
@@ -29,7 +29,7 @@ impl IdStore {
                 DEFAULT_FILTER_MIB << 20,
             )?,
             _directory: directory,
-            retention,
+            genesis,
             used_ids: UsedIds::default(),
             entries: Vec::new(),
         })
@@ -41,35 +41,28 @@ impl IdStore {
         block: &BlockHeader,
         batch: &Batch,
     ) -> Result<Vec<Outcome>> {
-        let (transactions, height) = (batch.get_transactions(), block.height);
-        let digests = transactions
-            .iter()
-            .flat_map(|transaction| transaction.get_id_digests());
-        let day = Day::from_timestamp_ms(block.timestamp_ms);
-        let used_ids =
-            self.index
-                .finish_search(&mut IdSearch::new(digests.copied(), height, day))?;
-        self.used_ids
-            .add_ids(used_ids.context("the temporary index of payment ids is corrupt")?);
+        let (transactions, claims) = (
+            batch.get_transactions(),
+            BlockClaims::from_header(&self.genesis, block),
+        );
+        let entries = self
+            .index
+            .finish_search(&mut claims.create_search(transactions))?;
+        let entries = entries.context("the temporary index of payment ids is corrupt")?;
+        claims.load_entries(&mut self.used_ids, entries);
         let executions = ledger.execute_batch(transactions, block.timestamp_ms, &mut self.used_ids);
-        let outcomes: Vec<_> = executions
+        for (transaction, execution) in transactions.iter().zip(&executions) {
+            if let Some(payer) = execution.consumer.filter(|_| transaction.has_ids()) {
+                // An audit reads no receipt, so the ordinal is irrelevant.
+                self.entries
+                    .extend(claims.iter_entries(transaction, payer, 0));
+            }
+        }
+        self.index.release_expired_entries(claims.get_horizon());
+        Ok(executions
             .iter()
             .map(|execution| execution.outcome)
-            .collect();
-        for (transaction, outcome) in transactions.iter().zip(&outcomes) {
-            let last_day = self
-                .retention
-                .compute_last_day(transaction, block.timestamp_ms);
-            let digests =
-                (transaction.get_id_digests().iter()).filter(|_| outcome.consumes_sequence());
-            self.entries.extend(digests.map(|&digest| Entry {
-                key: Key::from_id(digest),
-                position: Position { height, ordinal: 0 },
-                last_day,
-            }));
-        }
-        self.index.release_expired_entries(day);
-        Ok(outcomes)
+            .collect())
     }
 
     pub fn finish_block(&mut self, height: Height) -> Result<()> {

@@ -6,7 +6,7 @@ use vatrena_ledger::{
     create_state_header,
 };
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Height, Outcome,
+    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, Height, Outcome,
     StatementScope, encode,
 };
 
@@ -25,11 +25,16 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(committee: &Committee, ledger: Ledger, finalized_height: Height) -> Result<Self> {
+    pub fn new(
+        genesis: &Genesis,
+        committee: &Committee,
+        ledger: Ledger,
+        finalized_height: Height,
+    ) -> Result<Self> {
         let block =
             BlockHeader::create_genesis(committee.select_epoch(StatementScope::Block(Height(0))));
         Ok(Self {
-            id_store: IdStore::create_temporary(ledger.get_id_retention())?,
+            id_store: IdStore::create_temporary(genesis.clone())?,
             tree: StateTree::new(ledger.get_accounts()),
             summary: AuditSummary {
                 finalized_height,

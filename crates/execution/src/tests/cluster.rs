@@ -21,7 +21,7 @@ use vatrena_runtime::{
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
 use vatrena_types::{
     Batch, BlockFields, BlockHeader, CommitVote, FinalizedBlock, Height, IdRetention, PeerIndex,
-    SecretKey, Signer, Transaction, ValidatorIndex,
+    SecretKey, Transaction, ValidatorIndex,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
 
@@ -67,45 +67,61 @@ pub struct Cluster {
     root: TempDir,
 }
 
+/// Returns a network of the genesis version `version`, and its opening accounts.
+pub fn create_network(
+    validator_count: usize,
+    version: u32,
+    retention: IdRetention,
+) -> (TestNetwork, Vec<u8>) {
+    let mut writer = AccountsWriter::default();
+    for name in CUSTOMERS {
+        let (account, member, key) = (
+            parse_account(name),
+            parse_account("member-0"),
+            derive_key(name).get_public_key(),
+        );
+        writer.write_row(
+            &AccountRow {
+                account,
+                member,
+                currency: get_euro(),
+                key,
+                balance: OPENING_BALANCE,
+                credit_limit: 0,
+            },
+            2,
+        );
+    }
+    let (accounts_file, digest) = writer.finish_file();
+    let mut genesis = TestNetwork::new(validator_count).genesis;
+    genesis.accounts_sha256 = Some(digest);
+    genesis.parameters.id_retention_days = retention;
+    genesis.version = version;
+    (TestNetwork::from_genesis(genesis), accounts_file)
+}
+
 impl Cluster {
     pub fn new(validator_count: usize) -> Self {
         Self::with_retention(validator_count, IdRetention::default())
     }
 
+    /// Starts with the rule of transaction version 6.
+    pub fn with_payment_ids(validator_count: usize, window_days: Option<u16>) -> Self {
+        Self::from_network(create_network(
+            validator_count,
+            vatrena_types::GENESIS_VERSION,
+            IdRetention(window_days),
+        ))
+    }
+
     pub fn with_retention(validator_count: usize, retention: IdRetention) -> Self {
-        let mut writer = AccountsWriter::default();
-        for name in CUSTOMERS {
-            let (account, member, key) = (
-                parse_account(name),
-                parse_account("member-0"),
-                derive_key(name).get_public_key(),
-            );
-            writer.write_row(
-                &AccountRow {
-                    account,
-                    member,
-                    currency: get_euro(),
-                    key,
-                    balance: OPENING_BALANCE,
-                    credit_limit: 0,
-                },
-                2,
-            );
-        }
-        let (accounts_file, digest) = writer.finish_file();
-        let mut genesis = TestNetwork::new(validator_count).genesis;
-        genesis.accounts_sha256 = Some(digest);
-        genesis.parameters.id_retention_days = retention;
-        let committee = Arc::new(genesis.build_committee());
-        let signers = (0..validator_count)
-            .filter_map(|index| Signer::new(committee.clone(), derive_node_key(index)))
-            .collect();
+        Self::from_network(create_network(validator_count, 2, retention))
+    }
+
+    fn from_network((network, accounts_file): (TestNetwork, Vec<u8>)) -> Self {
+        let validator_count = network.signers.len();
         Self {
-            network: TestNetwork {
-                genesis,
-                committee,
-                signers,
-            },
+            network,
             blocks: Vec::new(),
             snapshot_interval_blocks: 1 << 20,
             time_ms: 0,

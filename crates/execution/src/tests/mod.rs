@@ -3,6 +3,8 @@
 mod assertions;
 pub mod cluster;
 mod feed_repair;
+mod id_histories;
+mod id_reference;
 mod payment_ids;
 mod retention;
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use vatrena_storage::{LogCursor, LogGap};
 use vatrena_types::{
-    Claim, Height, Outcome, PaymentDetails, PaymentId, Transaction, ValidatorIndex,
+    Claim, Day, Height, Outcome, PaymentDetails, PaymentId, Transaction, ValidatorIndex,
 };
 
 use super::{
@@ -31,6 +31,8 @@ fn append_blocks(cluster: &mut Cluster) {
             (0, vec![sign_payment(cluster, height, 1)]),
             (0, edited.collect()),
         ];
+        // Every 20th block is a checkpoint.
+        cluster.time_ms = height / 20 * 1_000;
         cluster.append_block(batches);
     }
 }
@@ -44,7 +46,7 @@ fn run_and_check(cluster: &mut Cluster) {
     assert_eq!(balance as u64, OPENING_BALANCE + height);
     for number in 1..=height {
         let receipt = settlements
-            .find_first_settlement(&sign_payment(cluster, number, 2))
+            .find_first_settlement(&sign_payment(cluster, number, 2), |_| true)
             .unwrap()
             .unwrap();
         receipt.verify_receipt(&cluster.network.committee).unwrap();
@@ -75,7 +77,7 @@ fn an_id_stays_used_whatever_derived_files_are_lost() {
         (true, 1),
         (true, usize::MAX),
     ] {
-        let mut cluster = Cluster::new(1);
+        let mut cluster = Cluster::with_payment_ids(1, None);
         cluster.snapshot_interval_blocks = 20;
         // Each start writes a run for the blocks between the last run and the snapshot.
         for _ in 0..4 {
@@ -107,7 +109,7 @@ fn an_id_stays_used_whatever_derived_files_are_lost() {
 /// The follower has the validator's snapshot, and neither an index nor the results below it.
 #[test]
 fn an_id_stays_used_on_a_node_that_starts_from_a_transferred_snapshot() {
-    let mut cluster = Cluster::new(1);
+    let mut cluster = Cluster::with_payment_ids(1, None);
     cluster.snapshot_interval_blocks = 20;
     append_blocks(&mut cluster);
     run_and_check(&mut cluster);
@@ -145,7 +147,7 @@ fn an_id_stays_used_on_a_node_that_starts_from_a_transferred_snapshot() {
     assert_eq!(balance as u64, OPENING_BALANCE + 40);
     let settlements = &cluster.get_node(1).settlements;
     let find_receipt =
-        |number| settlements.find_first_settlement(&sign_payment(&cluster, number, 2));
+        |number| settlements.find_first_settlement(&sign_payment(&cluster, number, 2), |_| true);
     assert!(matches!(
         find_receipt(20),
         Err(crate::LookupError::Unavailable(_))
@@ -160,7 +162,7 @@ fn an_id_stays_used_on_a_node_that_starts_from_a_transferred_snapshot() {
 /// The rebuild of the run never ends here, since one of its batches is corrupt too.
 #[test]
 fn execution_uses_certified_outcomes_after_its_own_search_has_found_damage() {
-    let mut cluster = Cluster::new(3);
+    let mut cluster = Cluster::with_payment_ids(3, None);
     cluster.snapshot_interval_blocks = 20;
     append_blocks(&mut cluster);
     cluster.start_nodes([0, 1, 2]);
@@ -210,4 +212,110 @@ fn execution_uses_certified_outcomes_after_its_own_search_has_found_damage() {
             .find_gap()
             .is_some()
     );
+}
+
+fn sign_dated(cluster: &Cluster, [reference, instruction_id]: [&str; 2], date: u16) -> Transaction {
+    let details = PaymentDetails {
+        reference: reference.parse().ok(),
+        instruction_id: instruction_id.parse().ok(),
+        business_date: Some(Day(date)),
+        ..PaymentDetails::default()
+    };
+    cluster
+        .network
+        .sign_detailed_payment("alice", "bob", 1, &details)
+}
+
+#[test]
+fn an_answer_has_the_first_own_receipt_and_the_holders_in_force() {
+    let mut cluster = Cluster::with_payment_ids(1, Some(2));
+    // The ids and the date of each block, and the heights of the own receipt and of the holders afterwards.
+    let steps: [(_, _, _, &[u64]); 8] = [
+        (["X", ""], 1, None, &[]),
+        (["X", ""], 5, Some(2), &[]),
+        (["", "Y"], 5, Some(3), &[]),
+        (["X", ""], 5, Some(2), &[]),
+        (["Y", "X"], 6, Some(5), &[3, 2]),
+        (["X", "Z"], 6, Some(6), &[2]),
+        (["X", "Z"], 6, Some(6), &[2]),
+        (["Z", ""], 7, Some(8), &[]),
+    ];
+    for (ids, date, ..) in steps {
+        cluster.time_ms = Day(date).get_start_ms();
+        cluster.append_block(vec![(0, vec![sign_dated(&cluster, ids, date)])]);
+    }
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| {
+        *cluster
+            .get_node(0)
+            .settlements
+            .subscribe_state_height()
+            .borrow()
+            == cluster.get_height()
+    });
+    let settlements = &cluster.get_node(0).settlements;
+    let get_height = |receipt: &vatrena_types::SettlementReceipt| receipt.proof.header.height.0;
+    for (ids, date, own_height, holder_heights) in steps {
+        let own = settlements
+            .find_first_settlement(&sign_dated(&cluster, ids, date), |_| true)
+            .unwrap();
+        assert_eq!(
+            own.as_ref().map(get_height),
+            own_height,
+            "{ids:?} of day {date}"
+        );
+        let holders = own.map_or(Vec::new(), |own| settlements.list_holders(&own).unwrap());
+        assert_eq!(
+            Vec::from_iter(holders.iter().map(get_height)),
+            holder_heights,
+            "{ids:?} of day {date}"
+        );
+    }
+    let look_up = |id| {
+        settlements
+            .find_settlement(&sign_dated(&cluster, [id, ""], 7).get_claim())
+            .unwrap()
+    };
+    assert_eq!(
+        ["X", "Z", "W"].map(|id| look_up(id).as_ref().map(get_height)),
+        [Some(2), Some(6), None]
+    );
+}
+
+#[test]
+fn a_window_bounds_the_index_and_an_audit_agrees() {
+    const IDS_PER_DAY: u64 = 10;
+    let mut cluster = Cluster::with_payment_ids(1, Some(2));
+    cluster.snapshot_interval_blocks = 1;
+    for day in 1..=14 {
+        // Every earlier day is sent again.
+        let rows = (1..=day).flat_map(|date| (0..IDS_PER_DAY).map(move |number| (date, number)));
+        let payments = rows
+            .map(|(date, number)| sign_dated(&cluster, [&format!("{date}-{number}"), ""], date));
+        let payments = payments.collect();
+        cluster.time_ms = Day(day).get_start_ms();
+        cluster.append_block(vec![(0, payments)]);
+        cluster.start_nodes([0]);
+        cluster.run_until(|cluster| {
+            let node = cluster.get_node(0);
+            let report = node.settlements.get_stores().1.get_report();
+            // A day adds the claims of three dates. Three days are in force, and a merge may be due for a fourth.
+            node.snapshot_height.get() == cluster.get_height()
+                && report.missing_block_count == 0
+                && report.id_count <= 12 * IDS_PER_DAY
+        });
+        let balance = prove_account(&cluster, 0, "bob").unwrap().account.balance;
+        assert_eq!(
+            balance as u64,
+            OPENING_BALANCE + u64::from(day) * IDS_PER_DAY
+        );
+        cluster.stop_nodes().unwrap();
+    }
+    crate::audit::audit_log(
+        &cluster.network.genesis,
+        &cluster.get_directory(0),
+        std::num::NonZeroUsize::MIN,
+        |_| {},
+    )
+    .unwrap();
 }

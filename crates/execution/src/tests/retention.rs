@@ -1,4 +1,4 @@
-//! A network that forgets ids.
+//! A network that forgets ids by the rule of transaction versions below 6.
 
 use std::{fs, num::NonZeroUsize};
 
@@ -6,6 +6,7 @@ use vatrena_storage::sequence_index::{PAGE_BYTES, RunHeader, RunWriter};
 use vatrena_types::{
     Assertion, Day, Height, IdRetention, MAX_SEQUENCE_RANGES, Outcome, PaymentDetails, Predicate,
     SettlementReceipt, Transaction,
+    testing::{derive_key, sign_legacy_payment},
 };
 
 use super::cluster::{Cluster, list_files};
@@ -20,7 +21,11 @@ fn sign_payment(cluster: &Cluster, reference: &str, date: Option<u16>) -> Transa
         business_date: date.map(Day),
         ..PaymentDetails::default()
     };
-    (cluster.network).sign_detailed_payment("alice", "bob", 1, &details)
+    let body = *cluster
+        .network
+        .sign_payment("alice", 0, "bob", 1)
+        .get_body();
+    sign_legacy_payment(body, &details, &[], &derive_key("alice"))
 }
 
 /// Appends the block of `day`, and returns its expected outcomes.
@@ -136,15 +141,15 @@ fn check_lookups(cluster: &Cluster) {
     let settlements = &cluster.get_node(0).settlements;
     let find_by_id = |date| {
         let payment = sign_payment(cluster, &format!("TX-{date}"), Some(date));
-        settlements.find_first_settlement(&payment).unwrap()
+        settlements
+            .find_first_settlement(&payment, |_| true)
+            .unwrap()
     };
     let find_by_sequence = |day: u16| {
-        settlements.find_first_settlement(&cluster.network.sign_payment(
-            "alice",
-            day.into(),
-            "bob",
-            1,
-        ))
+        settlements.find_first_settlement(
+            &cluster.network.sign_payment("alice", day.into(), "bob", 1),
+            |_| true,
+        )
     };
     let first_day = LAST_DAY - RETENTION_DAYS - 1;
     assert!(find_by_id(first_day - RETENTION_DAYS - 1).is_some());
@@ -159,21 +164,6 @@ fn check_lookups(cluster: &Cluster) {
         );
     }
     assert!(find_by_sequence(1).unwrap().is_some());
-
-    // A receipt is final for another payment with its id only if each one's date is in the other's period.
-    let (receipt, retention) = (
-        find_by_id(first_day).unwrap(),
-        cluster.network.genesis.parameters.id_retention_days,
-    );
-    let is_final = |date| retention.is_conflict_final(&receipt, Some(Day(date)));
-    let dates = [first_day - 4, first_day - 3, first_day + 3, first_day + 4];
-    assert_eq!(dates.map(is_final), [false, true, true, false]);
-    // A lookup for a payment agrees with the ledger's verdict on it.
-    let is_found = |date| {
-        let payment = sign_payment(cluster, &format!("TX-{first_day}"), Some(date));
-        (settlements.find_first_settlement(&payment).unwrap()).is_some()
-    };
-    assert_eq!([first_day + 3, first_day + 4].map(is_found), [true, false]);
 }
 
 /// Returns whether validator 0 signs that the claim of `payment` is unused for `date`, at `height`.
@@ -191,37 +181,27 @@ fn signs_absence(cluster: &Cluster, height: usize, payment: &Transaction, date: 
 }
 
 #[test]
-fn uncertified_reuse_of_an_id_does_not_hide_its_first_payment() {
-    let mut cluster = Cluster::with_retention(3, IdRetention(Some(RETENTION_DAYS)));
-    cluster.snapshot_interval_blocks = 1;
-    let [first, second] = [1, 5].map(|date| sign_payment(&cluster, "counter", Some(date)));
-    for (day, contents) in [(1, vec![(0, vec![first.clone()])]), (5, Vec::new())] {
-        cluster.stop_nodes().unwrap();
-        cluster.time_ms = Day(day).get_start_ms();
-        cluster.append_block(contents);
-        cluster.start_nodes(0..3);
-        cluster.run_until(|cluster| {
-            (0..3)
-                .all(|index| cluster.get_node(index).snapshot_height.get() == cluster.get_height())
-        });
+fn a_dated_lookup_skips_a_later_use_of_the_id() {
+    let mut cluster = Cluster::with_retention(1, IdRetention(Some(RETENTION_DAYS)));
+    let payments = [1, 5].map(|date| sign_payment(&cluster, "counter", Some(date)));
+    for payment in &payments {
+        cluster.time_ms = payment.get_business_date().unwrap().get_start_ms();
+        cluster.append_block(vec![(0, vec![payment.clone()])]);
     }
-    let list_verdicts =
-        |cluster: &Cluster| [0, 1, 4, 5].map(|date| signs_absence(cluster, 2, &first, date));
-    assert_eq!(list_verdicts(&cluster), [false, false, false, true]);
-    cluster.stop_nodes().unwrap();
-
-    // Without its peers, the validator executes the block and cannot certify it.
-    cluster.append_block(vec![(0, vec![second])]);
-    cluster.start_nodes([0]);
-    cluster.run_until(|cluster| cluster.get_node(0).executed_height.get() == 3);
-    assert_eq!(list_verdicts(&cluster), [false; 4]);
-    let result = cluster
-        .get_node(0)
-        .settlements
-        .find_settlement(&first.get_claim());
-    assert!(
-        matches!(result, Err(LookupError::Uncertified(_))),
-        "{result:?}"
+    run_and_check(
+        &mut cluster,
+        &[vec![Outcome::Settled], vec![Outcome::Settled]],
+    );
+    let find_height = |date: Option<u16>| {
+        let result = cluster
+            .get_node(0)
+            .settlements
+            .find_dated_settlement(&payments[0].get_claim(), date.map(Day));
+        result.unwrap().unwrap().proof.header.height.0
+    };
+    assert_eq!(
+        [Some(1), Some(4), Some(5), None].map(find_height),
+        [1, 1, 2, 2]
     );
 }
 
@@ -308,9 +288,7 @@ fn write_emptied_legacy_run(cluster: &Cluster) {
     fs::write(path, bytes).unwrap();
 }
 
-/// Open bug: see `journal/bug-forgotten-sequence-never-final.md`.
 #[test]
-#[should_panic(expected = "the retired sequence has no final outcome: Err(ForgottenOrRetired(")]
 fn retired_sequence_is_absent_after_an_earlier_version_has_dropped_entries() {
     let mut cluster = create_cluster_with_retired_gap();
     cluster.snapshot_interval_blocks = cluster.get_height().0;
@@ -321,10 +299,15 @@ fn retired_sequence_is_absent_after_an_earlier_version_has_dropped_entries() {
     cluster.time_ms = Day(11).get_start_ms();
     cluster.append_block(Vec::new());
     cluster.start_nodes([0]);
+    let paid_claim = cluster
+        .network
+        .sign_payment("alice", 1, "bob", 1)
+        .get_claim();
     cluster.run_until(|cluster| {
         let settlements = &cluster.get_node(0).settlements;
-        *settlements.subscribe_state_height().borrow() == cluster.get_height()
-            && settlements.get_stores().1.get_report().missing_block_count == 0
+        let receipt = settlements.find_settlement(&paid_claim);
+        assert!(!matches!(receipt, Ok(None)), "the paid sequence is absent");
+        *settlements.subscribe_state_height().borrow() == cluster.get_height() && receipt.is_ok()
     });
     let claim = (cluster.network.sign_payment("alice", 2, "bob", 1)).get_claim();
     let result = cluster.get_node(0).settlements.find_settlement(&claim);

@@ -223,7 +223,13 @@ fn the_state_of_a_member_is_bounded() {
         reference: Some("R".parse().unwrap()),
         ..PaymentDetails::default()
     };
-    let body = create_body("alice", 0, Operation::ReserveId);
+    let body = create_body(
+        "alice",
+        0,
+        Operation::Void {
+            reason: vatrena_types::VoidReason::NARRATIVE,
+        },
+    );
     let with_id = Transaction::sign_with_details(body, Some(&details), &[], &SIGNING_KEY).unwrap();
     assert!(
         network

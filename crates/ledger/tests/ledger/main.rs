@@ -39,6 +39,7 @@ fn derive_public_key(name: &str) -> PublicKey {
 /// Two members, and the currencies EUR and JPY.
 fn create_genesis() -> Genesis {
     let mut genesis = TestNetwork::new(2).genesis;
+    genesis.version = vatrena_types::GENESIS_VERSION;
     let (issuer, issuer_key) = (
         parse_account("issuer-jpy"),
         derive_key("issuer-jpy").get_public_key(),

@@ -8,12 +8,20 @@ use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::parse_account;
 use vatrena_types::{
-    Operation, Outcome, PaymentDetails, Transaction, TransactionBody, Uetr, ValidatorIndex,
+    IdMask, Operation, Outcome, PaymentDetails, Transaction, TransactionBody, Uetr, ValidatorIndex,
+    VoidReason,
 };
 
 use crate::{
     SIGNING_KEY, create_body, create_ledger, derive_public_key, get_account, parse_currency,
 };
+
+const VOID: Operation = Operation::Void {
+    reason: VoidReason::NARRATIVE,
+};
+const USED_UETR: Outcome = Duplicate(IdMask::from_bits(1).unwrap());
+const USED_REFERENCE: Outcome = Duplicate(IdMask::from_bits(2).unwrap());
+const BOTH_USED: Outcome = Duplicate(IdMask::from_bits(3).unwrap());
 
 fn create_payment(payer: &str, payee: &str, amount: u64) -> TransactionBody {
     let operation = Operation::Pay {
@@ -64,25 +72,37 @@ fn no_edit_of_a_payment_settles_again() {
             Settled,
         ),
         (payment, &details, Settled),
-        (payment, &details, IdUsed),
+        (payment, &details, BOTH_USED),
         (
             TransactionBody {
                 expires_at_ms: 99,
                 ..payment
             },
             &details,
-            IdUsed,
+            BOTH_USED,
         ),
-        (create_payment("alice", "bob", 11), &details, IdUsed),
-        (create_payment("alice", "carol", 10), &details, IdUsed),
-        (create_payment("carol", "bob", 10), &details, IdUsed),
-        (payment, &create_details(0, Some(1), None), IdUsed),
-        (payment, &create_details(0, Some(1), Some("TX-2")), IdUsed),
-        (payment, &create_details(0, Some(2), Some("TX-1")), IdUsed),
-        // The refused copies consumed neither of their other ids.
-        (payment, &create_details(0, Some(2), Some("TX-2")), Settled),
+        (create_payment("alice", "bob", 11), &details, BOTH_USED),
+        (create_payment("alice", "carol", 10), &details, BOTH_USED),
+        (create_payment("carol", "bob", 10), &details, BOTH_USED),
+        (payment, &create_details(0, Some(1), None), USED_UETR),
+        (
+            payment,
+            &create_details(0, Some(1), Some("TX-2")),
+            USED_UETR,
+        ),
+        (
+            payment,
+            &create_details(0, Some(2), Some("TX-1")),
+            USED_REFERENCE,
+        ),
+        // The duplicates have claimed their other ids.
+        (
+            payment,
+            &create_details(0, Some(2), Some("TX-2")),
+            BOTH_USED,
+        ),
     ]);
-    assert_eq!(get_account(&ledger, "bob").balance, 70);
+    assert_eq!(get_account(&ledger, "bob").balance, 60);
     assert!(get_account(&ledger, "alice").sequences.is_empty());
 }
 
@@ -94,11 +114,7 @@ fn only_a_customer_of_the_member_consumes_its_ids() {
     );
     run_scenario(&[
         (create_payment("bob", "alice", 1), &details, WrongMember),
-        (
-            create_body("member-0", 0, Operation::ReserveId),
-            &details,
-            WrongMember,
-        ),
+        (create_body("member-0", 0, VOID), &details, WrongMember),
         (create_payment("nobody", "alice", 1), &details, UnknownPayer),
         (
             TransactionBody {
@@ -126,8 +142,8 @@ fn only_a_customer_of_the_member_consumes_its_ids() {
 }
 
 #[test]
-fn a_rejection_or_a_reservation_is_final() {
-    let (rejected, reserved) = (
+fn a_rejection_or_a_void_is_final() {
+    let (rejected, voided) = (
         create_details(0, Some(1), None),
         create_details(0, None, Some("batch")),
     );
@@ -137,13 +153,9 @@ fn a_rejection_or_a_reservation_is_final() {
             &rejected,
             InsufficientFunds,
         ),
-        (create_payment("alice", "bob", 1), &rejected, IdUsed),
-        (
-            create_body("carol", 0, Operation::ReserveId),
-            &reserved,
-            Settled,
-        ),
-        (create_payment("alice", "bob", 1), &reserved, IdUsed),
+        (create_payment("alice", "bob", 1), &rejected, USED_UETR),
+        (create_body("carol", 0, VOID), &voided, Voided),
+        (create_payment("alice", "bob", 1), &voided, USED_REFERENCE),
     ]);
     assert_eq!(ledger.get_accounts(), create_ledger().get_accounts());
 }
@@ -187,7 +199,7 @@ fn agents_are_those_of_the_payer_and_the_payee() {
 
 proptest! {
     #[test]
-    fn each_id_is_consumed_by_the_first_transaction_that_has_no_used_id(
+    fn only_the_first_transaction_with_an_id_executes(
         steps in prop::collection::vec(
             (select(&[("alice", 0), ("carol", 0), ("bob", 1)][..]), 0..8u8, select(&["a", "b", "c", "d"][..]), 0..3, 0..40u64),
             0..60,
@@ -200,12 +212,12 @@ proptest! {
             let before = ledger.clone();
             let outcome = ledger.execute_transaction(&transaction, 1, &mut used_ids).outcome;
             if transaction.get_claims().any(|claim| consumed.contains(&claim)) {
-                prop_assert_eq!(outcome, IdUsed);
+                prop_assert!(outcome.is_duplicate());
                 prop_assert_eq!(ledger.get_accounts(), before.get_accounts());
             } else {
-                prop_assert!(outcome.consumes_sequence());
-                consumed.extend(transaction.get_claims());
+                prop_assert!(outcome.consumes_sequence() && !outcome.is_duplicate());
             }
+            consumed.extend(transaction.get_claims());
         }
     }
 }

@@ -660,8 +660,13 @@ async fn a_submitter_does_not_read_another_payers_payment_by_reusing_its_referen
     }
 
     let other = sign_payment("bob", "alice", 1);
-    let result = submit_with(&[Scope::Submit], other.clone()).await;
-    assert!(matches!(result, Err(SubmitError::IdUsed)), "{result:?}");
+    let credential = cluster.issue_credential("member-0", &[Scope::Submit]);
+    let mut submission = cluster.create_client(&credential).submit(other.clone());
+    let settled = submission.wait_for_settlement().await.unwrap();
+    assert!(
+        settled.get_outcome().is_duplicate() && settled.holders.is_empty(),
+        "{settled:?}"
+    );
     let result = submit_with(&[Scope::Submit, Scope::ReadOwn], other).await;
     assert_eq!(result.unwrap(), first);
     let result = submit_with(&[Scope::Submit], sign_payment("alice", "bob", 8)).await;

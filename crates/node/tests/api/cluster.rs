@@ -91,7 +91,10 @@ impl Cluster {
     }
 
     pub async fn start_with_config(base_config: NodeConfig) -> Self {
-        let (mut network, directory) = (TestNetwork::new(VALIDATOR_COUNT), TempDir::new().unwrap());
+        let (mut network, directory) = (
+            TestNetwork::with_payment_ids(VALIDATOR_COUNT, None),
+            TempDir::new().unwrap(),
+        );
         let root = directory.path();
         let reserved_ports = write_node_directories(
             root,

@@ -52,7 +52,7 @@ impl Key {
     }
 
     /// The inverse of [`Self::from_id`].
-    pub(super) fn to_digest(self) -> IdDigest {
+    pub fn to_digest(self) -> IdDigest {
         IdDigest(u128::from(self.high & !Self::ID_FLAG) << u64::BITS | u128::from(self.low))
     }
 }
@@ -64,11 +64,32 @@ pub struct Position {
     pub ordinal: u32,
 }
 
-/// An id that was consumed again after its `last_day` has one entry for each time.
+/// An id has one entry for each date under which it is claimed: that of the first such transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
     pub key: Key,
     pub position: Position,
-    /// After this day the entry of an id is expired: lookups ignore it, and a merge may drop it.
+    /// The date of the claim. Once the horizon is later, lookups ignore the entry of an id, and a merge may drop it.
     pub last_day: Day,
+}
+
+/// Drops all but the first entry of each key and date, so that resending an id does not grow the index.
+#[derive(Default)]
+pub(super) struct RepetitionFilter {
+    key: Key,
+    days: Vec<Day>,
+}
+
+impl RepetitionFilter {
+    /// Returns whether to keep `entry`. Entries must be in ascending order.
+    #[inline]
+    pub fn admit_entry(&mut self, entry: &Entry) -> bool {
+        if std::mem::replace(&mut self.key, entry.key) != entry.key {
+            self.days.clear();
+        } else if self.days.contains(&entry.last_day) {
+            return false;
+        }
+        self.days.push(entry.last_day);
+        true
+    }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use vatrena_types::Day;
 
+use super::entry::RepetitionFilter;
 use super::run::{Run, RunCursor};
 use super::{Entry, IndexError, Key, RunHeader, RunWriter, SequenceIndex, remove_file};
 use crate::disk::DiskPath;
@@ -27,7 +28,10 @@ const REWRITE_DIVISOR: u64 = 4;
 const STEP_ENTRY_COUNT: usize = if cfg!(test) { 1_000 } else { 400_000 };
 
 pub(super) struct Merge {
+    /// Those of the inputs, and then those of the temporary runs of a [restoration](super::Restoration).
     cursors: Vec<RunCursor>,
+    input_count: usize,
+    filter: RepetitionFilter,
     /// The next entry of each cursor that has one.
     heads: Vec<Entry>,
     /// The key and the index of each head. Of equal keys, that of the older run comes first.
@@ -39,9 +43,10 @@ pub(super) struct Merge {
 }
 
 impl Merge {
-    fn start(
+    pub fn start(
         directory: &DiskPath,
         inputs: &[Arc<Run>],
+        temporary_runs: &[Arc<Run>],
         first_kept_day: Day,
     ) -> Result<Self, IndexError> {
         let count_entries = |day| inputs.iter().map(|run| run.count_entries(day)).sum::<u64>();
@@ -62,17 +67,23 @@ impl Merge {
             id_count: inputs.iter().map(|run| run.count_ids(first_kept_day)).sum(),
             first_complete_day: first_complete_days.max().unwrap_or(Day::MIN),
         };
-        let mut cursors: Vec<_> = inputs.iter().cloned().map(RunCursor::new).collect();
-        let (mut heads, mut order) = (vec![Entry::default(); inputs.len()], BinaryHeap::new());
+        let mut cursors: Vec<_> = inputs
+            .iter()
+            .chain(temporary_runs)
+            .cloned()
+            .map(RunCursor::new)
+            .collect();
+        let (mut heads, mut order) = (vec![Entry::default(); cursors.len()], BinaryHeap::new());
         for (index, cursor) in cursors.iter_mut().enumerate() {
             if let Some(entry) = cursor.read_entry()? {
                 heads[index] = entry;
                 order.push(Reverse((entry.key, index)));
             }
         }
-        let mut writer = RunWriter::create(directory, header)?;
-        writer.has_all_sequences = inputs.iter().all(|run| run.has_all_sequences());
+        let writer = RunWriter::create(directory, header)?;
         Ok(Self {
+            input_count: inputs.len(),
+            filter: RepetitionFilter::default(),
             cursors,
             heads,
             order,
@@ -82,8 +93,20 @@ impl Merge {
         })
     }
 
-    fn iter_inputs(&self) -> impl Iterator<Item = &Arc<Run>> {
-        self.cursors.iter().map(RunCursor::get_run)
+    pub fn iter_inputs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.cursors[..self.input_count]
+            .iter()
+            .map(RunCursor::get_run)
+    }
+
+    fn remove_temporary_runs(&self) -> Result<(), IndexError> {
+        let mut cursors = self.cursors[self.input_count..].iter();
+        cursors.try_for_each(|cursor| remove_file(cursor.get_run().get_path()))
+    }
+
+    fn abandon_output(self) -> Result<(), IndexError> {
+        self.remove_temporary_runs()?;
+        self.writer.abandon_run()
     }
 
     /// Merges [`STEP_ENTRY_COUNT`] entries, and returns whether none remains.
@@ -97,7 +120,9 @@ impl Merge {
             if !self.heads[index].key.is_id() {
                 self.heads[index].last_day = Day::MAX;
             }
-            if self.heads[index].last_day >= self.first_kept_day {
+            if self.heads[index].last_day >= self.first_kept_day
+                && self.filter.admit_entry(&self.heads[index])
+            {
                 self.writer.push_entry(self.heads[index])?;
             }
             match self.cursors[index].read_entry()? {
@@ -181,11 +206,14 @@ impl SequenceIndex {
             (contents.runs.clone(), contents.first_kept_day)
         };
         for merge in merges.extract_if(.., |merge| !are_inputs_current(merge, &runs)) {
-            merge.writer.abandon_run()?;
+            merge.abandon_output()?;
         }
         let busy_runs: Vec<_> = merges.iter().flat_map(Merge::iter_inputs).collect();
         let mut idle_runs = runs;
-        idle_runs.retain(|run| !busy_runs.iter().any(|busy| Arc::ptr_eq(busy, run)));
+        // A run that lacks sequences waits for its restoration.
+        idle_runs.retain(|run| {
+            run.has_all_sequences() && !busy_runs.iter().any(|busy| Arc::ptr_eq(busy, run))
+        });
         let are_adjacent = |left: &Arc<Run>, right: &Arc<Run>| {
             *left.get_heights().end() + 1 == *right.get_heights().start()
         };
@@ -196,6 +224,7 @@ impl SequenceIndex {
                 merges.push(Merge::start(
                     &self.directory,
                     &group[indexes],
+                    &[],
                     first_kept_day,
                 )?);
             }
@@ -212,7 +241,7 @@ impl SequenceIndex {
         match merge.merge_entries() {
             Ok(true) => self.finish_merge(merge, is_cancelled)?,
             Ok(false) => merges.push(merge),
-            Err(error) => return merge.writer.abandon_run().and(Err(error)),
+            Err(error) => return merge.abandon_output().and(Err(error)),
         }
         Ok(true)
     }
@@ -223,6 +252,7 @@ impl SequenceIndex {
         is_cancelled: impl Fn() -> bool,
     ) -> Result<(), IndexError> {
         let inputs: Vec<_> = merge.iter_inputs().cloned().collect();
+        merge.remove_temporary_runs()?;
         let output = Arc::new(self.open_run(merge.writer.finish_run()?)?);
         // Without its filter, the output would cost every new id a read.
         while !is_cancelled() && self.balance_filters(Some(&output))? {}

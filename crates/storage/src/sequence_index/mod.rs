@@ -15,6 +15,7 @@ mod migration;
 pub mod page;
 mod paged_file;
 mod read_pool;
+mod restoration;
 mod run;
 mod run_writer;
 mod scan;
@@ -40,6 +41,7 @@ use self::merge::Merge;
 pub use self::paged_file::PAGE_BYTES;
 use self::paged_file::Repairs;
 use self::read_pool::ReadPool;
+pub use self::restoration::Restoration;
 use self::run::{RUN_EXTENSION, Run};
 use self::run_writer::TEMPORARY_EXTENSION;
 pub use self::run_writer::{RunHeader, RunWriter};
@@ -56,12 +58,12 @@ pub const TABLE_ENTRY_COUNT: usize = 400_000;
 /// Blocks per table. It bounds the gap after a crash when most blocks are empty.
 const TABLE_BLOCK_COUNT: u64 = 16_384;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lookup {
-    Found(Position),
-    Absent,
-    /// The key was not found, but it may be in a gap, or have been dropped since the requested day.
-    Unknown,
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lookup {
+    /// In log order.
+    pub entries: Vec<Entry>,
+    /// False if a further entry may be in a gap, or have been dropped since the requested day.
+    pub is_complete: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -125,9 +127,13 @@ impl Contents {
         (first_covered > 1).then(|| Height(1)..=first_covered - 1)
     }
 
-    fn find_in_tables(&self, key: Key) -> Option<Entry> {
-        let mut tables = std::iter::once(&self.active).chain(self.frozen.as_deref());
-        tables.find_map(|table| table.find_entry(key))
+    fn search_tables(&self, keys: &[Key]) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        for table in std::iter::once(&self.active).chain(self.frozen.as_deref()) {
+            keys.iter()
+                .for_each(|&key| table.copy_entries(key, &mut entries));
+        }
+        entries
     }
 
     fn insert_run(&mut self, run: Arc<Run>) {
@@ -285,48 +291,34 @@ impl SequenceIndex {
         active.insert_block(entries);
     }
 
-    /// Returns the position of the newest entry with `key`, unless that is an id and expired on `day`. A
-    /// corrupt run becomes a gap.
-    pub fn find_position(&self, key: Key, day: Day) -> Result<Lookup, IndexError> {
-        let is_unexpired = |entry: &Entry| entry.last_day >= day || !key.is_id();
-        let (runs, gap) = {
-            let contents = self.contents.lock();
-            if let Some(entry) = contents.find_in_tables(key).filter(is_unexpired) {
-                return Ok(Lookup::Found(entry.position));
-            }
-            (contents.runs.clone(), contents.find_gap())
-        };
-        let mut gap_end = gap.map(|gap| *gap.end());
+    /// Returns the entries of `key`. Those of an id must have a date from `day` on. A corrupt run becomes a gap.
+    pub fn find_entries(&self, key: Key, day: Day) -> Result<Lookup, IndexError> {
+        let contents = self.contents.lock();
+        let (mut entries, runs) = (contents.search_tables(&[key]), contents.runs.clone());
+        let mut is_complete = contents.find_gap().is_none();
+        drop(contents);
         for run in runs.iter().rev() {
-            if key.is_id() && run.select_candidates(&[key]).is_empty() {
-                continue;
-            }
-            let Some(entries) = self.discard_if_corrupt(run.read_entries(key))? else {
-                gap_end = gap_end.max(Some(*run.get_heights().end()));
-                continue;
-            };
-            if let Some(entry) = entries.into_iter().rfind(is_unexpired) {
-                // An id that expires can be consumed again, so a later gap may hide its newest entry.
-                let is_reusable = key.is_id() && entry.last_day < Day::MAX;
-                if is_reusable && gap_end > Some(entry.position.height) {
-                    break;
+            if key.is_id() {
+                is_complete &= run.get_metadata().first_complete_day <= day;
+                if run.select_candidates(&[key]).is_empty() {
+                    continue;
                 }
-                return Ok(Lookup::Found(entry.position));
+            } else if entries.is_empty() {
+                is_complete &= run.has_all_sequences();
+            } else {
+                break;
+            }
+            match self.discard_if_corrupt(run.read_entries(key))? {
+                Some(run_entries) => entries.extend(run_entries),
+                None => is_complete = false,
             }
         }
-        // A merge for a later day may have dropped the entry.
-        let is_incomplete = |run: &Arc<Run>| run.get_metadata().first_complete_day > day;
-        Ok(if gap_end.is_some() || runs.iter().any(is_incomplete) {
-            Lookup::Unknown
-        } else {
-            Lookup::Absent
+        entries.retain(|entry| entry.last_day >= day || !key.is_id());
+        entries.sort_unstable();
+        Ok(Lookup {
+            entries,
+            is_complete,
         })
-    }
-
-    /// Returns whether [`Lookup::Absent`] proves that no transaction has consumed a sequence. That holds for
-    /// every later lookup too.
-    pub fn has_all_sequences(&self) -> bool {
-        (self.contents.lock().runs.iter()).all(|run| run.has_all_sequences())
     }
 
     /// Waits up to `timeout` for a frozen table and writes it as a run.
@@ -355,6 +347,8 @@ impl SequenceIndex {
         mut entries: Vec<Entry>,
     ) -> Result<(), IndexError> {
         entries.sort_unstable();
+        let mut filter = entry::RepetitionFilter::default();
+        entries.retain(|entry| filter.admit_entry(entry));
         let header = RunHeader {
             heights,
             tier: 0,

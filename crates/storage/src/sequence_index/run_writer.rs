@@ -21,7 +21,7 @@ const MAX_FENCE_COUNT: usize = if cfg!(test) { 4 } else { 1 << 19 };
 pub struct RunHeader {
     pub heights: RangeInclusive<Height>,
     pub tier: u8,
-    /// The number of entries that will have a payment id as their key.
+    /// An upper bound on the number of entries that will have a payment id as their key.
     pub id_count: u64,
     /// The run lacks no entry whose `last_day` is this day or later.
     pub first_complete_day: Day,
@@ -34,7 +34,7 @@ pub struct RunWriter {
     encoder: PageEncoder,
     pages: SectionWriter,
     metadata: Metadata,
-    /// Cleared by a merge with an input that may lack a sequence.
+    /// Tests clear it to write a run of release 0.4.0.
     pub(super) has_all_sequences: bool,
     /// The numbers of entries and of ids, indexed by `last_day`.
     day_counts: Vec<(u64, u64)>,
@@ -80,8 +80,17 @@ impl RunWriter {
     }
 
     /// Returns the path of the run. It replaces a run with the same heights.
-    pub fn finish_run(mut self) -> Result<DiskPath, IndexError> {
-        let path = self.temporary_path.with_extension(RUN_EXTENSION);
+    pub fn finish_run(self) -> Result<DiskPath, IndexError> {
+        self.finish_file(RUN_EXTENSION)
+    }
+
+    /// Like [`Self::finish_run`], for a run that is no part of the index. The next start deletes it.
+    pub(super) fn finish_temporary_run(self) -> Result<DiskPath, IndexError> {
+        self.finish_file(&format!("sequences.{TEMPORARY_EXTENSION}"))
+    }
+
+    fn finish_file(mut self, extension: &str) -> Result<DiskPath, IndexError> {
+        let path = self.temporary_path.with_extension(extension);
         self.write_remainder()
             .and_then(|()| self.temporary_path.rename_file(&path))
             .and_then(|()| path.get_disk().sync_directory(&path.get_parent()))

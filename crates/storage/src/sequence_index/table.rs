@@ -1,5 +1,7 @@
 //! The newest entries, in memory.
 
+use std::collections::hash_map;
+
 use foldhash::HashMap;
 use vatrena_types::{Day, Height};
 
@@ -9,10 +11,11 @@ use super::{Entry, Key, Position};
 pub(super) struct Table {
     pub first_height: Height,
     pub next_height: Height,
-    /// The newest entry of each key. With its fields flattened, a bucket has 32 bytes.
-    newest: HashMap<Key, (Height, u32, Day)>,
-    /// Entries of ids that expired and were consumed again. A replay may need them.
-    superseded: Vec<Entry>,
+    /// The first entry of each key. With its fields flattened, a bucket has 32 bytes.
+    first_entries: HashMap<Key, (Height, u32, Day)>,
+    /// The first entry of each further date under which an id is claimed.
+    later_entries: HashMap<Key, Vec<Entry>>,
+    entry_count: usize,
 }
 
 fn create_entry(key: Key, (height, ordinal, last_day): (Height, u32, Day)) -> Entry {
@@ -28,40 +31,58 @@ impl Table {
         Self {
             first_height,
             next_height: first_height,
-            newest: HashMap::with_capacity_and_hasher(capacity, Default::default()),
-            superseded: Vec::new(),
+            first_entries: HashMap::with_capacity_and_hasher(capacity, Default::default()),
+            later_entries: HashMap::default(),
+            entry_count: 0,
         }
     }
 
     pub fn count_entries(&self) -> usize {
-        self.newest.len() + self.superseded.len()
+        self.entry_count
     }
 
     pub fn insert_block(&mut self, entries: &[Entry]) {
-        for &Entry {
-            key,
-            position,
-            last_day,
-        } in entries
-        {
-            if let Some(value) =
-                (self.newest).insert(key, (position.height, position.ordinal, last_day))
-            {
-                self.superseded.push(create_entry(key, value));
+        for &entry in entries {
+            let Entry {
+                key,
+                position,
+                last_day,
+            } = entry;
+            match self.first_entries.entry(key) {
+                hash_map::Entry::Vacant(slot) => {
+                    _ = slot.insert((position.height, position.ordinal, last_day))
+                }
+                hash_map::Entry::Occupied(slot) if slot.get().2 == last_day => continue,
+                hash_map::Entry::Occupied(_) => {
+                    let later = self.later_entries.entry(key).or_default();
+                    if later.iter().any(|other| other.last_day == last_day) {
+                        continue;
+                    }
+                    later.reserve_exact(1);
+                    later.push(entry);
+                }
             }
+            self.entry_count += 1;
         }
         self.next_height += 1;
     }
 
-    pub fn find_entry(&self, key: Key) -> Option<Entry> {
-        self.newest.get(&key).map(|&value| create_entry(key, value))
+    /// Appends the entries of `key` to `output`.
+    #[inline]
+    pub fn copy_entries(&self, key: Key, output: &mut Vec<Entry>) {
+        if let Some(&value) = self.first_entries.get(&key) {
+            output.push(create_entry(key, value));
+            output.extend(self.later_entries.get(&key).into_iter().flatten());
+        }
     }
 
     pub fn list_entries(&self) -> Vec<Entry> {
-        let newest = self
-            .newest
+        let first_entries = self
+            .first_entries
             .iter()
             .map(|(&key, &value)| create_entry(key, value));
-        newest.chain(self.superseded.iter().copied()).collect()
+        first_entries
+            .chain(self.later_entries.values().flatten().copied())
+            .collect()
     }
 }

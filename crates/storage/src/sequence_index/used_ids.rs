@@ -16,7 +16,7 @@ pub struct IdSearch {
     day: Day,
     /// `used_ids` is complete for the heights below this one.
     first_unsearched: Height,
-    used_ids: Vec<(IdDigest, Day)>,
+    used_ids: Vec<Entry>,
 }
 
 impl IdSearch {
@@ -39,16 +39,11 @@ impl IdSearch {
         let is_in_force =
             |entry: &Entry| entry.position.height < self.height && entry.last_day >= self.day;
         let entries = entries.into_iter().filter(is_in_force);
-        self.used_ids
-            .extend(entries.map(|entry| (entry.key.to_digest(), entry.last_day)));
+        self.used_ids.extend(entries);
     }
 
     fn search_tables(&mut self, contents: &Contents) {
-        let entries = self
-            .keys
-            .iter()
-            .filter_map(|&key| contents.find_in_tables(key));
-        self.add_entries(entries.collect::<Vec<_>>());
+        self.add_entries(contents.search_tables(&self.keys));
     }
 }
 
@@ -65,12 +60,9 @@ impl SequenceIndex {
         Ok(())
     }
 
-    /// Returns the used ids with their last days, or `None` while a gap may hide one. The height of `search` is that of the
+    /// Returns the entries of the used ids, or `None` while a gap may hide one. The height of `search` is that of the
     /// next block to be inserted.
-    pub fn finish_search(
-        &self,
-        search: &mut IdSearch,
-    ) -> Result<Option<Vec<(IdDigest, Day)>>, IndexError> {
+    pub fn finish_search(&self, search: &mut IdSearch) -> Result<Option<Vec<Entry>>, IndexError> {
         if search.is_empty() {
             return Ok(Some(Vec::new()));
         }
@@ -92,14 +84,9 @@ impl SequenceIndex {
             .then(|| std::mem::take(&mut search.used_ids)))
     }
 
-    /// Returns those of `digests` that are used on `day`, for a forecast. It omits the ids in a gap, and those
+    /// Like [`Self::finish_search`], for a forecast. It omits the ids in a gap, and those
     /// of runs whose filter is too incomplete to keep the caller from waiting for the disk.
-    pub fn find_known_ids(
-        &self,
-        digests: &[IdDigest],
-        day: Day,
-    ) -> Result<Vec<(IdDigest, Day)>, IndexError> {
-        let mut search = IdSearch::new(digests.iter().copied(), Height::MAX, day);
+    pub fn find_known_ids(&self, mut search: IdSearch) -> Result<Vec<Entry>, IndexError> {
         if !search.is_empty() {
             let contents = self.contents.lock();
             search.search_tables(&contents);

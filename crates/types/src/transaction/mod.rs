@@ -63,8 +63,11 @@ impl Layout {
     }
 }
 
-fn has_payment_id(details: Option<&PaymentDetails>) -> bool {
-    details.is_some_and(|details| details.iter_ids().next().is_some())
+/// Returns `details` if they have an id.
+fn filter_with_ids(details: Option<&PaymentDetails>) -> Option<&PaymentDetails> {
+    details.filter(|details| {
+        details.uetr.is_some() || details.reference.is_some() || details.instruction_id.is_some()
+    })
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -81,6 +84,8 @@ pub enum TransactionError {
     WrongNetwork { actual: Digest, expected: Digest },
     #[error("transaction signature is not valid")]
     InvalidSignature,
+    #[error("{0}")]
+    InactiveVersion(&'static str),
     #[error(transparent)]
     BusinessDate(#[from] BusinessDateError),
     #[error(transparent)]
@@ -323,8 +328,14 @@ impl Transaction {
         remittance: &[u8],
         secret_key: &SecretKey,
     ) -> Result<Self, TransactionError> {
-        let Digest(secret) =
-            Digest::hash_value(NONCE_DOMAIN, &(secret_key.get_seed(), body, details));
+        let mut content = encode(&(secret_key.get_seed(), body, details));
+        content.extend(
+            details
+                .iter()
+                .flat_map(|details| &details.instruction_id)
+                .flat_map(encode),
+        );
+        let Digest(secret) = Digest::hash_bytes(NONCE_DOMAIN, &content);
         let nonce = std::array::from_fn(|index| secret[index]);
         Self::sign_with_nonce(body, details, nonce, remittance, secret_key)
     }
@@ -332,17 +343,16 @@ impl Transaction {
     /// Like [`Self::sign_with_details`], which derives `nonce` from the key and the content. With a random
     /// one, a repetition has another id than the first attempt. The key may be in a token.
     pub fn sign_with_nonce(
-        mut body: TransactionBody,
+        body: TransactionBody,
         details: Option<&PaymentDetails>,
         nonce: [u8; NONCE_BYTES],
         remittance: &[u8],
         key: &impl MessageSigner,
     ) -> Result<Self, TransactionError> {
-        let has_id = has_payment_id(details);
-        if has_id && body.sequence == 0 {
-            body.sequence = u64::from_le_bytes(std::array::from_fn(|index| nonce[index]));
+        match filter_with_ids(details) {
+            Some(details) => Self::sign_with_ids(body, details, nonce, remittance, key),
+            None => Self::sign_fields(body, details, Some(nonce), remittance, key),
         }
-        Self::sign_fields(body, details, (!has_id).then_some(nonce), remittance, key)
     }
 
     /// Signs a `Pay` or a `Void` of version 6. `details` must have an id. If `body.sequence` is 0, the first
@@ -387,6 +397,7 @@ impl Transaction {
         Self::sign_prefix(body, bytes, details_offset, remittance, key)
     }
 
+    /// Signs one of versions 1 to 5.
     pub(crate) fn sign_fields(
         body: TransactionBody,
         details: Option<&PaymentDetails>,
@@ -440,19 +451,12 @@ impl Transaction {
 
     /// Returns the length of what [`Self::sign_with_details`] returns for an empty remittance.
     pub fn compute_length(body: &TransactionBody, details: Option<&PaymentDetails>) -> usize {
-        let nonce_length = if has_payment_id(details) {
-            0
-        } else {
-            NONCE_BYTES
-        };
-        // The tag of the option takes one byte, as the version does.
-        let prefix_length =
-            borsh::object_length(&(body, details)).expect("the fields fit in memory");
-        let business_date = details.and_then(|details| details.business_date);
-        prefix_length
-            + business_date.map_or(0, |_| size_of::<Day>())
-            + nonce_length
-            + SIGNATURE_BYTES
+        let mut bytes = encode(&(version_6::VERSION, body));
+        match filter_with_ids(details) {
+            Some(details) => version_6::write_details(&mut bytes, details),
+            None => bytes.extend(details.into_iter().flat_map(encode).chain([0; NONCE_BYTES])),
+        }
+        bytes.len() + SIGNATURE_BYTES
     }
 
     /// Parses and hashes `bytes` without copying the remittance.
@@ -569,7 +573,14 @@ impl Transaction {
     }
 
     pub fn has_claim(&self, claim: &Claim) -> bool {
-        self.get_claims().any(|own| own == *claim)
+        match claim {
+            Claim::Payment { member, id } => id
+                .iter_probed_digests(*member)
+                .any(|digest| self.get_id_digests().contains(&digest)),
+            Claim::Sequence { payer, sequence } => {
+                !self.has_ids() && (self.body.payer, self.body.sequence) == (*payer, *sequence)
+            }
+        }
     }
 
     /// Returns whether at most one of the two transactions can take effect.

@@ -5,6 +5,7 @@
 
 mod assertions;
 mod nonces;
+mod payment_ids;
 mod version_2;
 
 use std::sync::Arc;

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use vatrena_types::testing::{TestNetwork, derive_key, parse_account, sign_without_nonce};
+use vatrena_types::testing::{
+    TestNetwork, derive_key, parse_account, sign_legacy_payment, sign_without_nonce,
+};
 use vatrena_types::{
-    Account, AccountStatus, Directory, MemberRecord, Operation, Outcome, PaymentDetails, Receipt,
-    Role, SequenceSet, Transaction, TransactionBody, ValidatorIndex, encode,
+    Account, AccountStatus, Digest, Directory, MemberRecord, Operation, Outcome, PaymentDetails,
+    Receipt, Role, SequenceSet, Transaction, TransactionBody, ValidatorIndex, encode,
 };
 
 use crate::{check_vectors, create_network, prove_account, prove_outcome};
@@ -14,7 +16,11 @@ use crate::{check_vectors, create_network, prove_account, prove_outcome};
 #[test]
 fn committed_vectors_are_current() {
     let network = create_network("test", 2);
-    let payment = network.sign_detailed_payment("alice", "bob", 1250, &create_details());
+    let payment = sign_with_ids(
+        *network.sign_payment("alice", 0, "bob", 1250).get_body(),
+        &create_details(),
+        &[],
+    );
     let receipt = prove_outcome(&network, payment.clone(), Outcome::WrongCreditorAgent);
     let account_proof = prove_account(&network, create_member_account());
     let vectors = json!({
@@ -26,6 +32,27 @@ fn committed_vectors_are_current() {
         "account_proof": hex::encode(encode(&account_proof)),
     });
     check_vectors("v2.json", &vectors);
+}
+
+/// Signs version 2, with the nonce that release 0.5.0 derives.
+fn sign_with_ids(
+    body: TransactionBody,
+    details: &PaymentDetails,
+    remittance: &[u8],
+) -> Transaction {
+    let key = derive_key(body.payer.as_str());
+    let Digest(secret) =
+        Digest::hash_value("vatrena/2/nonce", &(key.get_seed(), body, Some(details)));
+    let sequence = match body.sequence {
+        0 => u64::from_le_bytes(*secret.first_chunk().unwrap()),
+        sequence => sequence,
+    };
+    sign_legacy_payment(
+        TransactionBody { sequence, ..body },
+        details,
+        remittance,
+        &key,
+    )
 }
 
 pub fn create_directory() -> Directory {
@@ -43,7 +70,7 @@ pub fn create_directory() -> Directory {
     toml::from_str(text).unwrap()
 }
 
-fn create_details() -> PaymentDetails {
+pub fn create_details() -> PaymentDetails {
     PaymentDetails {
         instruction_id: None,
         business_date: None,
@@ -140,9 +167,7 @@ fn create_transaction_vectors(network: &TestNetwork, payment: TransactionBody) -
             .as_ref()
             .filter(|details| details.iter_ids().next().is_some())
         {
-            Some(_) => {
-                Transaction::sign_with_details(body, details.as_ref(), &remittance, &key).unwrap()
-            }
+            Some(details) => sign_with_ids(body, details, &remittance),
             None => sign_without_nonce(body, details.as_ref(), &remittance, &key),
         };
         assert_eq!(

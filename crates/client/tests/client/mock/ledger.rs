@@ -9,9 +9,9 @@ use vatrena_client::NodeIndex;
 use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
     Account, AccountId, AccountProof, Batch, BlockFields, BlockHeader, CommitProof, CommitVote,
-    Digest, FeedCursor, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
-    SettlementProof, SettlementReceipt, StateHeader, Transaction, ValidatorIndex, VoteSetting,
-    decode, encode, hash_batch_results, hash_result,
+    Day, Digest, FeedCursor, FinalizedBlock, Height, IdMask, Outcome, ResultCertificate,
+    ResultHeader, Role, SettlementProof, SettlementReceipt, StateHeader, Transaction,
+    ValidatorIndex, VoteSetting, decode, encode, hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
@@ -41,8 +41,32 @@ pub struct MockLedger {
     pub clock_lead_ms: u64,
     consumed_sequences: HashSet<u64>,
     settlements: HashMap<(AccountId, u64), Settlement>,
-    /// The receipts of the payments with ids, oldest first. Each of those settles.
+    /// The receipts of the payments with ids, oldest first.
     pub id_receipts: Vec<SettlementReceipt>,
+}
+
+pub fn is_in_force(receipt: &SettlementReceipt, horizon: Day) -> bool {
+    receipt
+        .transaction
+        .compute_claim_date(receipt.proof.header.timestamp_ms)
+        >= horizon
+}
+
+/// A payment settles unless one of `receipts` has one of its ids.
+fn decide_payment(payment: &Transaction, receipts: &[SettlementReceipt], horizon: Day) -> Outcome {
+    let mut mask = IdMask::default();
+    for (field, _) in payment.iter_id_fields() {
+        if receipts.iter().any(|receipt| {
+            is_in_force(receipt, horizon) && payment.shares_id(field, &receipt.transaction)
+        }) {
+            mask.insert_field(field, false);
+        }
+    }
+    if mask.is_empty() {
+        Outcome::Settled
+    } else {
+        Outcome::Duplicate(mask)
+    }
 }
 
 impl MockLedger {
@@ -157,14 +181,18 @@ impl MockLedger {
 
     fn execute_block(&mut self, finalized: FinalizedBlock, batches: Vec<Batch>) {
         let mut outcomes = Vec::new();
+        let horizon = self
+            .network
+            .genesis
+            .find_horizon(finalized.header.height, finalized.header.timestamp_ms);
         let execute_batch = |batch: &Batch| {
             MerkleTree::new(batch.get_transactions().iter().map(|transaction| {
                 let body = transaction.get_body();
                 outcomes.push(if body.payer.as_str() != ACCOUNT_NAME {
                     Outcome::UnknownPayer
-                } else if !transaction.get_id_digests().is_empty()
-                    || self.consumed_sequences.insert(body.sequence)
-                {
+                } else if transaction.has_ids() {
+                    decide_payment(transaction, &self.id_receipts, horizon)
+                } else if self.consumed_sequences.insert(body.sequence) {
                     Outcome::Settled
                 } else {
                     Outcome::SequenceUsed
@@ -205,6 +233,7 @@ impl MockLedger {
                 proof: encode(&proof).into(),
                 certificate: encoded_certificate.clone(),
                 transaction: transaction.get_bytes().clone(),
+                holders: Vec::new(),
             };
             if !transaction.get_id_digests().is_empty() {
                 self.id_receipts.push(SettlementReceipt {

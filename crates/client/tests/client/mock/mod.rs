@@ -54,6 +54,10 @@ pub enum Behavior {
     Slow(Duration),
     /// Delays one transaction in eight by this time, as a lossy link does.
     Lossy(Duration),
+    /// Answers a payment id with its last receipt, and the holders of that.
+    ServeLastCopy,
+    /// Like [`Self::ServeLastCopy`], without the holders.
+    OmitHolders,
     OmitCertificates,
     ForgeCertificates,
     WithholdSettlements,

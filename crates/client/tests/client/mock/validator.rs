@@ -16,11 +16,14 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
 };
-use vatrena_types::{Assertion, Batch, Day, FeedCursor, Height, Predicate, Transaction, encode};
+use vatrena_types::{
+    Assertion, Batch, Claim, Day, FeedCursor, Height, Predicate, SettlementReceipt, Transaction,
+    encode,
+};
 
 use super::{
     Behavior,
-    ledger::{ACCOUNT_NAME, MockLedger, get_unix_time_ms},
+    ledger::{ACCOUNT_NAME, MockLedger, get_unix_time_ms, is_in_force},
     pipeline::{Pipeline, SETTLEMENT_DELAY},
 };
 use vatrena_client::NodeIndex;
@@ -41,29 +44,42 @@ fn create_refusal(cause: RefusalCause) -> Event {
     })
 }
 
-/// Returns the newest receipt that is remembered and covers the date, or the first with `ServeFirstBlock`.
+/// Returns the first receipt with `claim` in force or, with `submitted`, its first own receipt.
 fn find_id_settlement(
     ledger: &MockLedger,
-    request: &GetSettlementRequest,
+    claim: &Claim,
+    submitted: Option<&Transaction>,
     behavior: Behavior,
 ) -> Option<Settlement> {
-    let retention = ledger.network.genesis.parameters.id_retention_days;
-    let today = Day::from_timestamp_ms(get_unix_time_ms());
-    let required_day = retention.compute_required_day(Day(request.business_date as u16), today);
-    let claim = request.parse_claim().unwrap();
-    let mut receipts =
-        (ledger.id_receipts.iter()).filter(|receipt| receipt.transaction.has_claim(&claim));
+    let horizon = ledger
+        .network
+        .genesis
+        .get_rules()
+        .compute_horizon(get_unix_time_ms());
+    let mut receipts = ledger
+        .id_receipts
+        .iter()
+        .filter(|receipt| receipt.transaction.has_claim(claim));
     let receipt = match behavior {
         Behavior::ServeFirstBlock => receipts.next(),
-        _ => receipts.rfind(|receipt| {
-            retention.compute_last_day(&receipt.transaction, receipt.proof.header.timestamp_ms)
-                >= required_day
+        Behavior::ServeLastCopy | Behavior::OmitHolders => receipts.next_back(),
+        _ => receipts.find(|receipt| {
+            is_in_force(receipt, horizon)
+                && submitted.is_none_or(|own| own.has_same_identity(&receipt.transaction))
         }),
     }?;
-    Some(Settlement {
+    let encode_receipt = |receipt: &SettlementReceipt| Settlement {
         proof: encode(&receipt.proof).into(),
         certificate: encode(&receipt.certificate).into(),
         transaction: receipt.transaction.get_bytes().clone(),
+        holders: Vec::new(),
+    };
+    let holders = ledger.id_receipts.iter().filter(|holder| {
+        behavior != Behavior::OmitHolders && holder.is_holder_of(receipt, horizon)
+    });
+    Some(Settlement {
+        holders: holders.map(encode_receipt).collect(),
+        ..encode_receipt(receipt)
     })
 }
 
@@ -125,10 +141,22 @@ impl MockValidator {
         }
         let mut commit = self
             .pipeline
-            .commit_transaction(self.index, transaction)
+            .commit_transaction(self.index, transaction.clone())
             .await;
         self.corrupt_bytes(&mut commit.proof);
         let ledger = self.ledger.lock();
+        if transaction.has_ids() {
+            let settlement = find_id_settlement(
+                &ledger,
+                &transaction.get_claim(),
+                Some(&transaction),
+                behavior,
+            );
+            return vec![
+                Event::Commit(commit),
+                Event::Settlement(settlement.unwrap()),
+            ];
+        }
         let mut settlement = ledger.find_settlement(body.payer.as_str(), body.sequence);
         if let Some(settlement) = &mut settlement
             && Transaction::decode(settlement.transaction.clone())
@@ -282,7 +310,15 @@ impl Ledger for MockValidator {
         let ledger = self.ledger.lock();
         let settlement = match self.get_behavior() {
             Behavior::ClaimAbsence => None,
-            behavior if request.payer.is_empty() => find_id_settlement(&ledger, &request, behavior),
+            behavior if request.payer.is_empty() => {
+                let submitted = Transaction::decode(request.transaction.clone()).ok();
+                find_id_settlement(
+                    &ledger,
+                    &request.parse_claim().unwrap(),
+                    submitted.as_ref(),
+                    behavior,
+                )
+            }
             Behavior::CutOff if request.sequence > 1 => None,
             Behavior::ServeFirstBlock => ledger.find_settlement(ACCOUNT_NAME, 1),
             _ => ledger.find_settlement(&request.payer, request.sequence),

@@ -79,8 +79,8 @@ fn damage_beyond_the_parity_becomes_a_gap_and_never_an_unused_id() {
         let index = open_index(directory.path(), Height(2));
         finish_maintenance(&index);
         assert_eq!(are_ids_used(&index), None, "page {page_index}");
-        let lookup = index.find_position(Key::from_id(create_digest(0)), Day::MIN);
-        assert_eq!(lookup.unwrap(), Lookup::Unknown);
+        let lookup = list_positions(&index, Key::from_id(create_digest(0)), Day::MIN);
+        assert_eq!(lookup, (vec![], false));
         assert_eq!(index.get_report().missing_block_count, 1);
         let entries = create_id_entries(Height(1), 0..ID_COUNT);
         index.add_run(Height(1)..=Height(1), entries).unwrap();

@@ -61,7 +61,11 @@ fn the_filter_budget_changes_the_number_of_reads_and_no_answer() {
         previous_count = read_count;
         // A forecast reads no run that lacks its filter.
         let known_ids = index
-            .find_known_ids(&[create_digest(IDS_PER_BLOCK)], Day::MIN)
+            .find_known_ids(IdSearch::new(
+                [create_digest(IDS_PER_BLOCK)],
+                Height::MAX,
+                Day::MIN,
+            ))
             .unwrap();
         assert_eq!(known_ids.is_empty(), budget_bytes < 1 << 20);
         let report = index.get_report();
@@ -165,10 +169,9 @@ fn sequences_of_an_earlier_version_are_kept_and_complete_unless_it_has_dropped_e
             |day| SequenceIndex::open(directory.path().to_owned(), (Height(11), day), 0).unwrap();
         let check_index = |index: &SequenceIndex| {
             for entry in &entries {
-                let lookup = index.find_position(entry.key, Day(30)).unwrap();
-                assert_eq!(lookup, Lookup::Found(entry.position));
+                let expected = (vec![entry.position], first_complete_day == Day::MIN);
+                assert_eq!(list_positions(index, entry.key, Day(30)), expected);
             }
-            assert_eq!(index.has_all_sequences(), first_complete_day == Day::MIN);
         };
         let index = open_on(Day(1));
         add_id_runs(&index, 2..=10, 1);
@@ -211,32 +214,47 @@ fn an_id_that_is_consumed_again_keeps_each_entry() {
             [Some(vec![]), Some(vec![digest])]
         );
     }
-    let newest = Position {
-        height: Height(1_000),
-        ordinal: 0,
-    };
-    assert_eq!(
-        index.find_position(key, Day::MIN).unwrap(),
-        Lookup::Found(newest)
-    );
-    assert_eq!(
-        index.find_position(key, Day(1_001)).unwrap(),
-        Lookup::Absent
-    );
+    let count_entries = |day| index.find_entries(key, Day(day)).unwrap().entries.len();
+    assert_eq!([0, 1_000, 1_001].map(count_entries), [1_000, 1, 0]);
 }
 
 #[test]
-fn an_expiring_id_below_a_gap_is_not_reported_as_the_newest() {
+fn a_resent_id_keeps_only_the_first_entry_of_each_date() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = open_index(directory.path(), Height(1));
+    let key = Key::from_id(create_digest(0));
+    let create_entry = |height, ordinal, day| Entry {
+        key,
+        position: Position {
+            height: Height(height),
+            ordinal,
+        },
+        last_day: Day(day),
+    };
+    for height in 1..=9 {
+        index.request_run();
+        let entries =
+            (0..1_000).map(|ordinal| create_entry(height, ordinal, 7 - ordinal as u16 % 2));
+        index.insert_block(Height(height), &Vec::from_iter(entries));
+        index.flush_frozen_table(Duration::ZERO).unwrap();
+    }
+    assert_eq!(index.get_report().id_count, 16);
+    finish_maintenance(&index);
+    // The last block is still in memory.
+    let expected = [(1, 0, 7), (1, 1, 6), (9, 0, 7), (9, 1, 6)]
+        .map(|(height, ordinal, day)| create_entry(height, ordinal, day));
+    assert_eq!(index.find_entries(key, Day::MIN).unwrap().entries, expected);
+}
+
+#[test]
+fn the_entries_of_an_id_are_incomplete_while_there_is_a_gap() {
     let key = Key::from_id(create_digest(IDS_PER_BLOCK));
-    for (retention_days, is_found) in [(10, false), (u16::MAX, true)] {
-        let directory = tempfile::tempdir().unwrap();
-        let index = open_index(directory.path(), Height(3));
-        add_id_runs(&index, 1..=1, retention_days);
-        let lookup = index.find_position(key, Day::MIN).unwrap();
-        assert_eq!(lookup != Lookup::Unknown, is_found, "{lookup:?}");
-        add_id_runs(&index, 2..=2, retention_days);
-        let lookup = index.find_position(key, Day::MIN).unwrap();
-        assert!(matches!(lookup, Lookup::Found(_)), "{lookup:?}");
+    let directory = tempfile::tempdir().unwrap();
+    let index = open_index(directory.path(), Height(3));
+    for (height, is_complete) in [(1, false), (2, true)] {
+        add_id_runs(&index, height..=height, 10);
+        let lookup = index.find_entries(key, Day::MIN).unwrap();
+        assert_eq!((lookup.entries.len(), lookup.is_complete), (1, is_complete));
     }
 }
 
@@ -256,7 +274,9 @@ fn a_search_finds_what_was_inserted_flushed_and_merged_after_its_start() {
     );
     let used_ids = index.finish_search(&mut search).unwrap().unwrap();
     assert_eq!(
-        digests.map(|digest| used_ids.contains(&(digest, Day::MAX))),
+        digests.map(|digest| used_ids
+            .iter()
+            .any(|entry| entry.key == Key::from_id(digest))),
         [true, true, true, true, false]
     );
 }

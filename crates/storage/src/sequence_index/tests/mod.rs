@@ -44,14 +44,23 @@ fn create_index(directory: &Path, run_count: u64) -> SequenceIndex {
     index
 }
 
+/// Also returns whether the list is complete.
+fn list_positions(index: &SequenceIndex, key: Key, day: Day) -> (Vec<Position>, bool) {
+    let lookup = index.find_entries(key, day).unwrap();
+    (
+        lookup.entries.iter().map(|entry| entry.position).collect(),
+        lookup.is_complete,
+    )
+}
+
 fn assert_indexed(index: &SequenceIndex, heights: RangeInclusive<Height>) {
     for entry in Height::iter_range(heights)
         .flat_map(create_entries)
         .step_by(7)
     {
         assert_eq!(
-            index.find_position(entry.key, Day::MIN).unwrap(),
-            Lookup::Found(entry.position)
+            index.find_entries(entry.key, Day::MIN).unwrap().entries,
+            [entry]
         );
     }
 }
@@ -189,7 +198,7 @@ fn search_ids(
     index.start_search(&mut split)?;
     let used_ids = index.finish_search(&mut split)?;
     assert_eq!(index.finish_search(&mut whole)?, used_ids);
-    Ok(used_ids.map(|ids| ids.into_iter().map(|(digest, _)| digest).collect()))
+    Ok(used_ids.map(|ids| ids.into_iter().map(|entry| entry.key.to_digest()).collect()))
 }
 
 /// Returns whether the UETR `number` was used below `height`.
@@ -217,8 +226,8 @@ fn converts_a_run_of_format_version_2() {
         ]
         .concat()
         {
-            let lookup = index.find_position(entry.key, Day::MAX).unwrap();
-            assert_eq!(lookup, Lookup::Found(entry.position));
+            let lookup = index.find_entries(entry.key, Day::MAX).unwrap();
+            assert_eq!(lookup.entries, [entry]);
         }
         assert_eq!(
             [599, 600].map(|number| is_id_used(&index, number, Height(3))),
@@ -273,7 +282,7 @@ proptest! {
         let inserted = expected.iter().map(|(&key, &position)| Entry { key, position, last_day: Day::MAX });
         index.add_run(Height(1)..=Height(1), inserted.collect()).unwrap();
         for (key, _) in entries {
-            prop_assert_eq!(index.find_position(key, Day::MIN).unwrap(), expected.get(&key).copied().map_or(Lookup::Absent, Lookup::Found));
+            prop_assert_eq!(list_positions(&index, key, Day::MIN), (Vec::from_iter(expected.get(&key).copied()), true));
         }
     }
 }

@@ -1,0 +1,261 @@
+//! Verified lookups of a sequence, of a payment id, and of the answer to a submitted transaction.
+
+use parking_lot::Mutex;
+use vatrena_load_control::Stage;
+use vatrena_types::{
+    AbsenceNonce, AccountId, Claim, Day, Height, Predicate, ProofError, SettlementReceipt,
+    Transaction, decode,
+};
+
+use crate::{
+    Client, NodeError, NodeIndex, ReadError, Scope, Settled,
+    proto::{GetSettlementRequest, get_settlement_response},
+    reads::{Answer, Freshness, Purpose, require_result},
+    receipts::check_settlement,
+    transport::RpcClient,
+    witnesses::Witnesses,
+};
+
+struct Query<'a> {
+    claim: &'a Claim,
+    business_date: Option<Day>,
+    freshness: Freshness<'a>,
+    /// A transaction with `claim`, as proof of the payer's key.
+    transaction: Option<&'a Transaction>,
+    /// Whether the result must be the answer to `transaction`.
+    answers_transaction: bool,
+}
+
+/// The answers that lack a holder or an own receipt. No proof shows that nothing was omitted, so such an
+/// answer is the result only once a correct node must have given one.
+#[derive(Default)]
+struct PartialAnswers {
+    nodes: Witnesses,
+    best: Option<Settled>,
+}
+
+impl Client {
+    /// Returns the outcome of the transaction that consumed `sequence` of `payer`, or `None` if none
+    /// has done so up to a recent block at or above the high-water mark.
+    pub async fn get_settlement(
+        &self,
+        payer: AccountId,
+        sequence: u64,
+    ) -> Result<Option<Settled>, ReadError> {
+        self.get_settlement_by_claim(Claim::Sequence { payer, sequence })
+            .await
+    }
+
+    /// Like [`Self::get_settlement`], also for a payment id. That has the receipt of the executed transaction
+    /// whose claim is in force. If only duplicates claim the id, it has the first of those, with its holders.
+    pub async fn get_settlement_by_claim(
+        &self,
+        claim: Claim,
+    ) -> Result<Option<Settled>, ReadError> {
+        self.get_dated_settlement(claim, None).await
+    }
+
+    /// Like [`Self::get_settlement_by_claim`]. If transaction versions below 6 have executed the id several
+    /// times, a correct node returns the last use up to `business_date`.
+    pub async fn get_dated_settlement(
+        &self,
+        claim: Claim,
+        business_date: Option<Day>,
+    ) -> Result<Option<Settled>, ReadError> {
+        self.look_up_claim(&claim, business_date, None).await
+    }
+
+    /// Like [`Self::get_dated_settlement`], with `transaction`, which has `claim`, as proof of the payer's key.
+    /// A credential with only the scope `submit` is then denied only if another payer has used `claim`, or
+    /// the ledger does not accept the business date of `transaction`.
+    pub async fn get_settlement_as_payer(
+        &self,
+        claim: Claim,
+        business_date: Option<Day>,
+        transaction: &Transaction,
+    ) -> Result<Option<Settled>, ReadError> {
+        self.look_up_claim(&claim, business_date, Some(transaction))
+            .await
+    }
+
+    async fn look_up_claim(
+        &self,
+        claim: &Claim,
+        business_date: Option<Day>,
+        transaction: Option<&Transaction>,
+    ) -> Result<Option<Settled>, ReadError> {
+        let query = Query {
+            claim,
+            // A sequence is consumed for every date.
+            business_date: business_date.filter(|_| matches!(claim, Claim::Payment { .. })),
+            freshness: self.get_freshness(self.get_high_water_mark()),
+            transaction,
+            answers_transaction: false,
+        };
+        let purpose = transaction.map_or(Purpose::Query, |_| Purpose::Submission {
+            late_validator: None,
+        });
+        Ok(self
+            .run_query(&query, purpose)
+            .await?
+            .into_option()
+            .flatten())
+    }
+
+    /// Returns the answer to `transaction`, or the absence of `claim`, which it has. `Proven(None)` means
+    /// that `claim` is used, but that a quorum reports no own receipt.
+    pub(crate) async fn find_answer(
+        &self,
+        transaction: &Transaction,
+        claim: &Claim,
+        freshness: Freshness<'_>,
+        late_validator: Option<NodeIndex>,
+    ) -> Result<Answer<Option<Settled>>, ReadError> {
+        let query = Query {
+            claim,
+            business_date: transaction.get_business_date(),
+            freshness,
+            transaction: Some(transaction),
+            answers_transaction: true,
+        };
+        self.run_query(&query, Purpose::Submission { late_validator })
+            .await
+    }
+
+    async fn run_query(
+        &self,
+        query: &Query<'_>,
+        purpose: Purpose,
+    ) -> Result<Answer<Option<Settled>>, ReadError> {
+        let group = self.get_group();
+        let hedge_delay = group.context.policy.lock().get_timeout(Stage::Settlement);
+        let partial_answers = &Mutex::new(PartialAnswers::default());
+        let may_lack_own_receipt =
+            query.answers_transaction && query.transaction.is_some_and(Transaction::is_version_6);
+        let ask_node = |node_index, rpc_client| async move {
+            let settled = match self.query_node(query, node_index, rpc_client).await {
+                Ok(Answer::Absent { timestamp_ms }) => return Ok(Answer::Absent { timestamp_ms }),
+                Ok(Answer::Proven(settled)) if settled.count_missing_holders() == 0 => {
+                    return Ok(Answer::Proven(Some(settled)));
+                }
+                Ok(Answer::Proven(settled)) => Some(settled),
+                Err(NodeError::Call {
+                    code: tonic::Code::NotFound,
+                    ..
+                }) if may_lack_own_receipt => None,
+                Err(error) => return Err(error),
+            };
+            let mut partial = partial_answers.lock();
+            partial.nodes.add_node(group, node_index);
+            let candidates = partial.best.take().into_iter().chain(settled);
+            partial.best = candidates.min_by_key(Settled::count_missing_holders);
+            match partial.nodes.has_quorum(group) {
+                true => Ok(Answer::Proven(partial.best.take())),
+                false => Err(NodeError::Inconclusive(format!(
+                    "{} is used, and the answer lacks the receipt that shows how",
+                    query.claim
+                ))),
+            }
+        };
+        self.ask_nodes(self.compute_deadline(), hedge_delay, purpose, ask_node)
+            .await
+    }
+
+    async fn query_node(
+        &self,
+        query: &Query<'_>,
+        node_index: NodeIndex,
+        mut rpc_client: RpcClient,
+    ) -> Result<Answer<Settled>, NodeError> {
+        let context = &self.get_group().context;
+        let nonce: AbsenceNonce = rand::random();
+        let response = rpc_client
+            .get_settlement(self.build_request(query, nonce))
+            .await?;
+        let settlement = match require_result(response.into_inner().result)? {
+            get_settlement_response::Result::Settlement(settlement) => settlement,
+            get_settlement_response::Result::Absence(absence) => {
+                let predicate = Predicate::ClaimUnused {
+                    nonce,
+                    claim: query.claim.clone(),
+                    business_date: query.business_date.unwrap_or(Day::MIN),
+                };
+                return Answer::verify_absence(
+                    absence,
+                    predicate,
+                    query.freshness,
+                    context.get_committee(),
+                );
+            }
+        };
+        let transaction = context.decode_settled_transaction(&settlement.transaction)?;
+        let proof = check_settlement(
+            &settlement.proof,
+            &transaction,
+            [query.claim.clone()].into_iter(),
+        )?;
+        let certificate = context
+            .result_certificates
+            .restore_certificate(decode(&settlement.certificate)?)?;
+        if certificate.statement != proof.header {
+            return Err(ProofError::StatementMismatch.into());
+        }
+        self.raise_high_water_mark(proof.header.height);
+        let receipt = SettlementReceipt {
+            transaction,
+            proof,
+            certificate,
+        };
+        let submitted = query.transaction.filter(|_| query.answers_transaction);
+        let mut settled =
+            Settled::verify_answer(context, node_index, submitted, receipt, &settlement.holders)?;
+        if submitted.is_none() {
+            // The node has answered with a duplicate, although an executed transaction has the id.
+            if let Some(index) = settled
+                .holders
+                .iter()
+                .position(|holder| holder.transaction.has_claim(query.claim))
+                && self
+                    .check_in_force(query.claim, &settled.holders[index])
+                    .is_ok()
+            {
+                settled.receipt = std::mem::take(&mut settled.holders).swap_remove(index);
+            }
+            self.check_in_force(query.claim, &settled.receipt)?;
+        }
+        Ok(Answer::Proven(settled))
+    }
+
+    fn build_request(&self, query: &Query<'_>, nonce: AbsenceNonce) -> GetSettlementRequest {
+        let group = self.get_group();
+        // Without `read-all`, only the payer's signature may let the credential learn an absence.
+        let attached = query
+            .transaction
+            .filter(|transaction| transaction.is_version_6() || !group.has_scope(Scope::ReadAll));
+        GetSettlementRequest {
+            nonce: nonce.to_vec().into(),
+            transaction_id: query
+                .transaction
+                .map_or_else(Default::default, |own| own.get_id().0.to_vec().into()),
+            transaction: attached.map_or_else(Default::default, |own| own.get_bytes().clone()),
+            answers_transaction: query.answers_transaction,
+            business_date: query.business_date.map_or(0, |date| date.0.into()),
+            known_certificates: group.context.result_certificates.list_known_certificates(),
+            ..GetSettlementRequest::from_claim(query.claim, query.freshness.get_minimum_height())
+        }
+    }
+
+    /// Fails if the claims of `receipt` have expired, so that a later payment may have executed with its id.
+    fn check_in_force(&self, claim: &Claim, receipt: &SettlementReceipt) -> Result<(), NodeError> {
+        let (genesis, header) = (self.get_group().get_genesis(), &receipt.proof.header);
+        let rules = genesis.find_epoch(header.height).get_rules();
+        let claim_date = rules.compute_claim_date(&receipt.transaction, header.timestamp_ms);
+        let horizon = genesis.find_horizon(Height::MAX, self.get_ledger_time_ms());
+        match claim_date >= horizon {
+            true => Ok(()),
+            false => Err(NodeError::Inconclusive(format!(
+                "the receipt of {claim} has the claim date {claim_date}, which is before the horizon {horizon}"
+            ))),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The claims on payment ids that execution needs.
+
+use vatrena_types::{Day, IdDigest, IdMask, Transaction};
+
+/// What is known about all claims on one id that are in force.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct IdClaim {
+    /// The latest of their dates.
+    pub date: Day,
+    /// Whether a transaction of a version below 6 made one of them.
+    pub is_legacy: bool,
+}
+
+/// Claims that are in force. There are too many for memory, so the ledger's caller stores them. For each
+/// block, it passes in at least those on the [digests](Transaction::iter_probed_digests) at hand whose
+/// date is not before the block's horizon, and no older one.
+#[derive(Debug, Clone, Default)]
+pub struct UsedIds(foldhash::HashMap<IdDigest, IdClaim>);
+
+impl UsedIds {
+    #[inline]
+    pub fn add_claim(&mut self, digest: IdDigest, claim: IdClaim) {
+        let stored = self.0.entry(digest).or_insert(claim);
+        stored.date = stored.date.max(claim.date);
+        stored.is_legacy |= claim.is_legacy;
+    }
+
+    pub fn clear_ids(&mut self) {
+        self.0.clear();
+    }
+
+    #[inline]
+    pub(crate) fn get_claim(&self, digest: IdDigest) -> Option<IdClaim> {
+        self.0.get(&digest).copied()
+    }
+
+    /// Returns the fields of `transaction` whose ids are used.
+    #[inline]
+    pub fn find_used_fields(&self, transaction: &Transaction) -> IdMask {
+        let mut mask = IdMask::default();
+        transaction
+            .iter_probed_digests()
+            .for_each(|(field, digest)| {
+                if let Some(claim) = self.get_claim(digest) {
+                    mask.insert_field(field, claim.is_legacy);
+                }
+            });
+        mask
+    }
+}

@@ -1,0 +1,112 @@
+//! Which transactions with ids an epoch accepts, and how long their claims are in force.
+//!
+//! A claim is in force while its date is at least the *horizon*, and no business date before the horizon
+//! is accepted. A claim's date is at least its business date, so while a payment can be sent again, its ids
+//! are used.
+
+use crate::{Day, Genesis, Height, Rules, Transaction, TransactionError};
+
+/// A payer's calendar can be this far ahead of UTC.
+pub(crate) const MAX_FUTURE_DAYS: u16 = 1;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BusinessDateError {
+    #[error(
+        "the network forgets ids after {0} days, so a payment with an id needs a business date"
+    )]
+    Missing(u16),
+    #[error(
+        "business date {date} is before {horizon}, the earliest that the network accepts, so it may have \
+         paid this payment and forgotten its ids; check the statement before you pay it under a new date"
+    )]
+    TooOld { date: Day, horizon: Day },
+    #[error("business date {0} is in the future")]
+    InFuture(Day),
+}
+
+impl Rules {
+    /// Returns the earliest date of a claim that is in force in a block with `timestamp_ms`.
+    #[inline]
+    pub fn compute_horizon(self, timestamp_ms: u64) -> Day {
+        let today = Day::from_timestamp_ms(timestamp_ms);
+        match self.get_legacy_retention() {
+            Some(retention) => retention.compute_horizon(today),
+            None => self.compute_id_horizon(today),
+        }
+    }
+
+    /// Returns the date under which `transaction` consumes its claims in a block with `timestamp_ms`.
+    /// A sequence has no date that would end its repetitions, so its claim never expires.
+    #[inline]
+    pub fn compute_claim_date(self, transaction: &Transaction, timestamp_ms: u64) -> Day {
+        match self.get_legacy_retention() {
+            Some(retention) => retention.compute_last_day(transaction, timestamp_ms),
+            None => transaction.compute_claim_date(timestamp_ms),
+        }
+    }
+
+    /// Fails if `transaction` has ids, and a version that has no effect under these rules.
+    #[inline]
+    pub fn check_version(self, transaction: &Transaction) -> Result<(), TransactionError> {
+        match (self.has_payment_ids(), transaction.is_version_6()) {
+            (false, true) => Err(TransactionError::InactiveVersion(
+                "payment ids need protocol version 2, which the members have not activated yet \
+                 (vatrena change propose --protocol-version 2)",
+            )),
+            (true, false) if transaction.has_ids() => Err(TransactionError::InactiveVersion(
+                "payment ids need transaction version 6; upgrade the client to 0.6.0 or later",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies [`Self::check_date`] to `transaction`, unless it has no id.
+    #[inline]
+    pub fn check_business_date(
+        self,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+    ) -> Result<(), BusinessDateError> {
+        match transaction.has_ids() {
+            true => self.check_date(transaction.get_business_date(), timestamp_ms),
+            false => Ok(()),
+        }
+    }
+
+    /// Checks that a payment with ids and `business_date` can take effect in a block with `timestamp_ms`.
+    #[inline]
+    pub fn check_date(
+        self,
+        business_date: Option<Day>,
+        timestamp_ms: u64,
+    ) -> Result<(), BusinessDateError> {
+        let Some(date) = business_date else {
+            return self.id_window_days.map_or(Ok(()), |day_count| {
+                Err(BusinessDateError::Missing(day_count))
+            });
+        };
+        let today = Day::from_timestamp_ms(timestamp_ms);
+        let horizon = self.compute_id_horizon(today);
+        if self
+            .get_legacy_retention()
+            .is_some_and(|retention| retention.is_unlimited())
+        {
+            Ok(())
+        } else if date > today.add_days(MAX_FUTURE_DAYS).max(horizon) {
+            Err(BusinessDateError::InFuture(date))
+        } else if date < horizon {
+            Err(BusinessDateError::TooOld { date, horizon })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Genesis {
+    /// Returns the horizon of the block that has `height` and `timestamp_ms`.
+    pub fn find_horizon(&self, height: Height, timestamp_ms: u64) -> Day {
+        self.find_epoch(height)
+            .get_rules()
+            .compute_horizon(timestamp_ms)
+    }
+}
