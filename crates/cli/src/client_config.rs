@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vatrena_client::{ClientGroup, Credential, Grant};
 use vatrena_keys::file::{read_private_file, write_private_file};
 use vatrena_keys::{SigningKey, Token};
-use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
+use vatrena_types::{AccountId, Genesis, IdField, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 pub use crate::output_file::write_file;
 use crate::pending_keys::is_key_file;
@@ -37,6 +37,8 @@ pub struct ClientConfig {
     pub time_zone: Option<String>,
     /// Holds what the client remembers between commands. The default is the directory of this file.
     pub state_directory: Option<PathBuf>,
+    /// The elements that identify a pacs.008 transaction. Without it, a file for which that matters is refused.
+    pub id_fields: Option<Vec<IdFieldName>>,
     /// If set, the client reads from these nodes instead of the validators, and cannot pay.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerEndpoint>,
@@ -49,6 +51,25 @@ pub struct FollowerEndpoint {
     pub api_address: String,
 }
 
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum IdFieldName {
+    Uetr,
+    TxId,
+    InstrId,
+}
+
+impl From<IdFieldName> for IdField {
+    fn from(name: IdFieldName) -> Self {
+        match name {
+            IdFieldName::Uetr => Self::Uetr,
+            IdFieldName::TxId => Self::Reference,
+            IdFieldName::InstrId => Self::InstructionId,
+        }
+    }
+}
+
 impl Default for ClientConfig {
     fn default() -> Self {
         Self {
@@ -59,12 +80,21 @@ impl Default for ClientConfig {
             preferred_validator: None,
             time_zone: None,
             state_directory: None,
+            id_fields: None,
             followers: Vec::new(),
         }
     }
 }
 
 impl ClientConfig {
+    /// Returns the configuration of a new client. Banks repeat `InstrId`s, so it does not take them for ids.
+    pub fn create_initial() -> Self {
+        Self {
+            id_fields: Some(vec![IdFieldName::Uetr, IdFieldName::TxId]),
+            ..Self::default()
+        }
+    }
+
     pub fn read_file(path: &Path) -> Result<Self> {
         ensure!(
             path.exists(),
@@ -82,6 +112,13 @@ impl ClientConfig {
             ensure!(
                 config.followers.is_empty() || config.preferred_validator.is_none(),
                 "followers and preferred_validator exclude each other"
+            );
+            ensure!(
+                config
+                    .id_fields
+                    .as_ref()
+                    .is_none_or(|names| !names.is_empty()),
+                "id_fields is empty, expected some of uetr, tx_id and instr_id"
             );
             let follower_count = config.followers.len();
             ensure!(

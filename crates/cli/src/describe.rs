@@ -161,6 +161,8 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
         object["member"] = json!(member.map(|validator| validator.name));
         object["uetr"] = json!(details.uetr);
         object["reference"] = json!(details.reference);
+        object["instruction_id"] = json!(details.instruction_id);
+        object["business_date"] = json!(details.business_date.map(|date| date.to_string()));
         object["debtor_agent"] = json!(details.debtor_agent);
         object["creditor_agent"] = json!(details.creditor_agent);
         object["end_to_end_id"] = json!(details.end_to_end_id);
@@ -202,13 +204,17 @@ pub fn describe_claims(transaction: &Transaction) -> String {
     claims.collect::<Vec<_>>().join(", ")
 }
 
-/// Lists the details that the creditor's bank needs, other than the ids, as (name, text).
+/// Lists the details that the creditor's bank needs, other than the UETR and the reference, as (name, text).
 pub fn list_details(transaction: &Transaction) -> Vec<(&str, &str)> {
     let Some(details) = transaction.get_details() else {
         return Vec::new();
     };
     let fields = [
         ("end_to_end_id", details.end_to_end_id.as_str()),
+        (
+            "instruction_id",
+            details.instruction_id.as_ref().map_or("", |id| id.as_str()),
+        ),
         ("debtor_name", &details.debtor_name),
         ("creditor_name", &details.creditor_name),
         (

@@ -170,7 +170,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         )?;
     }
     write_file(&genesis_path, genesis.format_toml().as_bytes())?;
-    ClientConfig::default().write_file(&directory.join(CLIENT_CONFIG_NAME))?;
+    ClientConfig::create_initial().write_file(&directory.join(CLIENT_CONFIG_NAME))?;
     Ok(genesis)
 }
 

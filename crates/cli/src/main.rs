@@ -2,7 +2,6 @@
 //!
 //! `docs/cli.md` is the manual.
 
-mod added_ids;
 mod client_config;
 mod client_state;
 mod commands;
@@ -14,19 +13,16 @@ mod local_network;
 mod node_user;
 mod output;
 mod output_file;
-mod payment_file;
-mod payment_versions;
+mod payment_report;
+mod payment_status;
 mod pending_keys;
 mod sequences;
 mod session;
-mod submission_window;
 mod supervisor;
 mod survey;
 mod table;
 mod transact;
-mod undecided_ids;
 mod unreadable_payer;
-mod uuid_aliases;
 
 use std::io::Write;
 

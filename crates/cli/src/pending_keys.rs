@@ -70,6 +70,22 @@ impl KeyDirectory {
         }
     }
 
+    /// Lists the accounts that have a key file, or a pending one.
+    pub fn list_accounts(&self) -> BTreeSet<AccountId> {
+        let entries = self.0.read_dir().into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| {
+            entry
+                .file_name()
+                .to_str()?
+                .rsplit_once(".key")?
+                .0
+                .parse()
+                .ok()
+        });
+        let has_key = self.create_key_filter();
+        names.filter(|&name| has_key(name)).collect()
+    }
+
     fn get_lock_path(&self, account: AccountId) -> PathBuf {
         self.0.join(format!("{account}.key.lock"))
     }

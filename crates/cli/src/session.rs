@@ -5,25 +5,24 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio::{runtime::Handle, sync::OnceCell, task::block_in_place};
+use tokio::{runtime::Handle, task::block_in_place};
 use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, SubmitError};
 use vatrena_keys::SigningKey;
-use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE, is_equivalent_text};
+use vatrena_payment_file::is_equivalent_text;
+use vatrena_payments::legacy;
+use vatrena_sender::Sender;
 use vatrena_types::{
-    Account, AccountId, AccountProof, Approval, BusinessDateError, Claim, Currency, CurrencyCode,
-    Day, Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId,
-    SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
+    Account, AccountId, AccountProof, Approval, Currency, CurrencyCode, Day, Digest, Genesis,
+    Operation, Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction,
+    TransactionBody, ValidatorIndex,
 };
 
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
+use crate::client_config::{
+    CLIENT_CONFIG_NAME, ClientConfig, IdFieldName, KeyDirectory, MAX_TIMEOUT_S,
+};
 use crate::client_state::StateFile;
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
 use crate::output::{UsageError, format_timestamp, warn_on_error};
-use crate::payment_file::UnreadablePayers;
-use crate::submission_window::SubmissionWindow;
-
-/// A transaction stays valid for this long after its timeout, which allows for clock differences.
-const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
@@ -37,8 +36,8 @@ pub struct ConnectionArguments {
 
 #[derive(clap::Args, Default)]
 pub struct BusinessDateArguments {
-    /// On a network that forgets ids: the day to which the payments belong, unless the file
-    /// dates them. A rerun must keep it
+    /// The day to which payments with ids belong, unless the file dates them. A rerun must keep it.
+    /// Required on a network that forgets ids
     #[arg(long, value_name = "YYYY-MM-DD")]
     pub business_date: Option<Day>,
 }
@@ -54,13 +53,9 @@ pub struct Instruction<'a> {
 }
 
 impl Instruction<'_> {
-    /// Returns whether `transaction` has another UETR or another reference, rather than none.
-    fn has_conflicting_ids(&self, transaction: &Transaction) -> bool {
-        (self.details.zip(transaction.get_details())).is_some_and(|(own, other)| {
-            (own.uetr.zip(other.uetr)).is_some_and(|(own, other)| own != other)
-                || (own.reference.as_ref().zip(other.reference.as_ref()))
-                    .is_some_and(|(own, other)| own != other)
-        })
+    fn has_same_operation(&self, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
+        (body.payer, body.operation) == (self.payer, self.operation)
     }
 
     /// Returns whether this is a payment with the remittance of `transaction`. Either may come from a file,
@@ -70,11 +65,10 @@ impl Instruction<'_> {
             && is_equivalent_text(self.remittance, transaction.get_remittance())
     }
 
-    /// Returns whether `transaction` asks for the same, whatever its ids. A detail that this instruction omits
-    /// is not compared, nor is the remittance that a payment with ids omits. An agent only checks the accounts,
-    /// and its id may change between two attempts.
+    /// Returns whether `transaction` asks for the same. A detail that this instruction omits is not compared.
+    /// An agent only checks the accounts, and its id may change between two attempts.
     fn matches_transaction(&self, transaction: &Transaction) -> bool {
-        let (body, no_details) = (transaction.get_body(), PaymentDetails::default());
+        let no_details = PaymentDetails::default();
         let own = self.details.unwrap_or(&no_details);
         let other = transaction.get_details().unwrap_or(&no_details);
         let texts = [
@@ -82,21 +76,17 @@ impl Instruction<'_> {
             (&own.debtor_name, &other.debtor_name),
             (&own.creditor_name, &other.creditor_name),
         ];
-        let omits_remittance = self.remittance.is_empty() && own.iter_ids().next().is_some();
         let [own_text, other_text] = [self.remittance, transaction.get_remittance()]
             .map(|remittance| Approval::strip_remittance(self.operation, remittance));
-        (body.payer, body.operation) == (self.payer, self.operation)
-            && (omits_remittance || own_text == other_text || self.has_same_remittance(transaction))
+        self.has_same_operation(transaction)
+            && (own_text == other_text || self.has_same_remittance(transaction))
             && (texts.iter()).all(|(own, other)| own.is_empty() || own == other)
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
 
-    /// Returns what the `receipt` of another transaction means for the instruction. With `is_added_id`, it was
-    /// found through an id that was added to that transaction, which does not conflict with its others.
-    pub fn classify_receipt(&self, receipt: SettlementReceipt, is_added_id: bool) -> Resolution {
-        match self.matches_transaction(&receipt.transaction)
-            && (is_added_id || !self.has_conflicting_ids(&receipt.transaction))
-        {
+    /// Returns what the `receipt` of another transaction with the instruction's sequence means for it.
+    pub fn classify_receipt(&self, receipt: SettlementReceipt) -> Resolution {
+        match self.matches_transaction(&receipt.transaction) {
             true => Resolution::Repeated(receipt),
             false => Resolution::SequenceUsed(receipt),
         }
@@ -108,35 +98,10 @@ impl Instruction<'_> {
         let remittance = receipt.transaction.get_remittance();
         matches!(self.operation, Operation::Pay { .. })
             && receipt.proof.outcome == Outcome::Settled
-            && self.has_same_transfer(&receipt.transaction)
+            && self.has_same_operation(&receipt.transaction)
             && (self.remittance.is_empty()
                 || remittance.is_empty()
                 || self.has_same_remittance(&receipt.transaction))
-    }
-
-    /// Returns whether `transaction`, which has one of the instruction's claims, is its payer's cancellation.
-    pub fn is_cancelled_by(&self, transaction: &Transaction) -> bool {
-        transaction.is_cancellation() && transaction.get_body().payer == self.payer
-    }
-
-    /// The start of each result of [`Self::describe_partial_cancellation`].
-    pub const PARTIAL_CANCELLATION_PREFIX: &'static str = "a cancellation has only one of its ids";
-
-    /// Returns why the outcome is unknown, if `transaction` is a cancellation that lacks an id of the instruction.
-    pub fn describe_partial_cancellation(&self, transaction: &Transaction) -> Option<String> {
-        let details = self.details.filter(|_| self.is_cancelled_by(transaction))?;
-        let member = details.member;
-        let id = (details.iter_ids()).find(|id| {
-            !transaction.has_claim(&Claim::Payment {
-                member,
-                id: id.clone(),
-            })
-        })?;
-        Some(format!(
-            "{}, so an attempt with only {id} may take effect; \
-             to decide that, repeat the payment with only that id",
-            Self::PARTIAL_CANCELLATION_PREFIX
-        ))
     }
 
     pub fn create_body(
@@ -171,13 +136,11 @@ pub enum Resolution {
     Executed(SettlementReceipt),
     /// An earlier transaction with the same instruction consumed the sequence.
     Repeated(SettlementReceipt),
-    /// A transaction with a different instruction, or a cancellation, consumed the sequence.
+    /// A transaction with a different instruction consumed the sequence.
     SequenceUsed(SettlementReceipt),
     /// No attempt has had an effect or ever will, as proven by the receipt of a cancellation
     /// (`expired`), or by `sequence_retired`.
     Expired(Outcome),
-    /// A payment that the credential may not read has the id, so there is no receipt.
-    IdUsed,
     /// No validator has received this attempt.
     NotSent(String),
     /// The transaction may have taken effect, or still may.
@@ -191,16 +154,13 @@ pub struct Session {
     pub time_zone: jiff::tz::TimeZone,
     pub keys: KeyDirectory,
     pub state_file: StateFile,
-    /// The date of the payments that state none themselves.
-    pub business_date: Option<Day>,
-    pub unreadable_payers: UnreadablePayers,
+    pub id_fields: Option<Vec<IdFieldName>>,
     client: Client,
-    directory: OnceCell<Option<Directory>>,
     stored_high_water_mark: u64,
     timeout: Duration,
     is_read_only: bool,
     has_submitted: AtomicBool,
-    window: SubmissionWindow,
+    sender: Sender,
 }
 
 impl Session {
@@ -247,14 +207,12 @@ impl Session {
             genesis: current_genesis,
             chain_id,
             state_file,
-            business_date: None,
-            unreadable_payers: UnreadablePayers::default(),
+            id_fields: config.id_fields,
+            sender: Sender::new(client.clone()),
             client,
-            directory: OnceCell::new(),
             timeout,
             is_read_only,
             has_submitted: AtomicBool::new(false),
-            window: SubmissionWindow::new(timeout),
         })
     }
 
@@ -268,6 +226,12 @@ impl Session {
         self.client
             .raise_high_water_mark(self.stored_high_water_mark);
         &self.client
+    }
+
+    /// Like [`Self::get_reader`], for payments with ids and for files.
+    pub fn get_sender(&self) -> &Sender {
+        self.get_reader();
+        &self.sender
     }
 
     /// Verifies a current block, so that `genesis` has the members and currencies of its epoch.
@@ -300,23 +264,16 @@ impl Session {
         Ok(member)
     }
 
-    /// Returns whether version 0.1.0 can have run this network.
-    pub fn may_have_legacy_payments(&self) -> bool {
-        self.genesis.version == 1
-    }
-
-    /// Returns a routing id of the member whose settlement account has the name `payee`, if another member
-    /// can have opened that account. With it as the creditor agent, the ledger checks who holds the account.
+    /// See [`legacy::find_settling_agent`]. It reads the directory only if that can matter.
     pub async fn find_settling_agent(&self, payee: AccountId) -> Result<Option<RoutingId>> {
-        if self.may_have_legacy_payments()
-            && let Some(member) = self.genesis.find_settling_member(payee)
-            && let Some(directory) = (self.directory)
-                .get_or_try_init(|| self.get_reader().get_directory())
-                .await?
+        if !legacy::is_first_release_network(&self.genesis)
+            || self.genesis.find_settling_member(payee).is_none()
         {
-            return Ok(directory.members[member].routing_ids.first().cloned());
+            return Ok(None);
         }
-        Ok(None)
+        let directory = self.get_reader().get_directory().await?;
+        Ok(directory
+            .and_then(|directory| legacy::find_settling_agent(&self.genesis, &directory, payee)))
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -389,72 +346,12 @@ impl Session {
         definition.with_context(|| format!("the genesis file has no currency {currency}"))
     }
 
-    /// Returns the business date of a payment with `details`, or `None` if the network needs none.
-    pub fn get_business_date(&self, details: &PaymentDetails) -> Option<Day> {
-        let attribute = (details.attributes.iter())
-            .find(|(name, _)| name == SETTLEMENT_DATE_ATTRIBUTE || name == CSV_DATE_ATTRIBUTE);
-        let date = attribute.and_then(|(_, text)| text.parse().ok());
-        (details.business_date.or(date).or(self.business_date))
-            .filter(|_| !self.genesis.parameters.id_retention_days.is_unlimited())
-    }
-
-    /// Returns the date to sign into a payment with `details`, which is `None` if it needs none.
-    pub fn select_business_date(
-        &self,
-        details: &PaymentDetails,
-    ) -> Result<Option<Day>, BusinessDateError> {
-        if details.iter_ids().next().is_none() {
-            return Ok(None);
-        }
-        let date = self.get_business_date(details);
-        let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-        (self.genesis.parameters.id_retention_days)
-            .check_date(date, Day::from_timestamp_ms(now_ms))
-            .map(|()| date)
-    }
-
-    /// Returns the receipt that makes `claim` used for a payment with `details`. For an added id, it is
-    /// that of the original payment.
-    pub async fn find_settlement(
-        &self,
-        claim: Claim,
-        details: &PaymentDetails,
-    ) -> Result<Option<SettlementReceipt>, ReadError> {
-        let date = self.get_business_date(details);
-        match self.look_up_claim(claim, date).await? {
-            Some(settled) => self.resolve_added_id(settled.receipt).await.map(Some),
-            None => Ok(None),
-        }
-    }
-
     /// Returns the Unix time at which a transaction without a deadline expires.
-    pub fn compute_default_expiry_ms(&self) -> Result<u64> {
-        let validity_ms = (self.timeout + EXPIRY_MARGIN).as_millis().try_into()?;
-        Ok(self.client.get_ledger_time_ms().saturating_add(validity_ms))
+    pub fn compute_default_expiry_ms(&self) -> u64 {
+        self.sender.compute_default_expiry_ms()
     }
 
-    /// Signs and submits `instruction`, and waits for its verified outcome.
-    pub async fn submit_instruction(
-        &self,
-        instruction: Instruction<'_>,
-        sequence: u64,
-        key: &SigningKey,
-    ) -> Result<Resolution> {
-        let Some(permit) = self.window.acquire_permit().await else {
-            let cause = "not sent: an earlier transaction had no outcome within its timeout";
-            return Ok(Resolution::NotSent(cause.to_owned()));
-        };
-        let validity = Validity {
-            expires_at_ms: self.compute_default_expiry_ms()?,
-            is_deadline: false,
-        };
-        let resolution = (self.submit_with_deadline(instruction, sequence, key, validity)).await?;
-        let has_outcome = !matches!(resolution, Resolution::NotSent(_) | Resolution::Unknown(_));
-        permit.record_completion(has_outcome);
-        Ok(resolution)
-    }
-
-    /// Like [`Self::submit_instruction`], with the expiry of `validity`.
+    /// Signs and submits `instruction` under `sequence`, and waits for its verified outcome.
     pub async fn submit_with_deadline(
         &self,
         instruction: Instruction<'_>,
@@ -466,23 +363,8 @@ impl Session {
             expires_at_ms: validity.expires_at_ms,
             ..instruction.create_body(self.chain_id, key, sequence)
         };
-        let business_date = instruction
-            .details
-            .map(|details| self.select_business_date(details));
-        let business_date = business_date
-            .transpose()
-            .map_err(explain_date_error)?
-            .flatten();
-        let dated_details =
-            (business_date.and(instruction.details)).map(|details| PaymentDetails {
-                business_date,
-                ..details.clone()
-            });
         // A random nonce tells this attempt from an earlier one with the same deadline.
-        let (details, remittance) = (
-            dated_details.as_ref().or(instruction.details),
-            instruction.remittance,
-        );
+        let (details, remittance) = (instruction.details, instruction.remittance);
         let transaction =
             Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
         self.has_submitted.store(true, Ordering::Relaxed);
@@ -500,7 +382,7 @@ impl Session {
                 })
             );
         if is_cancelling {
-            let expires_at_ms = self.compute_default_expiry_ms()?;
+            let expires_at_ms = self.compute_default_expiry_ms();
             let cancellation = (submission.get_transaction()).sign_cancellation(
                 expires_at_ms,
                 rand::random(),
@@ -516,19 +398,13 @@ impl Session {
             false => error.to_string(),
         };
         Ok(match result {
-            Ok(settled) if instruction.is_cancelled_by(settled.get_transaction()) => {
-                Resolution::SequenceUsed(settled.receipt)
+            Ok(settled) if settled.get_transaction().is_cancellation() => {
+                Resolution::Expired(Outcome::Expired)
             }
-            Ok(settled) if !settled.is_other_transaction => {
-                Resolution::Executed(settled.receipt.clone())
+            Ok(settled) if settled.is_other_transaction => {
+                instruction.classify_receipt(settled.receipt)
             }
-            Ok(settled) => match self.resolve_added_id(settled.receipt.clone()).await {
-                Ok(receipt) => {
-                    let is_added_id = receipt.transaction != settled.receipt.transaction;
-                    instruction.classify_receipt(receipt, is_added_id)
-                }
-                Err(error) => Resolution::Unknown(error.to_string()),
-            },
+            Ok(settled) => Resolution::Executed(settled.receipt),
             Err(SubmitError::Invalid(error)) if !is_cancelling => return Err(error.into()),
             Err(
                 error @ SubmitError::NoEffect {
@@ -541,9 +417,6 @@ impl Session {
                     warn_on_error(self.state_file.reset_sequences(instruction.payer, sequence));
                 }
                 if may_be_retired
-                    && instruction
-                        .details
-                        .is_none_or(|details| details.iter_ids().next().is_none())
                     && let Ok(true) = self.is_sequence_retired(instruction.payer, sequence).await
                 {
                     Resolution::Expired(Outcome::SequenceRetired)
@@ -563,7 +436,6 @@ impl Session {
                     Resolution::Unknown(describe_error(error))
                 }
             }
-            Err(SubmitError::IdUsed) => Resolution::IdUsed,
             Err(error @ SubmitError::NotSent { .. }) if !is_cancelling => {
                 Resolution::NotSent(error.to_string())
             }
@@ -581,32 +453,6 @@ async fn find_member(client: &Client, name: AccountId) -> Result<ValidatorIndex>
         client.get_head_height().await?;
     }
     find_known().with_context(|| format!("{name} is not a member bank"))
-}
-
-pub fn explain_date_error(error: BusinessDateError) -> anyhow::Error {
-    match error {
-        BusinessDateError::Missing(_) => {
-            anyhow::anyhow!("{error}; pass --business-date, and keep it in a rerun")
-        }
-        _ => error.into(),
-    }
-}
-
-/// Fails if `account` has the name of a settlement account, but another member opened it, as any could
-/// before the owner was a member, or before the network had a directory.
-pub fn check_settlement_account(genesis: &Genesis, account: AccountId, role: Role) -> Result<()> {
-    match (genesis.find_settling_member(account), role) {
-        (Some(owner), Role::Customer { member, .. }) if member != owner => bail!(
-            "{account} is an account at {}, and not the settlement account of {}{}",
-            genesis.validators[member].name,
-            genesis.validators[owner].name,
-            match genesis.resolve_name(account) {
-                name if name == account => String::new(),
-                substitute => format!(", which is {substitute}"),
-            }
-        ),
-        _ => Ok(()),
-    }
 }
 
 /// Parses a command-line amount of `currency`.

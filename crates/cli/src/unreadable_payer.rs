@@ -1,5 +1,6 @@
 //! The key, the member and the currency of a payer whose account the credential cannot read.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -7,8 +8,10 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use vatrena_client::{Grant, ReadError, Scope};
 use vatrena_keys::SigningKey;
 use vatrena_ledger::AccountState;
+use vatrena_sender::KeySource;
 use vatrena_types::{
-    Account, AccountId, CurrencyCode, Operation, PaymentDetails, Role, Transaction, ValidatorIndex,
+    Account, AccountId, CurrencyCode, Operation, PaymentDetails, PublicKey, Role, Transaction,
+    ValidatorIndex,
 };
 
 use crate::session::{Instruction, Session};
@@ -16,6 +19,30 @@ use crate::session::{Instruction, Session};
 /// How long a payment waits for a current block. Without one it is sent all the same, since the
 /// network may resume before the payment expires.
 const MAX_EPOCH_WAIT: Duration = Duration::from_secs(5);
+
+impl KeySource for Session {
+    fn list_accounts(&self) -> BTreeSet<AccountId> {
+        self.keys.list_accounts()
+    }
+
+    fn load_key(&self, account: AccountId, expected: PublicKey) -> Result<SigningKey> {
+        self.keys.load_key(account, expected)
+    }
+
+    async fn assume_payer(
+        &self,
+        name: AccountId,
+        currency: Option<CurrencyCode>,
+    ) -> Result<Option<(Account, SigningKey)>> {
+        let Some(grant) = self.get_reader().get_group().get_grant() else {
+            return Ok(None);
+        };
+        let signer = self.assume_signer(name, grant, currency).await?;
+        Ok(signer.filter(|(account, _)| {
+            matches!(account.role, Role::Customer { member, .. } if !self.genesis.is_active_member(member))
+        }))
+    }
+}
 
 impl Session {
     /// Describes `name` as a customer that holds `currency`, or the only one. The ledger rejects a

@@ -1,7 +1,7 @@
 //! `vatrena feed`, statements as camt.053, and the library's example.
 
 #[allow(dead_code, reason = "its `main` is not called")]
-#[path = "../../client/examples/pay_and_follow.rs"]
+#[path = "../../sender/examples/pay_and_follow.rs"]
 mod example;
 mod harness;
 

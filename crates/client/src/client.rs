@@ -190,7 +190,8 @@ impl Client {
         self.0.committee_client.as_ref()
     }
 
-    pub(crate) fn get_timeout(&self) -> Duration {
+    /// Returns the time limit of each read and each submission.
+    pub fn get_timeout(&self) -> Duration {
         self.0.timeout
     }
 

@@ -25,11 +25,16 @@ impl Agents {
         (self != Self::default()).then(|| Box::new(self))
     }
 
-    /// Finds the debtor agent and the creditor agent among the members.
+    /// Finds the debtor agent and the creditor agent among the members. A side with an error is absent,
+    /// and adds to `refusals`.
     ///
     /// The instructing and the instructed agent may be a clearing system. If one is a member, it must
     /// be the debtor agent or the creditor agent respectively, since no payment passes a third member.
-    pub fn resolve_members(&self, directory: &Directory) -> Result<ResolvedAgents, Refusal> {
+    pub fn resolve_members(
+        &self,
+        directory: &Directory,
+        refusals: &mut Vec<Refusal>,
+    ) -> ResolvedAgents {
         let resolve_side = |role: &str, ids: &[RoutingId], relay_ids: &[RoutingId], code| {
             let find_member = |id: &RoutingId| Some((directory.find_agent(id)?.name, id.clone()));
             if let [id, ..] = ids
@@ -62,19 +67,25 @@ impl Agents {
             }
             Ok(first)
         };
-        Ok(ResolvedAgents {
+        let mut record_refusal = |refusal| {
+            refusals.push(refusal);
+            None
+        };
+        ResolvedAgents {
             debtor: resolve_side(
                 "debtor",
                 &self.debtor,
                 &self.instructing,
                 ReasonCode::DebtorBankNotRegistered,
-            )?,
+            )
+            .unwrap_or_else(&mut record_refusal),
             creditor: resolve_side(
                 "creditor",
                 &self.creditor,
                 &self.instructed,
                 ReasonCode::CreditorBankNotRegistered,
-            )?,
-        })
+            )
+            .unwrap_or_else(&mut record_refusal),
+        }
     }
 }

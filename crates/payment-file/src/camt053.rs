@@ -161,7 +161,19 @@ fn write_details<W: Write>(
         _ => 0,
     };
     let reference = get_sender_reference(details).unwrap_or_default();
-    let [end_to_end_id, uetr, reference, debtor_name, creditor_name] = [
+    let instruction_id = details
+        .instruction_id
+        .as_ref()
+        .map_or(instruction_id, |id| id.as_str());
+    let [
+        instruction_id,
+        end_to_end_id,
+        uetr,
+        reference,
+        debtor_name,
+        creditor_name,
+    ] = [
+        ("instruction_id", instruction_id, MAX_ID_CHARS),
         ("end_to_end_id", &*details.end_to_end_id, MAX_ID_CHARS),
         ("uetr", &uetr, uetr_chars),
         ("reference", reference, MAX_ID_CHARS),

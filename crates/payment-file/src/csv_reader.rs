@@ -29,8 +29,6 @@ const IGNORED_CELLS_DOMAIN: &str = "vatrena/5/payment-file/ignored-cells";
 const MAX_HEADER_LINE: usize = 50;
 /// Well above the size of a transaction. The parser needs nine bytes of memory for each delimiter.
 const MAX_RECORD_BYTES: usize = 1 << 20;
-/// Bounds [`PaymentFile::earlier_title_digests`], which has a digest for each subset of these columns.
-const MAX_EARLIER_NOTES: usize = 8;
 
 /// The delimiter and the columns of a table.
 struct Layout<'a> {
@@ -47,7 +45,6 @@ struct Layout<'a> {
 pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
     let (mut layout, header_offset, body_offset) = find_header(text, options)?;
     let mut title = layout.read_title(&text[..header_offset])?;
-    let earlier_title_digests = layout.compute_earlier_title_digests(&title);
     // An unknown heading is a note only if its column is empty, so this error follows those of the rows.
     let note_result =
         layout.read_header_note(&mut title, text[..header_offset].lines().count() + 1);
@@ -70,18 +67,14 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             "line {line} has more than {MAX_RECORD_BYTES} bytes, or a quote that is not closed"
         );
         if !result? {
-            let has_header_note = note_result?;
+            note_result?;
             ignored_cells_sum = layout.add_ignored_notes(ignored_cells_sum, &has_values);
             return Ok(PaymentFile {
                 rows: list.rows,
                 messages: Vec::new(),
                 title_digest: title.compute_digest(),
-                has_header_note,
-                earlier_title_digests,
                 ignored_cells_digest: (ignored_cells_sum != 0)
                     .then(|| Digest::hash_value(IGNORED_CELLS_DOMAIN, &ignored_cells_sum)),
-                ignores_title: options.ignores_title,
-                has_reference_column: layout.has_reference_column(),
             });
         }
         end = reader.position().byte() as usize;
@@ -102,7 +95,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
         list.push_row(Row {
             line,
             transfer,
-            has_illegible_amount: false,
+            has_unparsable_amount: false,
             ambiguous_amount: None,
             refusals: refusals.0,
         })?;
@@ -282,8 +275,8 @@ impl<'a> Layout<'a> {
         Ok(title)
     }
 
-    /// Adds the unknown headings that may be notes to `title`, as its last line. Returns whether there are any.
-    fn read_header_note(&self, title: &mut Title, line: usize) -> Result<bool> {
+    /// Adds the unknown headings that may be notes to `title`, as its last line.
+    fn read_header_note(&self, title: &mut Title, line: usize) -> Result<()> {
         let (mut notes, mut follows_date) = (Vec::new(), false);
         let cells = self.iter_cells(&self.header);
         for (column, heading, _) in cells.filter(|(_, heading, _)| !heading.is_empty()) {
@@ -296,7 +289,6 @@ impl<'a> Layout<'a> {
             follows_date = column == Column::Date;
         }
         title.add_words(&notes.join(";"));
-        let has_notes = !notes.is_empty();
         // `Project 12` states no unit and no date.
         notes.retain(|heading| !is_column_name(heading));
         let note = notes.join(";");
@@ -312,37 +304,7 @@ impl<'a> Layout<'a> {
                     )
                 })?;
         }
-        Ok(has_notes)
-    }
-
-    /// Returns the digests of `title`, which has no notes yet, with each subset of the ignored headings as notes.
-    fn compute_earlier_title_digests(&self, title: &Title) -> Vec<Digest> {
-        let is_accepted = |heading| {
-            self.options.ignores_title
-                || is_column_name(heading)
-                || Title::default().read_line(0, heading, self.options).is_ok()
-        };
-        // Each heading has the bit that selects it, or zero if it is a note in every run.
-        let (mut notes, mut ignored_count) = (Vec::new(), 0);
-        for (column, heading, _) in self.iter_cells(&self.header) {
-            match column {
-                _ if !may_be_note(heading) => {}
-                Column::Unknown => notes.push((0, heading)),
-                Column::Ignored if ignored_count < MAX_EARLIER_NOTES && is_accepted(heading) => {
-                    notes.push((1 << ignored_count, heading));
-                    ignored_count += 1;
-                }
-                _ => {}
-            }
-        }
-        let compute_digest = |subset: u32| {
-            let mut title = title.clone();
-            for (_, heading) in notes.iter().filter(|(bit, _)| subset & bit == *bit) {
-                title.add_words(heading);
-            }
-            title.compute_digest()
-        };
-        (1..1 << ignored_count).filter_map(compute_digest).collect()
+        Ok(())
     }
 
     /// Returns whether `record` has two accounts and a number where a row has them. The number and one of

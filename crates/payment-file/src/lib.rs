@@ -26,16 +26,16 @@ use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::{DecoderResult, Encoding, UTF_8};
 use jiff::civil::Date;
 use quick_xml::events::Event;
-use vatrena_types::{CurrencyCode, Digest};
+use vatrena_types::{CurrencyCode, Digest, IdField};
 
 pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
 pub use pacs002::{TransferStatus, write_status_report};
 pub use pacs008::{
-    INSTRUCTION_ID_ATTRIBUTE, Message, REUSED_REFERENCE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE,
-    TransferIds, get_sender_reference,
+    ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
+    get_sender_reference,
 };
-pub use problems::{MAX_LISTED_PROBLEMS, Problems, ReasonCode, Refusal, quote_cell};
+pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
 pub use row::{Row, Transfer};
 
 use problems::LineCounter;
@@ -67,6 +67,8 @@ pub struct ReadOptions {
     pub today: Date,
     /// The network's currencies, with which an unquoted CSV amount may start.
     pub currencies: Vec<CurrencyCode>,
+    /// The elements of `PmtId` that are ids. By default all are, and an `InstrId` beside another id refuses the file.
+    pub id_fields: Option<Vec<IdField>>,
 }
 
 pub struct PaymentFile {
@@ -76,16 +78,8 @@ pub struct PaymentFile {
     pub messages: Vec<Message>,
     /// The digest of the text above a CSV header and of a note in it, which tells the files of two periods apart.
     pub title_digest: Option<Digest>,
-    /// Whether the title includes a note in the header row, which no version before 0.5.0 recorded.
-    pub has_header_note: bool,
-    /// The values of `title_digest` in runs in which some of the ignored columns were empty and not ignored.
-    pub earlier_title_digests: Vec<Digest>,
     /// The digest of the cells of the ignored CSV columns, in any order. `None` if they are all empty.
     pub ignored_cells_digest: Option<Digest>,
-    /// Whether the title is ignored, so that an earlier run of the file may have recorded none.
-    pub ignores_title: bool,
-    /// Whether the ids are in a column named `reference`.
-    pub has_reference_column: bool,
 }
 
 impl PaymentFile {
@@ -93,16 +87,12 @@ impl PaymentFile {
     pub fn parse(bytes: Vec<u8>, options: &ReadOptions) -> Result<Self> {
         let text = decode_text(bytes, options.encoding)?;
         let file = if text.trim_start().starts_with('<') {
-            let (messages, rows) = pacs008::read_messages(&text, options.today)?;
+            let (messages, rows) = pacs008::read_messages(&text, options)?;
             Self {
                 rows,
                 messages,
                 title_digest: None,
-                has_header_note: false,
-                earlier_title_digests: Vec::new(),
                 ignored_cells_digest: None,
-                ignores_title: false,
-                has_reference_column: false,
             }
         } else {
             csv_reader::read_file(&text, options)?

@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 /// The longest prefix of a cell that an error message quotes, in characters.
 const MAX_QUOTED_CHARS: usize = 60;
 /// The most errors of a file that its refusal lists.
-pub const MAX_LISTED_PROBLEMS: usize = 10_000;
+const MAX_LISTED_PROBLEMS: usize = 10_000;
 
 /// A code of the ISO 20022 external code set `ExternalStatusReason1Code`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,25 +29,32 @@ pub enum ReasonCode {
 }
 
 impl ReasonCode {
+    const CODES: [(Self, &str); 16] = [
+        (Self::InvalidDebtorAccount, "AC02"),
+        (Self::InvalidCreditorAccount, "AC03"),
+        (Self::BlockedAccount, "AC06"),
+        (Self::TransactionForbidden, "AG01"),
+        (Self::NotAllowedCurrency, "AM03"),
+        (Self::InsufficientFunds, "AM04"),
+        (Self::Duplication, "AM05"),
+        (Self::InvalidControlSum, "AM10"),
+        (Self::InvalidAmount, "AM12"),
+        (Self::InvalidTransactionCount, "AM18"),
+        (Self::CreditorBankNotRegistered, "CNOR"),
+        (Self::DebtorBankNotRegistered, "DNOR"),
+        (Self::InvalidDate, "DT01"),
+        (Self::InvalidFormat, "FF01"),
+        (Self::IncorrectBankIdentifier, "RC01"),
+        (Self::Narrative, "NARR"),
+    ];
+
     pub fn as_str(self) -> &'static str {
-        match self {
-            Self::InvalidDebtorAccount => "AC02",
-            Self::InvalidCreditorAccount => "AC03",
-            Self::BlockedAccount => "AC06",
-            Self::TransactionForbidden => "AG01",
-            Self::NotAllowedCurrency => "AM03",
-            Self::InsufficientFunds => "AM04",
-            Self::Duplication => "AM05",
-            Self::InvalidControlSum => "AM10",
-            Self::InvalidAmount => "AM12",
-            Self::InvalidTransactionCount => "AM18",
-            Self::CreditorBankNotRegistered => "CNOR",
-            Self::DebtorBankNotRegistered => "DNOR",
-            Self::InvalidDate => "DT01",
-            Self::InvalidFormat => "FF01",
-            Self::IncorrectBankIdentifier => "RC01",
-            Self::Narrative => "NARR",
-        }
+        let entry = Self::CODES.iter().find(|(reason, _)| *reason == self);
+        entry.expect("every reason has a code").1
+    }
+
+    pub fn from_code(code: &str) -> Option<Self> {
+        Some(Self::CODES.iter().find(|(_, other)| *other == code)?.0)
     }
 
     pub fn with_message(self, message: impl Display) -> Refusal {
@@ -58,7 +65,7 @@ impl ReasonCode {
     }
 }
 
-/// Why a row is not sent to the ledger.
+/// Why a row is not paid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub struct Refusal {
@@ -98,6 +105,10 @@ impl Problems {
         if self.listed.len() < MAX_LISTED_PROBLEMS {
             self.listed.push((line, message.to_string()));
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
     }
 
     /// Fails with the recorded errors, in line order, if there is one.

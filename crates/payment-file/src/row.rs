@@ -18,10 +18,10 @@ const STRING_OVERHEAD_BYTES: usize = 48;
 #[derive(Debug)]
 pub struct Row {
     pub line: u64,
-    /// `None` if a CSV record is illegible.
+    /// `None` if a CSV record is unparsable.
     pub transfer: Option<Transfer>,
-    /// Whether the amount of `transfer` is zero in place of an illegible one. Its ids must still be looked up.
-    pub has_illegible_amount: bool,
+    /// Whether the amount of `transfer` is zero in place of an unparsable one.
+    pub has_unparsable_amount: bool,
     /// The last of several different amounts. It counts only in sums, so that the other rows stay valid.
     pub(crate) ambiguous_amount: Option<Decimal>,
     /// The row may be paid only if there are none.
@@ -45,10 +45,10 @@ pub struct Transfer {
 }
 
 impl Row {
-    /// Returns the amount that counts in sums, or `None` if the row has no legible one.
+    /// Returns the amount that counts in sums, or `None` if the row has no parsable one.
     pub(crate) fn get_amount(&self) -> Option<Decimal> {
         let amount = self.transfer.as_ref()?.amount;
-        (self.ambiguous_amount).or((!self.has_illegible_amount).then_some(amount))
+        (self.ambiguous_amount).or((!self.has_unparsable_amount).then_some(amount))
     }
 
     fn estimate_memory_bytes(&self) -> usize {
@@ -131,12 +131,12 @@ pub(crate) fn parse_currency(text: &str) -> Result<CurrencyCode, String> {
         .map_err(|_| format!("currency {} is not an ISO 4217 code", quote_cell(text)))
 }
 
-fn parse_uetr(text: &str) -> Result<Uetr, String> {
+pub(crate) fn parse_uetr(text: &str) -> Result<Uetr, String> {
     Uetr::parse_input(text)
         .map_err(|_| format!("UETR {} is not a UUID of version 4", quote_cell(text)))
 }
 
-fn parse_reference(name: &str, text: &str) -> Result<Reference, String> {
+pub(crate) fn parse_reference(name: &str, text: &str) -> Result<Reference, String> {
     Reference::parse_input(text).map_err(|_| {
         let (text, max_bytes) = (quote_cell(text), Reference::MAX_BYTES);
         format!(

@@ -351,10 +351,11 @@ fn agents_resolve_to_one_member_on_each_side() {
             .unwrap()
             .agents
             .unwrap();
-        let resolved = agents
-            .resolve_members(&directory)
-            .map_err(|refusal| refusal.code)?;
-        Ok(resolved.creditor.unwrap().0.to_string())
+        let mut refusals = Vec::new();
+        let creditor = agents.resolve_members(&directory, &mut refusals).creditor;
+        creditor
+            .map(|(name, _)| name.to_string())
+            .ok_or_else(|| refusals[0].code)
     };
     let name_instructed_agent = |bic| {
         edit_sample(

@@ -53,7 +53,7 @@ pub async fn send_or_approve(
         key: account.key,
         payer: signer,
         sequence: arguments.sequence.unwrap_or(0),
-        expires_at_ms: deadline_ms.unwrap_or(session.compute_default_expiry_ms()?),
+        expires_at_ms: deadline_ms.unwrap_or(session.compute_default_expiry_ms()),
         operation,
     };
     let mut instruction = Instruction {

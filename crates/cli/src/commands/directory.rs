@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use vatrena_payments::check_settlement_account;
 use vatrena_types::{AccountId, Directory, Genesis, Operation, encode};
 
 use crate::output::{Exit, print_diagnostic, print_line};
-use crate::session::{ConnectionArguments, Instruction, Session, check_settlement_account};
+use crate::session::{ConnectionArguments, Instruction, Session};
 use crate::transact::{TransactionArguments, send_instruction};
 
 #[derive(clap::Args)]

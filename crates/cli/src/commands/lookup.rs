@@ -5,19 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use serde_json::json;
 use tokio::sync::SetOnce;
-use vatrena_client::{ClientGroup, ReadError};
-use vatrena_types::{
-    AccountId, Claim, Outcome, PaymentId, Reference, Role, SettlementReceipt, Uetr, ValidatorIndex,
-};
+use vatrena_client::{ClientGroup, ReadError, Settled};
+use vatrena_payments::Status;
+use vatrena_types::{AccountId, Claim, Outcome, PaymentId, Reference, Role, Uetr, ValidatorIndex};
 
-use crate::added_ids::describe_unresolved_id;
 use crate::commands::pay::ReferenceArgument;
-use crate::describe::{
-    classify_outcome, convert_settlement_to_json, describe_details, describe_settlement,
-};
-use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
+use crate::describe::describe_details;
+use crate::output::{Exit, print_diagnostic};
+use crate::payment_status::{StatusOutput, describe_decision, print_status};
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::write_receipt;
 
@@ -34,7 +30,7 @@ pub struct Arguments {
     sequence: Option<u64>,
     #[arg(long, value_name = "UUID", group = "identity")]
     uetr: Option<Uetr>,
-    /// The TxId of a pacs.008 transaction, or the payment_id of a CSV row
+    /// The TxId of a pacs.008 transaction, its InstrId if that is an id, or the payment_id of a CSV row
     #[arg(
         long,
         visible_alias = "transaction-id",
@@ -60,7 +56,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     // The lookups follow the changes, which may add members whose claims must be looked up too.
-    let (claims, receipt, is_partial) = loop {
+    let (claims, settled, is_partial) = loop {
         let epoch = session.genesis.get_epoch();
         let result = search_claims(&session, &arguments).await;
         if session.genesis.get_epoch() == epoch {
@@ -68,71 +64,65 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         }
     };
     session.save_high_water_mark();
-    let (exit, text, object) = match (receipt.as_ref().and_then(describe_unresolved_id), receipt) {
-        (Some(cause), _) => (
-            Exit::Unknown,
-            format!("unknown: {cause}"),
-            json!({ "status": "unknown", "error": cause, "height": null, "sequence": null }),
-        ),
-        (None, Some(receipt)) => {
-            if let Some(path) = &arguments.receipt {
-                write_receipt(path, &receipt, &session.genesis)?;
-            }
-            (
-                classify_outcome(receipt.proof.outcome).1,
-                describe_settlement(&session.genesis, &receipt)
-                    + &describe_details(&receipt.transaction, "  "),
-                convert_settlement_to_json(&session.genesis, &receipt),
-            )
-        }
-        (None, None) => (
-            Exit::Unknown,
-            match &claims[0] {
-                Claim::Sequence { payer, sequence } => {
-                    format!(
-                        "unknown: no transaction of {payer} has used sequence {sequence} so far"
-                    )
-                }
-                claim => {
-                    let period = match session.genesis.parameters.id_retention_days.0 {
-                        Some(day_count) => format!("in the last {day_count} days"),
-                        None => "so far".to_owned(),
-                    };
-                    match is_partial {
-                        false
-                            if claims.len() < session.genesis.validators.len()
-                                && arguments.member.is_none()
-                                && arguments.payer.is_none() =>
-                        {
-                            format!(
-                                "unknown: no payment of this client's member has used {claim} {period}; pass --member for another bank's"
-                            )
-                        }
-                        true => format!(
-                            "unknown: no payment of this credential's member has used {claim} {period}; access to other members' payments is denied"
-                        ),
-                        false => format!(
-                            "unknown: no payment that this client may read has used {claim} {period}"
-                        ),
-                    }
-                }
-            },
-            json!({ "status": "unknown", "height": null, "sequence": arguments.sequence }),
-        ),
+    let Some(settled) = settled else {
+        return Ok(print_status(
+            describe_absence(&session, &arguments, &claims, is_partial),
+            arguments.json,
+        ));
     };
-    warn_on_error(if arguments.json {
-        print_line(object)
-    } else {
-        print_line(text)
-    });
-    Ok(exit)
+    let decision = session.get_sender().decide_stored_transaction(&settled);
+    let mut output = describe_decision(&session.genesis, &decision);
+    let receipt = match (decision.status, &decision.receipt) {
+        (Status::Settled, Some(holder)) => holder,
+        _ => &settled.receipt,
+    };
+    output.1 += &describe_details(&receipt.transaction, "  ");
+    if let Some(path) = arguments
+        .receipt
+        .as_ref()
+        .filter(|_| output.0 != Exit::Unknown)
+    {
+        write_receipt(path, receipt, &session.genesis)?;
+    }
+    Ok(print_status(output, arguments.json))
+}
+
+/// With `is_partial`, some of `claims` are denied rather than unused.
+fn describe_absence(
+    session: &Session,
+    arguments: &Arguments,
+    claims: &[Claim],
+    is_partial: bool,
+) -> StatusOutput {
+    let period = match session.genesis.get_rules().id_window_days {
+        Some(day_count) => format!("in the last {day_count} days"),
+        None => "so far".to_owned(),
+    };
+    let omits_members = claims.len() < session.genesis.validators.len()
+        && arguments.member.is_none()
+        && arguments.payer.is_none();
+    let cause = match &claims[0] {
+        Claim::Sequence { payer, sequence } => {
+            format!("no transaction of {payer} has used sequence {sequence} so far")
+        }
+        claim if is_partial => format!(
+            "no payment of this credential's member has used {claim} {period}; access to other members' payments is denied"
+        ),
+        claim if omits_members => format!(
+            "no payment of this client's member has used {claim} {period}; pass --member for another bank's"
+        ),
+        claim => format!("no payment that this client may read has used {claim} {period}"),
+    };
+    let object =
+        serde_json::json!({ "status": "unknown", "height": null, "sequence": arguments.sequence });
+    (Exit::Unknown, format!("unknown: {cause}"), object)
 }
 
 /// Returns the claims of the known members, the receipt of one, and whether a claim is left out.
 async fn search_claims(
     session: &Session,
     arguments: &Arguments,
-) -> Result<(Vec<Claim>, Option<SettlementReceipt>, bool)> {
+) -> Result<(Vec<Claim>, Option<Settled>, bool)> {
     let (reference, mut receipt) = (arguments.reference.as_ref(), None);
     let mut is_partial = false;
     if let Some(verbatim) = reference.and_then(|reference| reference.verbatim.as_ref()) {
@@ -193,7 +183,7 @@ async fn find_receipt(
     session: &Session,
     claims: &[Claim],
     is_partial: &mut bool,
-) -> Result<Option<SettlementReceipt>> {
+) -> Result<Option<Settled>> {
     let client = session.get_reader();
     let receipt_found = SetOnce::new();
     // A denial needs a quorum of nodes, but a receipt only one. So a lookup for which a denial is expected
@@ -227,16 +217,14 @@ async fn find_receipt(
         .filter_map(|(claim, result)| Some((claim.clone(), result?)))
         .unzip();
     *is_partial |= remove_expected_denials(client.get_group(), &claims, &mut results);
-    let mut receipts = Vec::new();
-    for result in results {
-        if let Some(settled) = result? {
-            receipts.push(session.resolve_added_id(settled.receipt).await?);
-        }
-    }
+    let mut receipts = results
+        .into_iter()
+        .filter_map(Result::transpose)
+        .collect::<Result<Vec<_>, _>>()?;
     if receipts.len() > 1 {
         let payers = receipts
             .iter()
-            .map(|receipt| receipt.transaction.get_body().payer.to_string());
+            .map(|settled| settled.get_transaction().get_body().payer.to_string());
         bail!(
             "{} names payments at several members, by {}; pass --member or --payer",
             claims[0],

@@ -242,7 +242,7 @@ fn write_member_files(
     write_file(&node_directory.get_config_path(), node_config.as_bytes())?;
     let client_config = ClientConfig {
         preferred_validator: Some(*name),
-        ..ClientConfig::default()
+        ..ClientConfig::create_initial()
     };
     client_config.write_file(&dir.join(CLIENT_CONFIG_NAME))?;
     let profile = MemberProfile {

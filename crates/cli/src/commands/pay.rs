@@ -1,18 +1,28 @@
 //! `vatrena pay`: one payment.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use vatrena_client::SubmitError;
+use vatrena_keys::SigningKey;
+use vatrena_node::signals::StopSignals;
+use vatrena_payments::{Payment, Rejection, Status, Transfer, check_settlement_account, legacy};
+use vatrena_sender::SendError;
 use vatrena_types::{
-    Account, AccountId, Claim, CurrencyCode, NameError, Operation, PaymentDetails, PaymentId,
-    Reference, Role, RoutingId, Uetr, ValidatorIndex,
+    Account, AccountId, BusinessDateError, Claim, CurrencyCode, NameError, PaymentDetails,
+    PaymentId, Reference, Role, RoutingId, TransactionError, Uetr, ValidatorIndex,
 };
 
 use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
-use crate::session::{
-    BusinessDateArguments, Instruction, Session, check_amount_syntax, check_settlement_account,
-    parse_amount_argument,
+use crate::output_file::check_writable;
+use crate::payment_status::{
+    StatusOutput, describe_decision, describe_failure, mark_repetition, print_status,
 };
-use crate::transact::{TransactionArguments, is_transient_error, retry_read, send_instruction};
+use crate::session::{
+    BusinessDateArguments, Instruction, Session, check_amount_syntax, parse_amount_argument,
+};
+use crate::transact::{
+    TransactionArguments, is_transient_error, retry_read, send_instruction, write_receipt,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -78,24 +88,34 @@ impl ReferenceArgument {
         Ok(Self { normal, verbatim })
     }
 
-    /// Returns the normal spelling, unless a payment of `member` has used the other one.
-    async fn select_spelling(self, session: &Session, member: ValidatorIndex) -> Result<Reference> {
-        let Some(verbatim) = self
+    /// Returns the normal form. Fails if a payment of `member` has used the other one, which no longer can be claimed.
+    async fn into_normal_form(
+        self,
+        session: &Session,
+        member: ValidatorIndex,
+    ) -> Result<Reference> {
+        if let Some(verbatim) = self
             .verbatim
-            .filter(|_| !session.genesis.has_only_checked_ids())
-        else {
-            return Ok(self.normal);
-        };
-        let claim = Claim::Payment {
-            member,
-            id: PaymentId::Reference(verbatim.clone()),
-        };
-        let settled = (session
-            .get_reader()
-            .get_settlement_by_claim(claim.clone())
-            .await)
-            .with_context(|| format!("cannot check whether {claim} is used; nothing was sent"))?;
-        Ok(settled.map_or(self.normal, |_| verbatim))
+            .filter(|_| legacy::may_lack_ids(&session.genesis))
+        {
+            let claim = Claim::Payment {
+                member,
+                id: PaymentId::Reference(verbatim),
+            };
+            let settled = session
+                .get_reader()
+                .get_settlement_by_claim(claim.clone())
+                .await;
+            ensure!(
+                settled
+                    .with_context(|| format!(
+                        "cannot check whether {claim} is used; nothing was sent"
+                    ))?
+                    .is_none(),
+                "version 0.2.0 has used {claim} without normalizing it, and `vatrena lookup` shows the outcome; nothing was sent"
+            );
+        }
+        Ok(self.normal)
     }
 }
 
@@ -118,7 +138,9 @@ async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Re
     let proof = match session.get_reader().get_account(payee).await {
         // Only version 0.1.0 let another member open such an account.
         Err(error)
-            if error.is_access_denied() && !has_agent && session.may_have_legacy_payments() =>
+            if error.is_access_denied()
+                && !has_agent
+                && legacy::is_first_release_network(&session.genesis) =>
         {
             bail!(
                 "cannot check which member holds {payee}: {error}; adopt a directory, or use the scope read-all"
@@ -145,7 +167,7 @@ impl DetailArguments {
             bail!("{} is not a customer account", payer.id);
         };
         let reference = match self.reference {
-            Some(argument) => Some(argument.select_spelling(session, member).await?),
+            Some(argument) => Some(argument.into_normal_form(session, member).await?),
             None => None,
         };
         Ok(Some(PaymentDetails {
@@ -175,8 +197,7 @@ fn print_unsent_status(arguments: &TransactionArguments, status: &str, cause: &s
 pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
     let has_ids = arguments.details.reference.is_some() || arguments.details.uetr.is_some();
     arguments.transaction.check_deadline(has_ids)?;
-    let mut session = Session::open_config(&arguments.transaction.connection)?;
-    session.business_date = arguments.date.business_date;
+    let session = Session::open_config(&arguments.transaction.connection)?;
     let deadline = arguments.transaction.deadline;
     let load_payer = async || session.load_payer(arguments.from, arguments.currency).await;
     let (mut account, mut key) = match retry_read(deadline, load_payer).await {
@@ -214,16 +235,88 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
             result => result?,
         }
     }
-    let details = arguments.details.create_details(&session, &account).await?;
+    let mut details = arguments.details.create_details(&session, &account).await?;
+    let transfer = Transfer {
+        payer: arguments.from,
+        payee: arguments.to,
+        currency: currency.code,
+        amount: parse_amount_argument(&arguments.amount, currency)?,
+    };
+    if let Some(mut details) = details.take_if(|_| has_ids) {
+        details.business_date = arguments.date.business_date;
+        let payment = Payment::new(transfer, details, &arguments.remittance);
+        let output = send_payment(&session, &arguments.transaction, &payment, &key).await?;
+        return Ok(print_status(output, arguments.transaction.json));
+    }
     let instruction = Instruction {
         details: details.as_ref(),
         payer: arguments.from,
-        operation: Operation::Pay {
-            payee: arguments.to,
-            currency: currency.code,
-            amount: parse_amount_argument(&arguments.amount, currency)?,
-        },
+        operation: transfer.to_operation(),
         remittance: arguments.remittance.as_bytes(),
     };
     send_instruction(&session, &arguments.transaction, instruction, &key).await
+}
+
+/// Sends `payment`, which has ids, and describes its status.
+async fn send_payment(
+    session: &Session,
+    arguments: &TransactionArguments,
+    payment: &Payment,
+    key: &SigningKey,
+) -> Result<StatusOutput> {
+    arguments
+        .receipt
+        .as_deref()
+        .map(check_writable)
+        .transpose()?;
+    let (sender, mut signals) = (session.get_sender(), StopSignals::install_handlers()?);
+    let ids = Vec::from_iter(payment.details.iter_ids().map(|id| id.to_string()));
+    let repetition = arguments.describe_repetition(ids.join(" and "));
+    let submission = async {
+        match arguments.deadline {
+            Some(deadline) => {
+                sender
+                    .send_with_deadline(payment, key, deadline.get_unix_ms())
+                    .await
+            }
+            None => sender.send_payment(payment, key).await,
+        }
+    };
+    let result = tokio::select! {
+        result = submission => result,
+        () = signals.wait_for_signal() => return Ok(describe_failure("interrupted", true, None, &repetition)),
+    };
+    session.save_high_water_mark();
+    let decision = match result {
+        Ok(decision) => decision,
+        Err(SendError::Submit(SubmitError::Invalid(error))) => match error {
+            TransactionError::BusinessDate(BusinessDateError::Missing(_)) => {
+                bail!("{error}; pass --business-date, and keep it in a rerun")
+            }
+            _ => bail!(error),
+        },
+        Err(error) => {
+            return Ok(describe_failure(
+                &error.to_string(),
+                error.may_be_sent(),
+                None,
+                &repetition,
+            ));
+        }
+    };
+    if let Some((path, receipt)) = arguments.receipt.as_ref().zip(decision.receipt.as_ref()) {
+        warn_on_error(write_receipt(path, receipt, &session.genesis));
+    }
+    let mut output = describe_decision(&session.genesis, &decision);
+    match decision.status {
+        Status::Withheld(_) => output.1 += "\nthis attempt has no effect",
+        Status::Rejected(Rejection::Duplicate) => {}
+        Status::Settled | Status::Rejected(_) => {
+            output = mark_repetition(output, decision.is_repeated)
+        }
+    }
+    if ids.len() > 1 && output.0 == Exit::Rejected {
+        output.1 += "\nboth ids are used now, so a new attempt must replace both";
+    }
+    Ok(output)
 }

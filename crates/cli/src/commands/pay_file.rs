@@ -1,20 +1,26 @@
 //! `vatrena pay-file`: bulk payments from CSV or ISO 20022 pacs.008.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use encoding_rs::Encoding;
-use vatrena_client::ReadError;
+use vatrena_client::SubmitError;
+use vatrena_node::signals::StopSignals;
 use vatrena_payment_file::{Decimal, DecimalSeparator, MAX_FILE_BYTES, PaymentFile, ReadOptions};
+use vatrena_payments::{FileOptions, PlannedRow, RowStatus};
+use vatrena_sender::{PreparedFile, SendError};
 use vatrena_storage::read_bounded;
 use vatrena_types::Reference;
 
-use crate::output::{Exit, UsageError, print_diagnostic, print_line, warn_on_error};
+use crate::client_config::IdFieldName;
+use crate::output::{
+    Exit, UsageError, create_progress_bar, print_diagnostic, print_line, warn_on_error,
+};
 use crate::output_file::{check_writable, replace_file};
-use crate::payment_file::{Entry, RunOptions, Summary, UnknownReservation, pay_rows, write_report};
+use crate::payment_report::{Summary, write_report};
 use crate::session::{BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax};
+use crate::transact::is_transient_error;
 
 /// The report lists all unpaid rows; standard error only this many.
 const MAX_PRINTED_ROWS: usize = 20;
@@ -40,7 +46,11 @@ pub struct Arguments {
     /// Refuse the file unless its amounts have this sum, such as 1234.50
     #[arg(long, value_name = "AMOUNT", value_parser = parse_total)]
     expected_total: Option<Decimal>,
-    /// State that no earlier version of Vatrena has paid these rows, where the ledger cannot show it
+    /// The elements that identify a pacs.008 transaction; a resending must keep them [default: id_fields
+    /// of the configuration]
+    #[arg(long, value_name = "FIELDS", value_delimiter = ',')]
+    id_fields: Option<Vec<IdFieldName>>,
+    /// State that no version before 0.6.0 has paid a row of this undated file, where the ledger cannot show it
     #[arg(long)]
     unpaid_before_upgrade: bool,
     /// The lines above the CSV header have no bearing on the payments
@@ -94,12 +104,53 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding> {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
-    let mut session = Session::open_config(&arguments.connection)?;
-    session.business_date = arguments.date.business_date;
-    let session = Arc::new(session);
+    let session = Session::open_config(&arguments.connection)?;
     session.check_can_submit()?;
-    let describe_file = || arguments.file.display().to_string();
-    let options = ReadOptions {
+    if let Some(path) = &arguments.report {
+        check_report_path(path, &arguments.file)?;
+    }
+    let mut file = match prepare_file(&session, &arguments).await {
+        Err(error) if is_network_failure(&error) => {
+            print_diagnostic(format_args!(
+                "unknown: {error:#}\nthis run paid nothing, but an earlier one may have; \
+                 rerun the same command"
+            ));
+            return Ok(Exit::Unknown);
+        }
+        result => result.with_context(|| arguments.file.display().to_string())?,
+    };
+    if !arguments.dry_run {
+        send_rows(&session, &mut file).await?;
+    }
+    session.save_high_water_mark();
+    let exit = report_rows(&session, &arguments, &file);
+    // Freeing a million rows would only delay the exit.
+    std::mem::forget(file);
+    exit
+}
+
+async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<PreparedFile> {
+    let bytes = read_bounded(&arguments.file, MAX_FILE_BYTES)?;
+    // The reading of an amount depends on the current currencies, and that of a date on the current horizon.
+    let head_result = session.follow_changes().await;
+    // A malformed file is reported even while the network is unreachable.
+    let file = PaymentFile::parse(bytes, &create_read_options(session, arguments))?;
+    head_result?;
+    let options = FileOptions {
+        batch_id: arguments.batch_id.clone(),
+        business_date: arguments.date.business_date,
+        is_unpaid_before_upgrade: arguments.unpaid_before_upgrade,
+    };
+    session
+        .get_sender()
+        .prepare_file(file, options, session, arguments.dry_run)
+        .await
+}
+
+fn create_read_options(session: &Session, arguments: &Arguments) -> ReadOptions {
+    let id_fields = arguments.id_fields.as_ref().or(session.id_fields.as_ref());
+    ReadOptions {
+        id_fields: id_fields.map(|names| names.iter().map(|&name| name.into()).collect()),
         encoding: arguments.encoding,
         decimal_separator: arguments.decimal_separator,
         ignored_columns: arguments.ignore_column.clone(),
@@ -114,45 +165,41 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                 .iter()
                 .map(|currency| currency.code),
         ),
-    };
-    let bytes = read_bounded(&arguments.file, MAX_FILE_BYTES).with_context(describe_file)?;
-    let mut file = PaymentFile::parse(bytes, &options).with_context(describe_file)?;
-    if let Some(path) = &arguments.report {
-        check_report_path(path, &arguments.file)?;
     }
-    let run_options = RunOptions {
-        batch_id: arguments.batch_id.as_deref(),
-        is_dry_run: arguments.dry_run,
-        is_unpaid_before_upgrade: arguments.unpaid_before_upgrade,
-    };
-    let entries = match pay_rows(&session, &mut file, run_options).await {
-        Err(error) if is_network_failure(&error) => {
-            print_diagnostic(format_args!(
-                "unknown: {error:#}\nthis run paid nothing, but an earlier one may have; \
-                 rerun the same command"
-            ));
-            return Ok(Exit::Unknown);
-        }
-        result => result.with_context(describe_file)?,
-    };
-    session.save_high_water_mark();
+}
 
-    let summary = Summary::count_entries(&session.genesis, &entries);
-    print_unpaid_rows(&entries, summary.rejected + summary.duplicate);
-    let text = if arguments.json {
-        serde_json::to_string(&summary)?
-    } else {
-        summary.to_string()
+/// Sends until every row has a status, one has failed, or SIGINT or SIGTERM arrives.
+async fn send_rows(session: &Session, file: &mut PreparedFile) -> Result<()> {
+    let mut signals = StopSignals::install_handlers()?;
+    let row_count = file
+        .plan
+        .rows
+        .iter()
+        .filter(|row| row.is_sendable())
+        .count();
+    let progress_bar = create_progress_bar(row_count as u64, "payments");
+    let result = tokio::select! {
+        result = session.get_sender().send_rows(file, || progress_bar.inc(1)) => result,
+        () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
     };
-    warn_on_error(print_line(text));
+    drop(progress_bar);
+    if let Err(error) = result {
+        print_diagnostic(format_args!("stopped: {error}"));
+    }
+    Ok(())
+}
+
+fn report_rows(session: &Session, arguments: &Arguments, file: &PreparedFile) -> Result<Exit> {
+    let rows = &file.plan.rows;
+    let summary = Summary::count_rows(&session.genesis, rows);
+    print_unpaid_rows(rows);
+    warn_on_error(print_line(match arguments.json {
+        true => serde_json::to_string(&summary)?,
+        false => summary.to_string(),
+    }));
     if let Some(path) = &arguments.report
         && let Err(error) = replace_file(path, |output| {
-            Ok(write_report(
-                output,
-                &session.genesis,
-                &file.messages,
-                &entries,
-            )?)
+            Ok(write_report(output, &session.genesis, &file.plan)?)
         })
     {
         // Exit code 1 would state that nothing was sent.
@@ -162,17 +209,34 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         return Ok(Exit::Unknown);
     }
     if arguments.dry_run {
-        return Ok(summary.get_dry_run_exit());
+        let exit = if file
+            .plan
+            .rows
+            .iter()
+            .any(|row| row.is_undecided() && !row.refusals.is_empty())
+        {
+            Exit::Rejected
+        } else {
+            Exit::Success
+        };
+        return Ok(summary.get_dry_run_exit().max(exit));
     }
-    if summary.get_exit() == Exit::Unknown {
+    if rows
+        .iter()
+        .any(|row| row.is_sendable() || row.status == RowStatus::Unknown)
+    {
         print_diagnostic("rerun the same command to finish; no row is paid twice");
     }
     Ok(summary.get_exit())
 }
 
 fn is_network_failure(error: &anyhow::Error) -> bool {
-    let read_error = error.downcast_ref::<ReadError>();
-    error.is::<UnknownReservation>() || read_error.is_some_and(|error| !error.is_access_denied())
+    match error.downcast_ref::<SendError>() {
+        Some(SendError::Submit(SubmitError::Invalid(_) | SubmitError::AccessDenied(_))) => false,
+        Some(SendError::Read(error)) => !error.is_access_denied(),
+        Some(_) => true,
+        None => is_transient_error(error),
+    }
 }
 
 fn check_report_path(report_path: &Path, input_path: &Path) -> Result<()> {
@@ -186,20 +250,17 @@ fn check_report_path(report_path: &Path, input_path: &Path) -> Result<()> {
     check_writable(report_path)
 }
 
-fn print_unpaid_rows(entries: &[Entry], unpaid_count: usize) {
-    let reasons = entries
-        .iter()
-        .filter_map(|entry| Some((entry, entry.status.get_reason()?)));
-    for (Entry { line, status, .. }, reason) in reasons.take(MAX_PRINTED_ROWS) {
+fn print_unpaid_rows(rows: &[PlannedRow]) {
+    let mut reasons = rows.iter().filter_map(|row| Some((row, row.get_reason()?)));
+    for (PlannedRow { line, status, .. }, reason) in reasons.by_ref().take(MAX_PRINTED_ROWS) {
         print_diagnostic(format_args!(
             "line {line}: {} ({reason})",
             status.get_name()
         ));
     }
-    if unpaid_count > MAX_PRINTED_ROWS {
-        let omitted_count = unpaid_count - MAX_PRINTED_ROWS;
+    if let omitted_count @ 1.. = reasons.count() {
         print_diagnostic(format_args!(
-            "{omitted_count} more rows are rejected or duplicates; --report lists all"
+            "{omitted_count} more rows are invalid, rejected or duplicates; --report lists all"
         ));
     }
 }

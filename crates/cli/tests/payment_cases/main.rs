@@ -1,31 +1,12 @@
 //! The files of `data/payments`, each of which once moved money wrongly or was wrongly refused.
 
-mod added_ids;
-mod archives;
 #[path = "../harness/mod.rs"]
 mod harness;
-mod id_model;
 mod identity;
-mod instruction_ids;
-mod killed_runs;
-mod lapsed_ids;
-mod legacy_claims;
-mod legacy_rows;
 mod other_members;
-mod repeated_rows;
 mod reports;
-mod resending;
-mod reservations;
-mod retention;
-mod reused_ids;
-mod row_groups;
-mod shared_receipts;
-mod source_digests;
-mod swapped_ids;
 mod titles;
 mod upgrade;
-mod uuid_references;
-mod withheld_rows;
 
 use std::path::Path;
 

@@ -1,15 +1,16 @@
 //! One pacs.008 message: its group header, and the totals of its transactions.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
-use jiff::civil::{Date, DateTime};
+use jiff::civil::DateTime;
 use jiff::tz::Offset;
 
 use super::Message;
 use super::transaction::{SharedFields, parse_amount, parse_transaction};
 use super::xml::{Leaf, Leaves, XmlReader};
+use crate::ReadOptions;
 use crate::amount::Decimal;
-use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
+use crate::problems::{ReasonCode, Refusals, quote_cell};
 use crate::row::{Row, RowList, sum_amounts};
 
 const DEFAULT_MESSAGE_NAME: &str = "pacs.008.001.08";
@@ -28,8 +29,13 @@ struct Totals {
 
 /// Reads the open message element, and appends a row for each transaction.
 ///
-/// A fault of the group header refuses every transaction of the message.
-pub fn read_message(xml: &mut XmlReader, today: Date, list: &mut RowList) -> Result<Message> {
+/// A wrong count or sum is an error, since the message may be damaged. Any other fault of the group header
+/// refuses every transaction of the message.
+pub fn read_message(
+    xml: &mut XmlReader,
+    options: &ReadOptions,
+    list: &mut RowList,
+) -> Result<Message> {
     let header = xml.read_child()?.filter(|child| child.name == "GrpHdr");
     let header = header.context("the message does not start with GrpHdr")?;
     let name = parse_message_name(&header.namespace)?;
@@ -47,7 +53,12 @@ pub fn read_message(xml: &mut XmlReader, today: Date, list: &mut RowList) -> Res
         total_amount: leaves.take_leaf("TtlIntrBkSttlmAmt", &[""], &mut refusals),
     };
     check_settlement_method(&mut leaves, &mut refusals);
-    let shared_fields = SharedFields::take_fields(&mut leaves, today, &mut refusals);
+    let mut shared_fields = SharedFields::take_fields(&mut leaves, options.today, &mut refusals)?;
+    // The day is the sender's own, whatever the offset of the time.
+    let creation_date = created_at
+        .as_ref()
+        .and_then(|text| text.get(.."YYYY-MM-DD".len())?.parse().ok());
+    shared_fields.business_date = shared_fields.business_date.or(creation_date);
     leaves.take_subtrees(IGNORED_ELEMENTS);
     leaves.refuse_remainder("GrpHdr", &mut refusals);
 
@@ -56,7 +67,7 @@ pub fn read_message(xml: &mut XmlReader, today: Date, list: &mut RowList) -> Res
         match (element.name.as_str(), element.namespace == header.namespace) {
             ("CdtTrfTxInf", true) => {
                 let leaves = xml.read_leaves(&element)?;
-                let (row, ids) = parse_transaction(element.line, leaves, &shared_fields, today);
+                let (row, ids) = parse_transaction(element.line, leaves, &shared_fields, options)?;
                 list.push_row(row)?;
                 transfers.push(ids);
             }
@@ -80,8 +91,10 @@ pub fn read_message(xml: &mut XmlReader, today: Date, list: &mut RowList) -> Res
     ensure!(!transfers.is_empty(), "the message has no transactions");
     transfers.shrink_to_fit();
     let rows = &mut list.rows[first_index..];
-    if let Some(refusal) = (refusals.0.into_iter().next()).or_else(|| totals.check_rows(rows).err())
-    {
+    totals
+        .check_rows(rows)
+        .map_err(|error| anyhow!("message {}: {error}; nothing was sent", quote_cell(&id)))?;
+    if let Some(refusal) = refusals.0.first() {
         for row in rows {
             row.refusals.reserve_exact(1);
             row.refusals.push(refusal.clone());
@@ -132,22 +145,17 @@ fn check_settlement_method(leaves: &mut Leaves, refusals: &mut Refusals) {
 }
 
 impl Totals {
-    fn check_rows(&self, rows: &[Row]) -> Result<(), Refusal> {
+    fn check_rows(&self, rows: &[Row]) -> Result<()> {
         let stated_count = self.transaction_count.as_deref().unwrap_or_default();
-        if stated_count.parse() != Ok(rows.len()) {
-            let (stated_count, count) = (quote_cell(stated_count), rows.len());
-            return Err(
-                ReasonCode::InvalidTransactionCount.with_message(format_args!(
-                    "NbOfTxs is {stated_count}, but there are {count} transactions"
-                )),
-            );
-        }
+        ensure!(
+            stated_count.parse() == Ok(rows.len()),
+            "NbOfTxs is {}, but there are {} transactions",
+            quote_cell(stated_count),
+            rows.len()
+        );
         for leaf in self.control_sum.iter().chain(&self.total_amount) {
-            let refuse = |cause: &str| {
-                let (path, text) = (&leaf.path, quote_cell(&leaf.text));
-                Err(ReasonCode::InvalidControlSum
-                    .with_message(format_args!("{path} is {text}, {cause}")))
-            };
+            let refuse =
+                |cause: &str| bail!("{} is {}, {cause}", leaf.path, quote_cell(&leaf.text));
             let actual_sum = sum_amounts(rows);
             if actual_sum.is_none() {
                 return refuse("which cannot be checked since an amount is invalid");

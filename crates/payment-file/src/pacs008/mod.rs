@@ -3,32 +3,37 @@
 //! A file is any number of messages of any version, inside any envelope. Whatever else the envelope
 //! holds must be a known header: a return or a cancellation beside the messages refuses the file.
 
+mod ids;
 mod message;
 mod transaction;
 mod xml;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
-use jiff::civil::Date;
-use vatrena_types::{PaymentDetails, Reference};
+use vatrena_types::PaymentDetails;
 
+pub use ids::{ID_ATTRIBUTES, TransferIds};
+
+use crate::ReadOptions;
 use crate::problems::quote_cell;
 use crate::row::{Row, RowList};
 use xml::{Element, UnexpectedText, XmlReader};
 
 /// The attribute with a transaction's settlement date: its own, that of its message, or else empty.
 pub const SETTLEMENT_DATE_ATTRIBUTE: &str = "IntrBkSttlmDt";
-/// The attribute of a transaction whose reference is its `InstrId`.
+/// The attribute with an `InstrId` that is no id, or that a release before 0.6.0 used as the reference.
 pub const INSTRUCTION_ID_ATTRIBUTE: &str = "PmtId/InstrId";
-/// The attribute in which versions 0.3.0 and 0.4.0 kept a `TxId` that another payment had as its reference.
-pub const REUSED_REFERENCE_ATTRIBUTE: &str = "PmtId/TxId";
+/// The attribute with a `TxId` that is no id, or for which release 0.3.0 or 0.4.0 derived a reference.
+const TRANSACTION_ID_ATTRIBUTE: &str = "PmtId/TxId";
 
-/// Returns the reference that the sender gave to the payment with `details`.
+/// Returns the reference or the `TxId` that the sender gave to the payment with `details`.
 pub fn get_sender_reference(details: &PaymentDetails) -> Option<&str> {
-    let reference = details.reference.as_ref()?.as_str();
-    let reused = (details.attributes.iter())
-        .find(|(name, _)| name == REUSED_REFERENCE_ATTRIBUTE && reference.starts_with("txid-"));
-    Some(reused.map_or(reference, |(_, text)| text))
+    let reference = details.reference.as_ref().map(|id| id.as_str());
+    let may_be_forwarded = reference.is_none_or(|text| text.starts_with("txid-"));
+    let mut attributes = details.attributes.iter();
+    let forwarded =
+        attributes.find(|(name, _)| may_be_forwarded && name == TRANSACTION_ID_ATTRIBUTE);
+    forwarded.map(|(_, text)| text.as_str()).or(reference)
 }
 
 const MESSAGE_ELEMENT: &str = "FIToFICstmrCdtTrf";
@@ -63,17 +68,6 @@ pub struct Message {
     pub transfers: Vec<TransferIds>,
 }
 
-/// The identifiers of a transaction, as the file has them.
-#[derive(Debug, Default)]
-pub struct TransferIds {
-    pub instruction_id: Option<Box<str>>,
-    pub end_to_end_id: Option<Box<str>>,
-    pub transaction_id: Option<Box<str>>,
-    pub uetr: Option<Box<str>>,
-    /// Each `InstrId`, `TxId` and `UETR` that another element of its name follows. Such a transaction is refused.
-    pub repeated_ids: Box<[Reference]>,
-}
-
 /// The path of an element outside the messages that is no part of a known envelope.
 #[derive(Debug, thiserror::Error)]
 #[error("element {} is neither a pacs.008 message nor a known header; nothing was sent", quote_cell(.0))]
@@ -81,17 +75,17 @@ struct ForeignElement(String);
 
 struct FileReader<'a> {
     xml: XmlReader<'a>,
-    today: Date,
+    options: &'a ReadOptions,
     messages: Vec<Message>,
     rows: RowList,
     /// STEP2's `NumCTBlk`, summed over the envelopes.
     stated_message_count: Option<usize>,
 }
 
-pub(crate) fn read_messages(text: &str, today: Date) -> Result<(Vec<Message>, Vec<Row>)> {
+pub(crate) fn read_messages(text: &str, options: &ReadOptions) -> Result<(Vec<Message>, Vec<Row>)> {
     let mut reader = FileReader {
         xml: XmlReader::new(text),
-        today,
+        options,
         messages: Vec::new(),
         rows: RowList::default(),
         stated_message_count: None,
@@ -113,7 +107,8 @@ impl FileReader<'_> {
         while let Some(element) = self.xml.read_child()? {
             match element.name.as_str() {
                 MESSAGE_ELEMENT | "pacs.008.001.01" => {
-                    let message = message::read_message(&mut self.xml, self.today, &mut self.rows);
+                    let message =
+                        message::read_message(&mut self.xml, self.options, &mut self.rows);
                     // Only the text is kept, so that no wrapper takes the error for one of its own.
                     self.messages
                         .push(message.map_err(|error| anyhow!("{error:#}"))?);

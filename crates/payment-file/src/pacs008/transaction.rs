@@ -1,24 +1,25 @@
 //! One `CdtTrfTxInf`. Paths are relative to it, and cover versions 2 to 13 of the message.
 
+use anyhow::{Result, anyhow};
 use jiff::civil::Date;
-use vatrena_types::{AccountId, CurrencyCode, PaymentDetails, Reference, RoutingId};
+use vatrena_types::{AccountId, CurrencyCode, Day, IdField, RoutingId};
 
+use super::ids::NOT_PROVIDED;
 use super::xml::{Leaf, Leaves};
-use super::{INSTRUCTION_ID_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
+use super::{SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
+use crate::ReadOptions;
 use crate::agents::Agents;
 use crate::amount::{AmountError, Decimal, DecimalSeparator};
 use crate::dates::{check_is_due, normalize_date};
 use crate::problems::ReasonCode::{
-    IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDate,
-    InvalidDebtorAccount, InvalidFormat, NotAllowedCurrency,
+    IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDebtorAccount,
+    InvalidFormat, NotAllowedCurrency,
 };
 use crate::problems::{ReasonCode, Refusals, quote_cell};
 use crate::row::{
     Row, Transfer, describe_invalid_iban, normalize_text, parse_account, parse_currency,
 };
 
-/// What senders put in a mandatory identifier that they do not have.
-const NOT_PROVIDED: &str = "NOTPROVIDED";
 /// The group header's `PmtTpInf` is copied into every transaction.
 const MAX_PAYMENT_TYPE_BYTES: usize = 1_024;
 
@@ -76,17 +77,22 @@ const IGNORED_ELEMENTS: &[&str] = &[
 /// What either the group header or a transaction may state.
 pub struct SharedFields {
     settlement_date: Option<String>,
+    /// The day of `IntrBkSttlmDt` or, in the group header, else that of `CreDtTm`.
+    pub business_date: Option<Day>,
     instructing_agent: Vec<RoutingId>,
     instructed_agent: Vec<RoutingId>,
     payment_type: Vec<(String, String)>,
 }
 
 impl SharedFields {
-    pub fn take_fields(leaves: &mut Leaves, today: Date, refusals: &mut Refusals) -> Self {
+    /// Fails for a date that is invalid or not yet due, under which no id can be claimed.
+    pub fn take_fields(leaves: &mut Leaves, today: Date, refusals: &mut Refusals) -> Result<Self> {
         let date_text = leaves.take_text("IntrBkSttlmDt", refusals);
         if let Some(text) = &date_text {
-            refusals.check_result(InvalidDate, check_is_due("IntrBkSttlmDt", text, today));
+            check_is_due("IntrBkSttlmDt", text, today)
+                .map_err(|error| anyhow!("{error}; nothing was sent"))?;
         }
+        let settlement_date = date_text.as_deref().map(normalize_date);
         let mut payment_type = convert_to_attributes(leaves.take_subtrees(&["PmtTpInf"]));
         let sizes = payment_type
             .iter()
@@ -96,12 +102,13 @@ impl SharedFields {
             let message = format_args!("PmtTpInf has more than {MAX_PAYMENT_TYPE_BYTES} bytes");
             refusals.add_refusal(InvalidFormat, message);
         }
-        Self {
-            settlement_date: date_text.as_deref().map(normalize_date),
+        Ok(Self {
+            business_date: settlement_date.as_deref().map(str::parse).transpose()?,
+            settlement_date,
             instructing_agent: take_agent(leaves, "InstgAgt", refusals),
             instructed_agent: take_agent(leaves, "InstdAgt", refusals),
             payment_type,
-        }
+        })
     }
 }
 
@@ -109,20 +116,16 @@ pub fn parse_transaction(
     line: u64,
     mut leaves: Leaves,
     group_fields: &SharedFields,
-    today: Date,
-) -> (Row, TransferIds) {
+    options: &ReadOptions,
+) -> Result<(Row, TransferIds)> {
     let mut all_refusals = Refusals::default();
     let refusals = &mut all_refusals;
-    let repeated_ids = list_repeated_ids(&leaves);
-    let mut take_id = |path| leaves.take_text(path, refusals).map(Box::from);
-    let ids = TransferIds {
-        instruction_id: take_id("PmtId/InstrId"),
-        end_to_end_id: take_id("PmtId/EndToEndId"),
-        transaction_id: take_id("PmtId/TxId"),
-        uetr: take_id("PmtId/UETR"),
-        repeated_ids,
-    };
-    let mut details = parse_ids(&ids, refusals);
+    let id_fields = options.id_fields.as_deref();
+    let (ids, mut details) =
+        TransferIds::take_ids(&mut leaves, id_fields.unwrap_or(&IdField::ALL), refusals);
+    if id_fields.is_none() {
+        ids.check_default_fields()?;
+    }
     let remittance = compose_remittance(&details.end_to_end_id, &leaves);
     let is_ambiguous = leaves.has_conflicting_leaves("IntrBkSttlmAmt", &[""]);
     let (last_amount, currency) = take_amount(&mut leaves, refusals);
@@ -141,7 +144,8 @@ pub fn parse_transaction(
         currency,
         refusals,
     );
-    let fields = SharedFields::take_fields(&mut leaves, today, refusals);
+    let fields = SharedFields::take_fields(&mut leaves, options.today, refusals)?;
+    details.business_date = fields.business_date.or(group_fields.business_date);
     let date = fields
         .settlement_date
         .as_ref()
@@ -188,82 +192,16 @@ pub fn parse_transaction(
         agents: agents.into_option(),
     });
     let refusals = all_refusals.0;
-    (
+    Ok((
         Row {
             line,
             transfer,
-            has_illegible_amount: amount.is_none(),
+            has_unparsable_amount: amount.is_none(),
             ambiguous_amount: last_amount.filter(|_| is_ambiguous),
             refusals,
         },
         ids,
-    )
-}
-
-fn list_repeated_ids(leaves: &Leaves) -> Box<[Reference]> {
-    let paths = ["PmtId/InstrId", "PmtId/TxId", "PmtId/UETR"].into_iter();
-    let repeated_leaves = paths.flat_map(|path| {
-        let leaves = leaves.0.iter().rev();
-        leaves.filter(move |leaf| leaf.path == path).skip(1)
-    });
-    (repeated_leaves.filter_map(|leaf| Reference::parse_input(&leaf.text).ok())).collect()
-}
-
-fn get_provided(id: &Option<Box<str>>) -> Option<&str> {
-    id.as_deref()
-        .filter(|&id| !id.eq_ignore_ascii_case(NOT_PROVIDED))
-}
-
-fn get_legacy_provided(id: &Option<Box<str>>) -> Option<&str> {
-    id.as_deref().filter(|&id| id != NOT_PROVIDED)
-}
-
-impl TransferIds {
-    /// Returns the `InstrId`, if it could identify the transaction.
-    pub fn parse_instruction_id(&self) -> Option<Reference> {
-        Reference::parse_input(get_provided(&self.instruction_id)?).ok()
-    }
-
-    /// Returns the `EndToEndId` as version 0.2.0 read it.
-    pub fn get_legacy_end_to_end_id(&self) -> String {
-        normalize_text(get_legacy_provided(&self.end_to_end_id).unwrap_or_default())
-    }
-
-    /// Iterates over the references, each with the name of its element, that version 0.2.0 gave to the
-    /// transaction, or to a version of it without a `UETR` and a `TxId`. These are that version's rules.
-    pub fn iter_legacy_references(&self) -> impl Iterator<Item = (&'static str, Reference)> {
-        let get_named = |name, id| Some((name, get_legacy_provided(id)?));
-        let substitute = get_named("EndToEndId", &self.end_to_end_id)
-            .or_else(|| get_named("InstrId", &self.instruction_id));
-        (get_named("TxId", &self.transaction_id)
-            .into_iter()
-            .chain(substitute))
-        .filter_map(|(name, text)| Some((name, normalize_text(text).parse().ok()?)))
-    }
-}
-
-/// ISO 20022 requires a `UETR` or a `TxId`. Without both, the `InstrId` is the sending bank's only id:
-/// the `EndToEndId` is the debtor's, who may give it to several payments.
-fn parse_ids(ids: &TransferIds, refusals: &mut Refusals) -> PaymentDetails {
-    let (uetr, transaction_id) = (get_provided(&ids.uetr), get_provided(&ids.transaction_id));
-    let instruction_id =
-        get_provided(&ids.instruction_id).filter(|_| uetr.or(transaction_id).is_none());
-    let reference = transaction_id.or(instruction_id);
-    if uetr.or(reference).is_none() {
-        refusals.add_refusal(
-            InvalidFormat,
-            "nothing identifies the payment: PmtId has no UETR, no TxId and no InstrId",
-        );
-    }
-    PaymentDetails {
-        uetr: uetr.and_then(|text| refusals.check_uetr(text)),
-        reference: reference.and_then(|text| refusals.check_reference("TxId", text)),
-        end_to_end_id: normalize_text(get_provided(&ids.end_to_end_id).unwrap_or_default()),
-        attributes: Vec::from_iter(
-            instruction_id.map(|id| (INSTRUCTION_ID_ATTRIBUTE.to_owned(), id.to_owned())),
-        ),
-        ..PaymentDetails::default()
-    }
+    ))
 }
 
 /// Joins the texts for the creditor. `/ROC/` marks the end-to-end id in Swift remittance text.

@@ -1,0 +1,126 @@
+//! Which elements of `PmtId` identify a payment.
+
+use anyhow::{Result, bail};
+use vatrena_types::{IdField, PaymentDetails, Reference, Uetr};
+
+use super::xml::Leaves;
+use super::{INSTRUCTION_ID_ATTRIBUTE, TRANSACTION_ID_ATTRIBUTE};
+use crate::problems::{ReasonCode::InvalidFormat, Refusals, quote_cell};
+use crate::row::{normalize_text, parse_reference, parse_uetr};
+
+/// What senders put in a mandatory identifier that they do not have.
+pub(super) const NOT_PROVIDED: &str = "NOTPROVIDED";
+
+/// For each of [`IdField::ALL`], the path of its element, which is also the attribute that forwards it if it is no id.
+pub const ID_ATTRIBUTES: [&str; 3] = [
+    "PmtId/UETR",
+    TRANSACTION_ID_ATTRIBUTE,
+    INSTRUCTION_ID_ATTRIBUTE,
+];
+
+/// The identifiers of a transaction, as the file has them.
+#[derive(Debug, Default)]
+pub struct TransferIds {
+    pub instruction_id: Option<Box<str>>,
+    pub end_to_end_id: Option<Box<str>>,
+    pub transaction_id: Option<Box<str>>,
+    pub uetr: Option<Box<str>>,
+}
+
+fn get_provided(id: &Option<Box<str>>) -> Option<&str> {
+    id.as_deref()
+        .filter(|&id| !id.eq_ignore_ascii_case(NOT_PROVIDED))
+}
+
+fn get_element_name(field: IdField) -> &'static str {
+    ID_ATTRIBUTES[field as usize].trim_start_matches("PmtId/")
+}
+
+impl TransferIds {
+    /// Takes the elements of `PmtId`. The details have the valid ones among `id_fields` as their ids.
+    pub(super) fn take_ids(
+        leaves: &mut Leaves,
+        id_fields: &[IdField],
+        refusals: &mut Refusals,
+    ) -> (Self, PaymentDetails) {
+        let is_ambiguous = id_fields
+            .iter()
+            .any(|&field| leaves.has_conflicting_leaves(ID_ATTRIBUTES[field as usize], &[""]));
+        let mut take_id = |path| leaves.take_text(path, refusals).map(Box::from);
+        let [uetr, transaction_id, instruction_id] = ID_ATTRIBUTES.map(&mut take_id);
+        let ids = Self {
+            end_to_end_id: take_id("PmtId/EndToEndId"),
+            instruction_id,
+            transaction_id,
+            uetr,
+        };
+        // With two values for one id, a rejection under either could contradict a payment under the other.
+        let details = ids.create_details(if is_ambiguous { &[] } else { id_fields }, refusals);
+        if id_fields.iter().all(|&field| ids.get_text(field).is_none()) {
+            let names = Vec::from_iter(id_fields.iter().map(|&field| get_element_name(field)))
+                .join(" and no ");
+            let message = format_args!(
+                "nothing identifies the payment: PmtId has no {names} (see id_fields)"
+            );
+            refusals.add_refusal(InvalidFormat, message);
+        }
+        (ids, details)
+    }
+
+    fn get_text(&self, field: IdField) -> Option<&str> {
+        get_provided(match field {
+            IdField::Uetr => &self.uetr,
+            IdField::Reference => &self.transaction_id,
+            IdField::InstructionId => &self.instruction_id,
+        })
+    }
+
+    /// The `EndToEndId` is no id: it is the debtor's, who may give it to several payments.
+    fn create_details(&self, id_fields: &[IdField], refusals: &mut Refusals) -> PaymentDetails {
+        let mut details = PaymentDetails {
+            end_to_end_id: normalize_text(get_provided(&self.end_to_end_id).unwrap_or_default()),
+            ..PaymentDetails::default()
+        };
+        for field in IdField::ALL {
+            let Some(text) = self.get_text(field) else {
+                continue;
+            };
+            let mut check_reference = || -> Option<Reference> {
+                refusals.check_result(
+                    InvalidFormat,
+                    parse_reference(get_element_name(field), text),
+                )
+            };
+            match field {
+                _ if !id_fields.contains(&field) => {
+                    details.attributes.push((
+                        ID_ATTRIBUTES[field as usize].to_owned(),
+                        normalize_text(text),
+                    ));
+                }
+                IdField::Reference => details.reference = check_reference(),
+                IdField::InstructionId => details.instruction_id = check_reference(),
+                IdField::Uetr => {
+                    details.uetr = refusals.check_result::<Uetr>(InvalidFormat, parse_uetr(text))
+                }
+            }
+        }
+        details
+    }
+
+    /// Fails if it matters whether the `InstrId` is an id. Some banks repeat it, and others rely on it.
+    pub(super) fn check_default_fields(&self) -> Result<()> {
+        let [uetr, transaction_id, instruction_id] = IdField::ALL.map(|field| self.get_text(field));
+        match instruction_id {
+            Some(text) if uetr.or(transaction_id).is_some() && instruction_id != transaction_id => {
+                bail!(
+                    "InstrId {} is not the TxId, and the configuration does not state which of them are ids; add \
+                 id_fields = [\"uetr\", \"tx_id\"] to client.toml, with \"instr_id\" too if no two payments of \
+                 your bank share an InstrId; nothing was sent",
+                    quote_cell(text)
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Recognizes what releases before 0.6.0 have stored. Nothing here creates a transaction.
+//!
+//! Two rules of the ledger keep their payments from being repeated: their claims stay in force, and the
+//! activation moves the horizon past every date that they could pay. Releases 0.1.0 and 0.2.0 recorded too
+//! few ids for the first rule, and an undated file escapes the second, so this module also refuses files.
+
+use std::ops::{Range, RangeInclusive};
+
+use anyhow::{Result, ensure};
+use vatrena_types::{
+    AccountId, Day, Digest, Directory, Genesis, Operation, RoutingId, SequenceRange,
+    SettlementReceipt, Transaction, encode,
+};
+
+use crate::payment::{SOURCE_ATTRIBUTE, find_stated_date, get_attribute};
+use crate::{Accounts, Payment, Plan};
+
+/// No release before 0.3.0 can use a network with this genesis version or a later one.
+const FIRST_VERSION_WITH_ALL_IDS: u32 = 3;
+/// What precedes the digest of a title in a source, and in the subject of a batch id.
+const TITLE_PREFIX: &str = " title-";
+/// The remittance with which releases 0.3.0 to 0.5.0 consumed the first sequence of a file's name.
+const NAME_RESERVATION_REMITTANCE: &[u8] = b"a file that version 0.1.0 must not pay";
+/// Where release 0.1.0 started the sequences of a file.
+const FIRST_SEQUENCES: Range<u64> = 100_000_000_000_000..999_000_000_000_000;
+/// An interrupted run of release 0.1.0 left gaps of at most as many sequences as it had payments in flight.
+const MAX_SEQUENCE_GAP: u64 = 8_192;
+
+/// Returns whether `holder`, whose format has no mandatory business date, is of the period of `payment`.
+pub(crate) fn has_same_period(
+    payment: &Payment,
+    holder: &SettlementReceipt,
+    genesis_version: u32,
+) -> bool {
+    let (date, details) = (
+        payment.details.business_date,
+        holder.transaction.get_details(),
+    );
+    if let Some(recorded_date) = details.and_then(find_stated_date) {
+        return date == Some(recorded_date);
+    }
+    let source = details.and_then(|details| get_attribute(details, SOURCE_ATTRIBUTE));
+    if source.is_some()
+        && source.map(strip_title) == get_attribute(&payment.details, SOURCE_ATTRIBUTE)
+    {
+        return true;
+    }
+    match date {
+        None => payment.has_compatible_source(&holder.transaction),
+        // The first two releases did not record the date that a row had.
+        Some(date) => {
+            genesis_version >= FIRST_VERSION_WITH_ALL_IDS
+                && date == Day::from_timestamp_ms(holder.proof.header.timestamp_ms)
+        }
+    }
+}
+
+fn strip_title(text: &str) -> &str {
+    text.split_once(TITLE_PREFIX)
+        .map_or(text, |(start, _)| start)
+}
+
+/// Returns whether `transaction` holds an id on behalf of a payment with other ids, or of a file.
+pub(crate) fn is_reservation(transaction: &Transaction) -> bool {
+    transaction.get_body().operation == Operation::ReserveId
+}
+
+/// Returns the subject to which `transaction` has bound a batch id, if it is a `ReserveId`.
+pub(crate) fn find_batch_subject(transaction: &Transaction) -> Option<&str> {
+    let subject = str::from_utf8(transaction.get_remittance()).ok()?;
+    is_reservation(transaction).then(|| strip_title(subject))
+}
+
+/// Returns whether release 0.1.0 or 0.2.0 can have run the network.
+pub fn may_lack_ids(genesis: &Genesis) -> bool {
+    genesis.version < FIRST_VERSION_WITH_ALL_IDS
+}
+
+/// Returns whether release 0.1.0, which had no ids and no reserved account names, can have run the network.
+pub fn is_first_release_network(genesis: &Genesis) -> bool {
+    genesis.version == 1
+}
+
+/// Fails if a row of `plan` has ids and no date, and may have been paid without those ids.
+pub(crate) fn check_undated_rows(plan: &Plan, genesis: &Genesis) -> Result<()> {
+    let is_undated =
+        |payment: &Payment| payment.sequence.is_none() && payment.details.business_date.is_none();
+    ensure!(
+        !may_lack_ids(genesis) || !plan.rows.iter().any(|row| is_undated(&row.payment)),
+        "a version before 0.3.0 launched this network and recorded too few ids, so nothing shows whether it \
+         paid this undated file; if `vatrena statement` shows that no version before 0.6.0 has paid a row \
+         of it, pass --unpaid-before-upgrade; nothing was sent"
+    );
+    Ok(())
+}
+
+/// Returns a routing id of the member whose settlement account has the name `payee`, if another member can
+/// have opened that account. With it as the creditor agent, the ledger checks who holds the account.
+pub fn find_settling_agent(
+    genesis: &Genesis,
+    directory: &Directory,
+    payee: AccountId,
+) -> Option<RoutingId> {
+    let member =
+        is_first_release_network(genesis).then(|| genesis.find_settling_member(payee))??;
+    directory.members[member].routing_ids.first().cloned()
+}
+
+/// Used sequences at the position where release 0.1.0 put the rows of a batch id or a `MsgId`.
+pub struct NamedSequences<'a> {
+    pub payer: AccountId,
+    pub range: SequenceRange,
+    name: &'a str,
+}
+
+impl NamedSequences<'_> {
+    /// Fails unless the range is only the reservation of a later release. `first` has its first sequence.
+    pub fn check_unpaid(&self, first: Option<&Transaction>) -> Result<()> {
+        let Self { payer, range, name } = self;
+        let is_unpaid = first.is_some_and(|transaction| {
+            matches!(
+                transaction.get_body().operation,
+                Operation::Pay { amount: 0, .. }
+            ) && transaction.get_remittance() == NAME_RESERVATION_REMITTANCE
+        });
+        ensure!(
+            range.first == range.last && is_unpaid,
+            "version 0.1.0 made payments of {payer} under the name {name:?} and recorded no ids; see \
+             `vatrena statement {payer}`, and send the rows that it lacks under a new batch id or MsgId; \
+             nothing was sent"
+        );
+        Ok(())
+    }
+}
+
+/// Lists the sequences that the payers of `plan` have used under its batch id or its `MsgId`s.
+pub fn list_named_sequences<'a>(
+    plan: &'a Plan,
+    accounts: &Accounts,
+    genesis: &Genesis,
+) -> Vec<NamedSequences<'a>> {
+    if !is_first_release_network(genesis) {
+        return Vec::new();
+    }
+    let message_ids = plan
+        .iter_row_messages()
+        .map(|message| message.map(|message| &*message.id));
+    let mut names = std::collections::BTreeSet::new();
+    for (row, message_id) in plan.rows.iter().zip(message_ids) {
+        if let Some(transfer) = row
+            .payment
+            .transfer
+            .filter(|_| row.payment.sequence.is_none())
+        {
+            let row_names = plan
+                .options
+                .batch_id
+                .as_deref()
+                .into_iter()
+                .chain(message_id);
+            names.extend(row_names.map(|name| (transfer.payer, name)));
+        }
+    }
+    let list_ranges = |(payer, name)| {
+        let starts = derive_sequence_starts(name);
+        let ranges = accounts
+            .find_payer(payer)
+            .into_iter()
+            .flat_map(|payer| payer.used_sequences.iter_ranges());
+        ranges
+            .filter(move |range| starts.contains(&range.first))
+            .map(move |range| NamedSequences { payer, range, name })
+    };
+    names.into_iter().flat_map(list_ranges).collect()
+}
+
+fn derive_sequence_starts(name: &str) -> RangeInclusive<u64> {
+    let Digest(digest) = Digest::hash_bytes("vatrena/1/payment-file", &encode(name));
+    let seed = u64::from_le_bytes(std::array::from_fn(|index| digest[index]));
+    let start = FIRST_SEQUENCES.start + seed % (FIRST_SEQUENCES.end - FIRST_SEQUENCES.start);
+    start..=start + MAX_SEQUENCE_GAP
+}

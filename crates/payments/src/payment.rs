@@ -1,0 +1,289 @@
+//! A payment, the transactions that a client signs for it, and its comparison with a stored transaction.
+
+use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, ID_ATTRIBUTES, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_types::{
+    AccountId, Claim, CurrencyCode, Digest, MessageSigner, Operation, PaymentDetails, Transaction,
+    TransactionBody, TransactionError, VoidReason,
+};
+
+/// The attribute that names the message, the batch or the file of a payment.
+pub(crate) const SOURCE_ATTRIBUTE: &str = "source";
+
+/// The accounts and the amount of a payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Transfer {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub currency: CurrencyCode,
+    /// In minor units.
+    pub amount: u64,
+}
+
+impl Transfer {
+    /// Returns `None` unless the operation is `Pay`.
+    pub fn from_transaction(transaction: &Transaction) -> Option<Self> {
+        let body = transaction.get_body();
+        match body.operation {
+            Operation::Pay {
+                payee,
+                currency,
+                amount,
+            } => Some(Self {
+                payer: body.payer,
+                payee,
+                currency,
+                amount,
+            }),
+            _ => None,
+        }
+    }
+
+    pub fn to_operation(self) -> Operation {
+        Operation::Pay {
+            payee: self.payee,
+            currency: self.currency,
+            amount: self.amount,
+        }
+    }
+}
+
+/// What a sender asks for. Any number of attempts can be signed for it.
+#[derive(Debug, Clone, Default)]
+pub struct Payment {
+    /// `None` if an account, the amount or the currency is invalid.
+    pub transfer: Option<Transfer>,
+    pub remittance: Box<str>,
+    /// The ids, the business date, and the details for the payee's bank.
+    pub details: Box<PaymentDetails>,
+    /// Identifies a payment without ids.
+    pub sequence: Option<u64>,
+    /// Whether the payee is the settlement account of the creditor agent, which a new directory can change.
+    pub is_payee_derived: bool,
+}
+
+/// The fields in which two signed copies of a payment differ, and their network.
+#[derive(Debug, Clone, Copy)]
+pub struct Attempt {
+    pub chain_id: Digest,
+    pub expires_at_ms: u64,
+    /// Must be random: it keeps readers of the transaction id from testing guesses of the content.
+    pub nonce: [u8; 16],
+}
+
+impl Attempt {
+    fn create_body(
+        &self,
+        payer: AccountId,
+        operation: Operation,
+        key: &impl MessageSigner,
+    ) -> TransactionBody {
+        TransactionBody {
+            chain_id: self.chain_id,
+            key: key.get_public_key(),
+            payer,
+            sequence: 0,
+            expires_at_ms: self.expires_at_ms,
+            operation,
+        }
+    }
+}
+
+impl Payment {
+    /// Creates a payment that the ids in `details` identify.
+    pub fn new(transfer: Transfer, details: PaymentDetails, remittance: &str) -> Self {
+        Self {
+            transfer: Some(transfer),
+            remittance: remittance.into(),
+            details: details.into(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns what `transaction` asks for. A `Void` has no transfer.
+    pub fn from_transaction(transaction: &Transaction) -> Self {
+        Self {
+            transfer: Transfer::from_transaction(transaction),
+            remittance: String::from_utf8_lossy(transaction.get_remittance()).into(),
+            details: transaction
+                .get_details()
+                .cloned()
+                .unwrap_or_default()
+                .into(),
+            sequence: (!transaction.has_ids()).then_some(transaction.get_body().sequence),
+            is_payee_derived: false,
+        }
+    }
+
+    pub fn has_ids(&self) -> bool {
+        let details = &self.details;
+        details.uetr.is_some() || details.reference.is_some() || details.instruction_id.is_some()
+    }
+
+    /// Returns the encoded size of the details and the remittance.
+    pub fn measure_payload_bytes(&self) -> usize {
+        borsh::object_length(&self.details).expect("the details fit in memory")
+            + self.remittance.len()
+    }
+
+    /// Iterates over the sequence or the ids.
+    pub fn iter_claims(&self) -> impl Iterator<Item = Claim> + use<> {
+        let member = self.details.member;
+        let sequence = self.transfer.zip(self.sequence);
+        let sequence =
+            sequence.map(|(Transfer { payer, .. }, sequence)| Claim::Sequence { payer, sequence });
+        let ids = self.details.iter_ids();
+        ids.map(move |id| Claim::Payment { member, id })
+            .chain(sequence)
+    }
+
+    /// Signs the transaction that pays. `key` is the payer's.
+    pub fn sign_payment(
+        &self,
+        attempt: Attempt,
+        key: &impl MessageSigner,
+    ) -> Result<Transaction, TransactionError> {
+        let transfer = self.transfer.ok_or(TransactionError::Inconsistent(
+            "the payment has no transfer",
+        ))?;
+        let body = attempt.create_body(transfer.payer, transfer.to_operation(), key);
+        let remittance = self.remittance.as_bytes();
+        match (self.sequence, self.has_ids()) {
+            (None, true) => {
+                Transaction::sign_with_ids(body, &self.details, attempt.nonce, remittance, key)
+            }
+            (Some(sequence), false) => {
+                let details = PaymentDetails {
+                    business_date: None,
+                    ..*self.details.clone()
+                };
+                let body = TransactionBody { sequence, ..body };
+                Transaction::sign_with_nonce(body, Some(&details), attempt.nonce, remittance, key)
+            }
+            _ => Err(TransactionError::Inconsistent(
+                "a payment needs either ids or a sequence",
+            )),
+        }
+    }
+
+    /// Signs the transaction that claims the ids and moves nothing. `signer` is any customer of the
+    /// payment's member, and `text` explains `reason`.
+    pub fn sign_void(
+        &self,
+        signer: AccountId,
+        (reason, text): (VoidReason, &str),
+        attempt: Attempt,
+        key: &impl MessageSigner,
+    ) -> Result<Transaction, TransactionError> {
+        let details = PaymentDetails {
+            member: self.details.member,
+            uetr: self.details.uetr,
+            reference: self.details.reference.clone(),
+            instruction_id: self.details.instruction_id.clone(),
+            business_date: self.details.business_date,
+            ..PaymentDetails::default()
+        };
+        let body = attempt.create_body(signer, Operation::Void { reason }, key);
+        Transaction::sign_with_ids(body, &details, attempt.nonce, text.as_bytes(), key)
+    }
+
+    /// Returns whether `transaction` has the id fields and the business date that this payment signs.
+    pub fn has_same_identity(&self, transaction: &Transaction) -> bool {
+        let own = &self.details;
+        transaction.is_version_6()
+            && transaction.get_business_date() == own.business_date
+            && transaction.get_payment_header().is_some_and(|other| {
+                (own.member, own.uetr, &own.reference, &own.instruction_id)
+                    == (
+                        other.member,
+                        other.uetr,
+                        &other.reference,
+                        &other.instruction_id,
+                    )
+            })
+    }
+
+    /// Returns whether `transaction` moves the same amount between the same accounts.
+    pub fn has_same_transfer(&self, transaction: &Transaction) -> bool {
+        let Some((own, other)) = self.transfer.zip(Transfer::from_transaction(transaction)) else {
+            return false;
+        };
+        let has_same_agent = || {
+            let header = transaction.get_payment_header();
+            header.is_some_and(|header| header.creditor_agent == self.details.creditor_agent)
+        };
+        own == other
+            || self.is_payee_derived
+                && has_same_agent()
+                && Transfer {
+                    payee: other.payee,
+                    ..own
+                } == other
+    }
+
+    /// Returns whether `transaction` has this transfer, remittance and details. Ids, agents, dates and the
+    /// source are no content, since a resending may change them. A derived payee may differ only in a rerun of one message.
+    pub(crate) fn has_same_content(&self, transaction: &Transaction) -> bool {
+        let no_details = PaymentDetails::default();
+        let [own, other] = [
+            &self.details,
+            transaction.get_details().unwrap_or(&no_details),
+        ];
+        let is_exact = self.transfer == Transfer::from_transaction(transaction);
+        self.has_same_transfer(transaction)
+            && (is_exact
+                || self.has_same_identity(transaction) && self.has_compatible_source(transaction))
+            && self.remittance.as_bytes() == transaction.get_remittance()
+            && own.end_to_end_id == other.end_to_end_id
+            && own.debtor_name == other.debtor_name
+            && own.creditor_name == other.creditor_name
+            && iter_content_attributes(own).eq(iter_content_attributes(other))
+    }
+
+    /// Returns whether this payment and `transaction` name neither two sources nor two CSV dates.
+    pub(crate) fn has_compatible_source(&self, transaction: &Transaction) -> bool {
+        [SOURCE_ATTRIBUTE, CSV_DATE_ATTRIBUTE]
+            .into_iter()
+            .all(|name| {
+                let other = transaction
+                    .get_details()
+                    .and_then(|details| get_attribute(details, name));
+                get_attribute(&self.details, name)
+                    .zip(other)
+                    .is_none_or(|(own, other)| own == other)
+            })
+    }
+
+    pub(crate) fn add_source(&mut self, source: String) {
+        self.details.attributes.reserve_exact(1);
+        self.details
+            .attributes
+            .push((SOURCE_ATTRIBUTE.to_owned(), source));
+    }
+}
+
+fn iter_content_attributes(details: &PaymentDetails) -> impl Iterator<Item = &(String, String)> {
+    details.attributes.iter().filter(|(name, _)| {
+        let name = name.as_str();
+        !ID_ATTRIBUTES.contains(&name)
+            && ![
+                SOURCE_ATTRIBUTE,
+                SETTLEMENT_DATE_ATTRIBUTE,
+                CSV_DATE_ATTRIBUTE,
+            ]
+            .contains(&name)
+    })
+}
+
+pub(crate) fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Option<&'a str> {
+    let attribute = details.attributes.iter().find(|(other, _)| other == name);
+    attribute.map(|(_, text)| text.as_str())
+}
+
+/// Returns the business date of `details`, or else the unambiguous date in their attributes.
+pub(crate) fn find_stated_date(details: &PaymentDetails) -> Option<vatrena_types::Day> {
+    let parse_attribute = |name| get_attribute(details, name)?.parse().ok();
+    details
+        .business_date
+        .or_else(|| parse_attribute(SETTLEMENT_DATE_ATTRIBUTE))
+        .or_else(|| parse_attribute(CSV_DATE_ATTRIBUTE))
+}

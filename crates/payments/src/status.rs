@@ -1,0 +1,281 @@
+//! The status of a payment as a pure function of verified receipts.
+//!
+//! An untrusted node selects the receipts. By omitting some it can cause no status or a withheld one, but
+//! never a false `Settled` or `Rejected`. `test-vectors/payment-status.json` pins the table for other clients.
+
+use vatrena_types::{Day, IdField, Operation, Outcome, PaymentId, SettlementReceipt, VoidReason};
+
+use crate::{Payment, legacy};
+
+/// What has become of a payment. No later attempt of it moves money.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Status {
+    /// This very payment has moved money: `ACSC`.
+    Settled,
+    /// It has never moved money: `RJCT`.
+    Rejected(Rejection),
+    /// Another transaction may have paid it, and a person must compare the two: `PDNG` with `AM05`.
+    Withheld(Withholding),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rejection {
+    /// The ledger has executed it with this outcome.
+    Ledger(Outcome),
+    /// A client has found it invalid, or has cancelled it.
+    Voided(VoidReason),
+    /// A different payment has one of its ids, or its sequence.
+    Duplicate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Withholding {
+    /// A settled holder has its accounts and amount, or those are invalid and cannot be compared.
+    SimilarPayment,
+    /// A used id has no holder that the client can read.
+    MissingHolder,
+    /// A used id was claimed before the activation, when a payment did not claim all of its ids.
+    LegacyClaim,
+    /// Its business date is before this horizon, so the network may have forgotten its ids.
+    BeforeHorizon(Day),
+}
+
+/// A status with its evidence.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Decision {
+    pub status: Status,
+    /// The receipt of the payment itself or, if it is a duplicate or withheld, of a holder.
+    pub receipt: Option<SettlementReceipt>,
+    /// Whether the receipt is of another transaction than the one that the caller has just sent.
+    pub is_repeated: bool,
+}
+
+impl Decision {
+    pub fn new(status: Status, receipt: Option<&SettlementReceipt>) -> Self {
+        Self {
+            status,
+            receipt: receipt.cloned(),
+            is_repeated: true,
+        }
+    }
+
+    /// Returns the status of the payment in `receipt`, which a lookup has returned with `holders`.
+    pub fn from_lookup(
+        receipt: &SettlementReceipt,
+        holders: &[SettlementReceipt],
+        context: StatusContext,
+    ) -> Self {
+        let payment = Payment::from_transaction(&receipt.transaction);
+        let status = match (receipt.proof.outcome, find_void_reason(receipt)) {
+            (Outcome::Duplicate(_), _) => match payment.compute_status(receipt, holders, context) {
+                Some(decision) => return decision,
+                None => Status::Withheld(Withholding::MissingHolder),
+            },
+            (_, Some(reason)) => Status::Rejected(Rejection::Voided(reason)),
+            _ if legacy::is_reservation(&receipt.transaction) => {
+                Status::Withheld(Withholding::LegacyClaim)
+            }
+            (Outcome::Settled, _) => Status::Settled,
+            (outcome, _) => Status::Rejected(Rejection::Ledger(outcome)),
+        };
+        Self::new(status, Some(receipt))
+    }
+}
+
+/// What a status depends on besides receipts. Both values follow from the genesis file and certified changes.
+#[derive(Debug, Clone, Copy)]
+pub struct StatusContext {
+    /// The horizon in the block of the own receipt or, without one, the current horizon.
+    pub horizon: Day,
+    pub genesis_version: u32,
+}
+
+impl Payment {
+    /// Returns the status by a node's answer, or `None` if `own` is not this payment's own receipt.
+    pub fn compute_status(
+        &self,
+        own: &SettlementReceipt,
+        holders: &[SettlementReceipt],
+        context: StatusContext,
+    ) -> Option<Decision> {
+        let is_own = match self.sequence {
+            Some(_) => self
+                .iter_claims()
+                .any(|claim| own.transaction.has_claim(&claim)),
+            None => self.has_same_identity(&own.transaction),
+        };
+        if !is_own {
+            return None;
+        }
+        let Outcome::Duplicate(mask) = own.proof.outcome else {
+            return Some(match find_void_reason(own) {
+                Some(reason) => {
+                    Decision::new(Status::Rejected(Rejection::Voided(reason)), Some(own))
+                }
+                None => self.apply_table(&[own], &[], false, context),
+            });
+        };
+        let holders = holders
+            .iter()
+            .filter(|holder| holder.is_holder_of(own, context.horizon));
+        let used_ids = own
+            .iter_used_fields()
+            .filter_map(|field| self.get_canonical_id(field));
+        let (holders, used_ids) = (Vec::from_iter(holders), Vec::from_iter(used_ids));
+        Some(self.apply_table(&holders, &used_ids, mask.has_legacy_claim(), context))
+    }
+
+    /// Returns the status that sending the payment would yield, by the `receipts` of lookups of its ids,
+    /// none of which is its own. Returns `None` if no id is used.
+    pub fn predict_status(
+        &self,
+        receipts: &[SettlementReceipt],
+        context: StatusContext,
+    ) -> Option<Decision> {
+        let mut used_ids = self.list_canonical_ids();
+        used_ids.retain(|id| receipts.iter().any(|receipt| has_id(receipt, id)));
+        let holders = Vec::from_iter(receipts.iter().filter(|receipt| {
+            !receipt.proof.outcome.is_duplicate() && used_ids.iter().any(|id| has_id(receipt, id))
+        }));
+        let has_legacy_claim = holders
+            .iter()
+            .any(|holder| !holder.transaction.is_version_6());
+        (!used_ids.is_empty())
+            .then(|| self.apply_table(&holders, &used_ids, has_legacy_claim, context))
+    }
+
+    /// Returns the status of a payment whose business date is before the horizon, by the `receipts` of
+    /// lookups of its ids. Such a payment gets no new receipt.
+    pub fn compute_past_status(
+        &self,
+        receipts: &[SettlementReceipt],
+        context: StatusContext,
+    ) -> Decision {
+        let is_paid_by = |receipt: &&SettlementReceipt| {
+            is_settled(receipt)
+                && self.has_same_period(receipt, context)
+                && self.is_same_payment(receipt, context)
+        };
+        match receipts.iter().find(is_paid_by) {
+            Some(receipt) => Decision::new(Status::Settled, Some(receipt)),
+            None => Decision::new(
+                Status::Withheld(Withholding::BeforeHorizon(context.horizon)),
+                receipts.first(),
+            ),
+        }
+    }
+
+    /// Applies the status table of `docs/payment-ids.md`, whose first matching line decides.
+    fn apply_table(
+        &self,
+        holders: &[&SettlementReceipt],
+        used_ids: &[PaymentId],
+        has_legacy_claim: bool,
+        context: StatusContext,
+    ) -> Decision {
+        let find_holder = |predicate: &dyn Fn(&SettlementReceipt) -> bool| {
+            holders.iter().copied().find(|holder| predicate(holder))
+        };
+        let is_paid_by = |holder: &SettlementReceipt| {
+            is_settled(holder)
+                && self.is_same_payment(holder, context)
+                && used_ids.iter().all(|id| has_id(holder, id))
+        };
+        let may_be_paid_by = |holder: &SettlementReceipt| {
+            is_settled(holder)
+                && (self.transfer.is_none() || self.has_same_transfer(&holder.transaction))
+        };
+        let lacks_holder = |id| find_holder(&|holder| has_id(holder, id)).is_none();
+        let first_holder = holders.first().copied();
+        let (status, receipt) = if let Some(holder) = find_holder(&is_paid_by) {
+            (Status::Settled, Some(holder))
+        } else if let Some(holder) = find_holder(&may_be_paid_by) {
+            (Status::Withheld(Withholding::SimilarPayment), Some(holder))
+        } else if used_ids.iter().any(lacks_holder) {
+            (Status::Withheld(Withholding::MissingHolder), first_holder)
+        } else if has_legacy_claim {
+            (Status::Withheld(Withholding::LegacyClaim), first_holder)
+        } else if let Some(holder) =
+            find_holder(&|holder| self.has_same_content(&holder.transaction))
+        {
+            (
+                Status::Rejected(Rejection::Ledger(holder.proof.outcome)),
+                Some(holder),
+            )
+        } else {
+            (Status::Rejected(Rejection::Duplicate), first_holder)
+        };
+        Decision::new(status, receipt)
+    }
+
+    /// Returns whether `holder` is this payment. An id other than a UUID may be a counter that restarts, so it
+    /// identifies a payment only within its period.
+    fn is_same_payment(&self, holder: &SettlementReceipt, context: StatusContext) -> bool {
+        let (own_ids, holder_ids) = (
+            self.list_canonical_ids(),
+            Vec::from_iter(iter_canonical_ids(holder)),
+        );
+        self.has_same_content(&holder.transaction)
+            && holder_ids.iter().all(|id| own_ids.contains(id))
+            && (holder_ids.iter().any(is_uuid) || self.has_same_period(holder, context))
+    }
+
+    /// Returns whether `holder` has this payment's business date or, if both have none, its source.
+    fn has_same_period(&self, holder: &SettlementReceipt, context: StatusContext) -> bool {
+        let (date, transaction) = (self.details.business_date, &holder.transaction);
+        if !transaction.is_version_6() {
+            return legacy::has_same_period(self, holder, context.genesis_version);
+        }
+        date == transaction.get_business_date()
+            && (date.is_some() || self.has_compatible_source(transaction))
+    }
+
+    pub(crate) fn has_uuid(&self) -> bool {
+        self.details.uetr.is_some() || self.list_canonical_ids().iter().any(is_uuid)
+    }
+
+    fn list_canonical_ids(&self) -> Vec<PaymentId> {
+        IdField::ALL
+            .into_iter()
+            .filter_map(|field| self.get_canonical_id(field))
+            .collect()
+    }
+
+    fn get_canonical_id(&self, field: IdField) -> Option<PaymentId> {
+        let id = match field {
+            IdField::Uetr => PaymentId::Uetr(self.details.uetr?),
+            IdField::Reference => PaymentId::Reference(self.details.reference.clone()?),
+            IdField::InstructionId => PaymentId::Reference(self.details.instruction_id.clone()?),
+        };
+        Some(id.to_canonical())
+    }
+}
+
+fn find_void_reason(receipt: &SettlementReceipt) -> Option<VoidReason> {
+    match receipt.transaction.get_body().operation {
+        Operation::Void { reason } => Some(reason),
+        _ => receipt
+            .transaction
+            .is_cancellation()
+            .then_some(VoidReason::CANCELLED),
+    }
+}
+
+fn is_settled(receipt: &SettlementReceipt) -> bool {
+    receipt.proof.outcome == Outcome::Settled
+}
+
+fn is_uuid(id: &PaymentId) -> bool {
+    matches!(id, PaymentId::Uetr(_))
+}
+
+fn iter_canonical_ids(receipt: &SettlementReceipt) -> impl Iterator<Item = PaymentId> {
+    let details = receipt.transaction.get_details().into_iter();
+    details
+        .flat_map(|details| details.iter_ids())
+        .map(|id| id.to_canonical())
+}
+
+fn has_id(receipt: &SettlementReceipt, id: &PaymentId) -> bool {
+    iter_canonical_ids(receipt).any(|other| other == *id)
+}

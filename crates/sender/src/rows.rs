@@ -1,0 +1,87 @@
+//! Sends the rows of a file, many at a time.
+
+use anyhow::{Result, anyhow};
+use tokio::task::JoinSet;
+use vatrena_keys::SigningKey;
+use vatrena_payments::{Decision, PlannedRow, RowStatus};
+use vatrena_types::AccountId;
+
+use crate::{PreparedFile, SendError, Sender};
+
+/// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may leave a gap.
+const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
+const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
+
+impl Sender {
+    /// Sends one transaction for each undecided row that can be signed, records its status in `file`, and
+    /// calls `count_row`.
+    ///
+    /// After a row without a status no more are started, as each would wait for its own timeout, and the
+    /// error names that row. The call is cancel-safe: the rows in flight stay [`RowStatus::Unknown`].
+    pub async fn send_rows(
+        &self,
+        file: &mut PreparedFile,
+        mut count_row: impl FnMut(),
+    ) -> Result<()> {
+        let rows = &mut file.plan.rows;
+        let sendable_rows = rows.iter().enumerate().filter(|(_, row)| row.is_sendable());
+        let mut queue =
+            Vec::from_iter(sendable_rows.filter_map(|(index, row)| Some((index, row.signer?))));
+        // Ascending sequences keep each payer's used sequences in few ranges.
+        queue.sort_by_key(|&(index, _)| rows[index].payment.sequence);
+        let mut queue = queue.into_iter();
+        let (mut tasks, mut bytes_in_flight, mut first_error) = (JoinSet::new(), 0, None);
+        loop {
+            while first_error.is_none()
+                && tasks.len() < MAX_PAYMENTS_IN_FLIGHT
+                && bytes_in_flight < MAX_PAYLOAD_BYTES_IN_FLIGHT
+                && let Some((index, signer)) = queue.next()
+            {
+                let row = &mut rows[index];
+                row.status = RowStatus::Unknown;
+                let payload_bytes = row.payment.measure_payload_bytes();
+                bytes_in_flight += payload_bytes;
+                let result = self.send_row(row, signer, file.keys[&signer].clone());
+                tasks.spawn(async move { (index, payload_bytes, result.await) });
+            }
+            let Some(joined) = tasks.join_next().await else {
+                return first_error.map_or(Ok(()), Err);
+            };
+            let (index, payload_bytes, result) = joined?;
+            let row = &mut rows[index];
+            bytes_in_flight -= payload_bytes;
+            match result {
+                Ok(decision) => row.record_decision(&decision, self.get_genesis()),
+                Err(error) => {
+                    if !error.may_be_sent() {
+                        row.status = RowStatus::NotSent;
+                    }
+                    first_error.get_or_insert_with(|| anyhow!("line {}: {error}", row.line));
+                }
+            }
+            count_row();
+        }
+    }
+
+    /// Sends the payment of a valid `row`, or the `Void` of an invalid one.
+    fn send_row(
+        &self,
+        row: &PlannedRow,
+        signer: AccountId,
+        key: SigningKey,
+    ) -> impl Future<Output = Result<Decision, SendError>> + use<> {
+        let (sender, payment) = (self.clone(), row.payment.clone());
+        let void_reason = row
+            .get_void_reason()
+            .map(|(reason, text)| (reason, text.to_owned()));
+        async move {
+            let sign_transaction = |attempt| match &void_reason {
+                Some((reason, text)) => payment.sign_void(signer, (*reason, text), attempt, &key),
+                None => payment.sign_payment(attempt, &key),
+            };
+            sender
+                .send_transaction(&payment, &key, sign_transaction)
+                .await
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! One payment, from its signature to its status.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use vatrena_client::{Client, ReadError, Settled, SubmitError};
+use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding};
+use vatrena_types::{
+    BusinessDateError, Claim, Day, Genesis, MessageSigner, Transaction, TransactionError,
+    VoidReason,
+};
+
+use crate::window::SubmissionWindow;
+
+/// The client's queue of reads is bounded, and refuses the excess.
+pub(crate) const MAX_READS_IN_FLIGHT: usize = 128;
+/// A transaction stays valid for this long after its timeout, which allows for clock differences.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
+
+/// A call has ended without a status. An earlier attempt may have paid, so repeat it with the same payment.
+#[derive(Debug, thiserror::Error)]
+pub enum SendError {
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("not sent: an earlier transaction had no outcome within its timeout")]
+    Stalled,
+    #[error("a node has answered with the receipt of another payment")]
+    ForeignReceipt,
+    #[error(
+        "the deadline has passed, but another attempt may be valid, and its cancellation is not confirmed: {0}"
+    )]
+    Uncancelled(Box<Self>),
+}
+
+impl From<TransactionError> for SendError {
+    fn from(error: TransactionError) -> Self {
+        Self::Submit(error.into())
+    }
+}
+
+impl SendError {
+    /// Returns whether a validator may have received a transaction of the failed call.
+    pub fn may_be_sent(&self) -> bool {
+        !matches!(
+            self,
+            Self::Submit(SubmitError::Invalid(_) | SubmitError::NotSent { .. })
+                | Self::Read(_)
+                | Self::Stalled
+        )
+    }
+}
+
+/// Sends payments through one client. Clones are cheap, and share the limits on what is in flight.
+#[derive(Clone)]
+pub struct Sender {
+    pub(crate) client: Client,
+    window: Arc<SubmissionWindow>,
+    lookup_permits: Arc<Semaphore>,
+}
+
+impl Sender {
+    pub fn new(client: Client) -> Self {
+        Self {
+            window: SubmissionWindow::new(client.get_timeout()).into(),
+            lookup_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
+            client,
+        }
+    }
+
+    pub(crate) fn get_genesis(&self) -> &Genesis {
+        self.client.get_group().get_genesis()
+    }
+
+    /// Returns the Unix time at which a transaction without a deadline expires, if it is signed now.
+    pub fn compute_default_expiry_ms(&self) -> u64 {
+        let validity_ms = (self.client.get_timeout() + EXPIRY_MARGIN).as_millis() as u64;
+        self.client.get_ledger_time_ms().saturating_add(validity_ms)
+    }
+
+    pub(crate) fn create_attempt(&self, expires_at_ms: u64) -> Attempt {
+        let chain_id = self.client.get_group().get_committee().get_chain_id();
+        Attempt {
+            chain_id,
+            expires_at_ms,
+            nonce: rand::random(),
+        }
+    }
+
+    /// Sends one transaction for `payment`, signed with its payer's `key`, and returns its status. A payment
+    /// that is dated before the horizon is looked up instead.
+    pub async fn send_payment(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+    ) -> Result<Decision, SendError> {
+        self.send_transaction(payment, key, |attempt| payment.sign_payment(attempt, key))
+            .await
+    }
+
+    /// Ends `payment`, which has ids, unless it has executed. Returns its status in either case.
+    pub async fn cancel_payment(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+    ) -> Result<Decision, SendError> {
+        self.send_transaction(payment, key, |attempt| {
+            sign_cancellation(payment, attempt, key)
+        })
+        .await
+    }
+
+    /// Like [`Self::send_payment`], but the payment executes by the Unix time `deadline_ms` or is cancelled.
+    pub async fn send_with_deadline(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+        deadline_ms: u64,
+    ) -> Result<Decision, SendError> {
+        if !self.is_before_horizon(payment) {
+            let transaction = payment.sign_payment(self.create_attempt(deadline_ms), key)?;
+            match self
+                .client
+                .submit(transaction.clone())
+                .wait_for_final_outcome()
+                .await
+            {
+                Ok(settled) => return self.decide_payment(payment, settled, Some(&transaction)),
+                // The expiry ends only this signed copy, and other clients may have signed others.
+                Err(SubmitError::NoEffect { .. } | SubmitError::Unknown { .. })
+                    if self.client.get_ledger_time_ms() >= deadline_ms => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.cancel_payment(payment, key)
+            .await
+            .map_err(|error| SendError::Uncancelled(error.into()))
+    }
+
+    /// Returns the status that `payment` has or would get, and sends nothing. Returns `None` if it can still be
+    /// paid. The payer's `key` authorizes the lookups of a credential that cannot read the payer's member.
+    pub async fn look_up_payment(
+        &self,
+        payment: &Payment,
+        key: Option<&impl MessageSigner>,
+    ) -> Result<Option<Decision>, SendError> {
+        let _permit = self.lookup_permits.acquire().await;
+        let key = key.filter(|_| {
+            !self
+                .client
+                .get_group()
+                .can_read_member(payment.details.member)
+        });
+        // It has expired, so it can have no effect.
+        let key_proof =
+            key.and_then(|key| sign_cancellation(payment, self.create_attempt(0), key).ok());
+        let (is_before_horizon, mut receipts) = (self.is_before_horizon(payment), Vec::new());
+        let date = payment.details.business_date.filter(|_| is_before_horizon);
+        for claim in Vec::from_iter(payment.iter_claims()) {
+            let Some(settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await? else {
+                continue;
+            };
+            if let Ok(decision) = self.decide_payment(payment, &settled, None) {
+                return Ok(Some(decision));
+            }
+            receipts.extend(settled.holders.into_iter().chain([settled.receipt]));
+        }
+        let horizon = self
+            .get_genesis()
+            .get_rules()
+            .compute_horizon(self.client.get_ledger_time_ms());
+        let context = self.create_context(horizon);
+        Ok(match is_before_horizon {
+            true => Some(payment.compute_past_status(&receipts, context)),
+            false => payment.predict_status(&receipts, context),
+        })
+    }
+
+    pub(crate) async fn look_up_claim(
+        &self,
+        claim: Claim,
+        date: Option<Day>,
+        key_proof: Option<&Transaction>,
+    ) -> Result<Option<Settled>, ReadError> {
+        // The futures of reads are large, and would be a part of every payment's.
+        match key_proof {
+            Some(proof) => Box::pin(self.client.get_settlement_as_payer(claim, date, proof)).await,
+            None => Box::pin(self.client.get_dated_settlement(claim, date)).await,
+        }
+    }
+
+    /// Sends what `sign_transaction` returns, and returns the status of `payment`.
+    pub(crate) async fn send_transaction(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+    ) -> Result<Decision, SendError> {
+        if !self.is_before_horizon(payment) {
+            match self.submit_transaction(sign_transaction).await {
+                Ok((transaction, settled)) => {
+                    return self.decide_payment(payment, &settled, Some(&transaction));
+                }
+                // The day has ended, or the client has learned of a change.
+                Err(_) if self.is_before_horizon(payment) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let decision = match self.look_up_payment(payment, Some(key)).await {
+            Err(SendError::Read(error)) if error.is_access_denied() => None,
+            result => result?,
+        };
+        Ok(decision.unwrap_or_else(create_unreadable_decision))
+    }
+
+    /// Signs once the window has room, so that the wait for it uses none of the transaction's validity.
+    pub(crate) async fn submit_transaction(
+        &self,
+        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+    ) -> Result<(Transaction, Settled), SendError> {
+        let permit = self
+            .window
+            .acquire_permit()
+            .await
+            .ok_or(SendError::Stalled)?;
+        let transaction = sign_transaction(self.create_attempt(self.compute_default_expiry_ms()))?;
+        let result = self
+            .client
+            .submit(transaction.clone())
+            .wait_for_settlement()
+            .await
+            .cloned();
+        permit.record_completion(result.is_ok());
+        Ok((transaction, result?))
+    }
+
+    fn is_before_horizon(&self, payment: &Payment) -> bool {
+        let rules = self.get_genesis().get_rules();
+        let result = rules.check_date(
+            payment.details.business_date,
+            self.client.get_ledger_time_ms(),
+        );
+        payment.has_ids() && matches!(result, Err(BusinessDateError::TooOld { .. }))
+    }
+
+    fn create_context(&self, horizon: Day) -> StatusContext {
+        StatusContext {
+            horizon,
+            genesis_version: self.get_genesis().version,
+        }
+    }
+
+    fn create_receipt_context(&self, settled: &Settled) -> StatusContext {
+        let header = &settled.receipt.proof.header;
+        self.create_context(
+            self.get_genesis()
+                .find_horizon(header.height, header.timestamp_ms),
+        )
+    }
+
+    /// Returns the status of the transaction that a lookup of one id or sequence has returned.
+    pub fn decide_stored_transaction(&self, settled: &Settled) -> Decision {
+        Decision::from_lookup(
+            &settled.receipt,
+            &settled.holders,
+            self.create_receipt_context(settled),
+        )
+    }
+
+    /// Returns the status of `payment` by the answer to `submitted`, or to a lookup.
+    pub(crate) fn decide_payment(
+        &self,
+        payment: &Payment,
+        settled: &Settled,
+        submitted: Option<&Transaction>,
+    ) -> Result<Decision, SendError> {
+        let context = self.create_receipt_context(settled);
+        let decision = payment.compute_status(&settled.receipt, &settled.holders, context);
+        let mut decision = decision.ok_or(SendError::ForeignReceipt)?;
+        let receipt_id = decision
+            .receipt
+            .as_ref()
+            .map(|receipt| receipt.transaction.get_id());
+        decision.is_repeated =
+            submitted.is_none_or(|transaction| Some(transaction.get_id()) != receipt_id);
+        Ok(decision)
+    }
+}
+
+fn sign_cancellation(
+    payment: &Payment,
+    attempt: Attempt,
+    key: &impl MessageSigner,
+) -> Result<Transaction, TransactionError> {
+    let transfer = payment.transfer.ok_or(TransactionError::Inconsistent(
+        "the payment has no transfer",
+    ))?;
+    payment.sign_void(transfer.payer, (VoidReason::CANCELLED, ""), attempt, key)
+}
+
+fn create_unreadable_decision() -> Decision {
+    Decision::new(Status::Withheld(Withholding::MissingHolder), None)
+}
