@@ -12,9 +12,9 @@ use vatrena_payment_file::is_equivalent_text;
 use vatrena_payments::legacy;
 use vatrena_sender::Sender;
 use vatrena_types::{
-    Account, AccountId, AccountProof, Approval, Currency, CurrencyCode, Day, Digest, Genesis,
-    Operation, Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction,
-    TransactionBody, ValidatorIndex,
+    Account, AccountId, AccountProof, Approval, Currency, CurrencyCode, Day, Digest, Operation,
+    Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction, TransactionBody,
+    ValidatorIndex,
 };
 
 use crate::client_config::{
