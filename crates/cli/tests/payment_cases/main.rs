@@ -5,6 +5,7 @@ mod harness;
 mod identity;
 mod other_members;
 mod reports;
+mod resending;
 mod titles;
 mod upgrade;
 
