@@ -141,7 +141,12 @@ impl ClientConfig {
 
     pub fn load_time_zone(&self) -> Result<TimeZone> {
         let Some(name) = &self.time_zone else {
-            return Ok(TimeZone::system());
+            // A system without any configured zone uses UTC.
+            return match std::env::var_os("TZ") {
+                Some(name) => TimeZone::try_system()
+                    .with_context(|| format!("TZ is {name:?}, expected a time zone")),
+                None => Ok(TimeZone::system()),
+            };
         };
         TimeZone::get(name).with_context(|| {
             format!("time_zone is {name:?}, expected an IANA name such as \"Europe/Berlin\"")

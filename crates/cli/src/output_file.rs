@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, FromRawFd, RawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{Access, OFlags, XattrFlags, fcntl_getfl};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
@@ -48,6 +48,9 @@ impl Destination {
             }
         }
         let target = follow_links(path)?;
+        if target.as_os_str().as_encoded_bytes().ends_with(b"/") {
+            return Err(ErrorKind::IsADirectory.into());
+        }
         match (create_replacement(&target, metadata.as_ref()), metadata) {
             (Ok(file), _) => Ok(Self::Replacement { file, target }),
             (Err(_), Some(_)) => tempfile::tempfile().map(|spool| Self::InPlace { spool, target }),
@@ -88,6 +91,11 @@ impl Destination {
 
 /// Fails if [`replace_file`] could not write `path`, so that this is known before any money moves.
 pub fn check_writable(path: &Path) -> Result<()> {
+    ensure!(
+        !path.is_file() || vatrena_keys::read_public_key(path).is_err(),
+        "cannot write {}: it is a key file",
+        path.display()
+    );
     let result = match fs::metadata(path) {
         // Closing a pipe would end its reader's input.
         Ok(metadata) if !metadata.is_file() && !metadata.is_dir() => {
@@ -297,6 +305,16 @@ mod tests {
         std::os::unix::fs::symlink("target", &link).unwrap();
         write_file(&link, b"new").unwrap();
         assert_eq!(fs::read(directory.path().join("target")).unwrap(), b"new");
+    }
+
+    #[test]
+    fn key_file_and_directory_path_are_not_writable() {
+        let directory = tempfile::tempdir().unwrap();
+        let key_path = directory.path().join("alice.key");
+        vatrena_keys::SigningKey::generate_file(&key_path, None).unwrap();
+        check_writable(&key_path).unwrap_err();
+        check_writable(&directory.path().join("reports/")).unwrap_err();
+        check_writable(&directory.path().join("reports")).unwrap();
     }
 
     #[test]

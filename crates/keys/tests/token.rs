@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use cryptoki::context::Pkcs11;
+use cryptoki::{context::Pkcs11, session::SessionState};
 use vatrena_keys::{SigningKey, Token, close_token_sessions, file::write_private_file};
 use vatrena_types::MessageSigner;
 
@@ -38,8 +38,8 @@ fn key_signs_again_after_its_login_or_its_session_has_ended() {
 
     close_token_sessions();
     let session = module.open_ro_session(slot).unwrap();
-    session
-        .logout()
-        .expect_err("closing the last session ends the login");
+    // Closing the last session has ended the login.
+    let state = session.get_session_info().unwrap().session_state();
+    assert_eq!(state, SessionState::RoPublic);
     key.try_sign_message("test", b"in a new session").unwrap();
 }

@@ -152,8 +152,11 @@ pub(crate) struct AmountText<'a> {
 
 impl<'a> AmountText<'a> {
     pub fn split_text(text: &'a str) -> Self {
-        let is_affix = |character: char| !character.is_ascii_digit() && !".,+".contains(character);
-        let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_affix).len());
+        let is_affix = |character: char| !character.is_ascii_digit();
+        let prefix = &text[..text.len() - text.trim_start_matches(is_affix).len()];
+        // The point of `.5` belongs to the number.
+        let prefix = prefix.strip_suffix(['.', ',']).unwrap_or(prefix);
+        let rest = &text[prefix.len()..];
         let (number, suffix) = rest.split_at(rest.trim_end_matches(is_affix).len());
         Self {
             number,
@@ -165,17 +168,25 @@ impl<'a> AmountText<'a> {
         self.number
     }
 
-    pub fn is_negative(self) -> bool {
+    fn is_negative(self) -> bool {
         self.affixes
             .iter()
             .any(|affix| affix.contains(NEGATIVE_SIGNS))
+    }
+
+    pub fn has_sign(self) -> bool {
+        self.is_negative() || self.affixes[0].contains('+')
     }
 
     /// Iterates over the texts in the positions of a currency.
     pub fn iter_units(self) -> impl Iterator<Item = &'a str> {
         let is_padding =
             |character: char| character.is_whitespace() || NEGATIVE_SIGNS.contains(&character);
-        let units = self.affixes.map(|affix| affix.trim_matches(is_padding));
+        let [prefix, suffix] = self.affixes;
+        let units = [
+            prefix.trim_matches(|character| is_padding(character) || character == '+'),
+            suffix.trim_matches(is_padding),
+        ];
         units.into_iter().filter(|unit| !unit.is_empty())
     }
 
@@ -213,7 +224,12 @@ impl<'a> AmountText<'a> {
         let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
         separators.into_iter().any(|candidate| {
             let result = Decimal::parse(self.number, Some(separator.unwrap_or(candidate)));
-            result.is_ok_and(|amount| amount.to_minor_units(3).is_ok())
+            result.is_ok_and(|amount| {
+                matches!(
+                    amount.to_minor_units(3),
+                    Ok(_) | Err(AmountError::RoundedExponent)
+                )
+            })
         })
     }
 }

@@ -9,7 +9,7 @@ use csv::StringRecord;
 use crate::ReadOptions;
 use crate::amount::AmountText;
 use crate::csv_columns::{Column, is_optional_text_heading};
-use crate::csv_words::is_currency_code;
+use crate::csv_words::{is_currency_code, is_currency_name};
 use crate::problems::quote_cell;
 
 /// The largest amount has seven groups of digits, and a decimal comma adds a field.
@@ -78,23 +78,24 @@ pub fn check_amount_is_whole(
 /// Returns whether `text`, which spans fields of `kinds`, may be meant as one amount.
 fn may_be_amount(kinds: &[FieldKind], text: &str, options: &ReadOptions) -> bool {
     let amount = AmountText::split_text(text);
-    let is_abbreviation = |unit: &str| {
+    let may_be_currency = |unit: &str| {
         let mut words = unit.split(|character: char| !character.is_alphabetic());
-        words.all(|word| word.chars().count() <= MAX_UNIT_LETTERS)
+        words.all(|word| word.chars().count() <= MAX_UNIT_LETTERS || is_currency_name(word))
     };
     let is_currency = |unit: &str| {
         let code = unit.to_uppercase().parse();
         code.is_ok_and(|code| options.currencies.contains(&code))
             || is_currency_code(unit)
+            || is_currency_name(unit)
             || unit.ends_with(|last| matches!(last, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'))
     };
     let has_unit = amount.iter_units().next().is_some();
     amount.has_plausible_number(options.decimal_separator)
         && match kinds[0] {
-            FieldKind::Amount => amount.iter_units().all(is_abbreviation),
-            _ if kinds.contains(&FieldKind::Text) => amount.iter_units().all(is_abbreviation),
+            FieldKind::Amount => amount.iter_units().all(may_be_currency),
+            _ if kinds.contains(&FieldKind::Text) => amount.iter_units().all(may_be_currency),
             // Two bare numbers are exactly what an id and an amount look like.
             FieldKind::Id if has_unit => amount.iter_units().all(is_currency),
-            _ => amount.is_negative() && amount.iter_units().all(is_currency),
+            _ => amount.has_sign() && amount.iter_units().all(is_currency),
         }
 }

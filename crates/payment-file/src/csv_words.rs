@@ -45,6 +45,15 @@ pub fn is_currency_code(word: &str) -> bool {
     is_listed(CURRENCY_CODES, &word.to_uppercase()) || is_listed(UPPER_CASE_CURRENCY_CODES, word)
 }
 
+/// Returns whether `word` is the name of a currency unit, or that with the ending of a plural.
+pub fn is_currency_name(word: &str) -> bool {
+    let word = word.to_lowercase();
+    let mut names = CURRENCY_UNIT_NAMES
+        .split(' ')
+        .chain(["euro", "sterling", "yen", "yuan", "zloty"]);
+    names.any(|name| matches!(word.strip_prefix(name), Some("" | "s" | "es" | "r")))
+}
+
 /// Returns the number of the first month whose name starts with `word`, in any letter case.
 pub fn parse_month(word: &str) -> Option<i8> {
     let word = word.to_lowercase();

@@ -270,7 +270,7 @@ pub struct Tolerance {
     pub unknown_count: usize,
     /// How many more may fail, even if all unknown ones are faulty.
     pub spare_count: usize,
-    /// The largest [`MemberReport::worst_delay_us`] of a validator that is not down.
+    /// The largest [`MemberReport::worst_delay_us`].
     pub worst_delay_us: Option<u64>,
     /// The same within the fastest quorum. Safety needs it to stay within Δ.
     pub quorum_delay_us: Option<u64>,

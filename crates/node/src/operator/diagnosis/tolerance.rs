@@ -121,11 +121,7 @@ fn measure_tolerance(report: &StatusReport) -> Tolerance {
         byzantine_count,
         unknown_count,
         spare_count,
-        worst_delay_us: members
-            .clone()
-            .filter(|member| member.state != MemberState::Down)
-            .filter_map(|member| member.worst_delay_us)
-            .max(),
+        worst_delay_us: delays_us.last().copied(),
         // This validator is one of the quorum.
         quorum_delay_us: (report.quorum.checked_sub(2))
             .and_then(|index| delays_us.get(index).copied()),

@@ -183,7 +183,10 @@ function renderSafety(report) {
   const slowest = report.members.find((member) => member.worst_delay_us === delayUs);
   setContent("margin", delayUs === null ? "–" : `${formatMicroseconds(delayUs)}, from ${slowest.name}`);
   setContent("margin-meter", createTrack(delayUs, report));
-  setContent("margin-detail", `Δ = ${report.delta_ms} ms · ${formatMicroseconds(quorumDelayUs)} within the fastest quorum`);
+  const running = report.members.filter((member) => member.state !== "down" && member.worst_delay_us !== null);
+  const [next] = running.sort((left, right) => right.worst_delay_us - left.worst_delay_us);
+  const nextText = next && next !== slowest ? ` · ${formatMicroseconds(next.worst_delay_us)} from ${next.name}, the slowest that is up` : "";
+  setContent("margin-detail", `Δ = ${report.delta_ms} ms · ${formatMicroseconds(quorumDelayUs)} within the fastest quorum${nextText}`);
 }
 
 function renderFigures(report) {
