@@ -16,6 +16,10 @@ pub(crate) fn apply_operation(
     signer: AccountIndex,
     transaction: &Transaction,
 ) -> OperationResult {
+    // It moves nothing, so it keeps its own reason even if its signer is frozen.
+    if let Operation::Void { .. } = transaction.get_body().operation {
+        return Err(Outcome::Voided);
+    }
     let account = ledger.get_account(signer);
     let is_suspended =
         matches!(account.role, Role::Member { member } if !ledger.network.is_active_member(member));
@@ -115,8 +119,7 @@ pub(crate) fn apply_operation(
             changes::approve_change(ledger, member, transaction)
         }
         // Authorization has checked the signer's role, and has consumed the ids.
-        Operation::ReserveId => Ok(()),
-        Operation::Void { .. } => Err(Outcome::Voided),
+        Operation::ReserveId | Operation::Void { .. } => Ok(()),
         Operation::RevokeCredential { serial } => {
             let member = get_signing_member(ledger, signer)?;
             members::revoke_credential(ledger, member, serial)

@@ -161,6 +161,29 @@ fn a_rejection_or_a_void_is_final() {
 }
 
 #[test]
+fn a_frozen_payer_can_void_a_payment() {
+    let mut ledger = create_ledger();
+    let freeze = Operation::SetFrozen {
+        account: parse_account("alice"),
+        is_frozen: true,
+    };
+    assert_eq!(
+        crate::execute_body(&mut ledger, &create_body("member-0", 0, freeze), 1).outcome,
+        Settled
+    );
+    let void = sign_body(
+        create_body("alice", 0, VOID),
+        &create_details(0, Some(1), None),
+    );
+    assert_eq!(
+        ledger
+            .execute_transaction(&void, 1, &mut UsedIds::default())
+            .outcome,
+        Voided
+    );
+}
+
+#[test]
 fn agents_are_those_of_the_payer_and_the_payee() {
     let mut ledger = create_ledger();
     for (sequence, (debtor_agent, creditor_agent, expected)) in (0..).zip([
