@@ -148,15 +148,8 @@ fn archived_and_discarded_log_is_fully_checked() {
     );
     let report = fixture.read_report();
     assert_fully_checked(&report);
-    let segments = fixture
-        .get_path("run/validator-0/data/batches/segments")
-        .read_dir()
-        .unwrap();
-    assert!(
-        segments
-            .map(|entry| entry.unwrap().path())
-            .any(|path| path.is_symlink() && !path.exists())
-    );
+    let segments = fixture.get_path("run/validator-0/data/batches/segments");
+    assert!(segments.exists() && !segments.join("0000000000.segment").exists());
     let [minute] = &report.minutes[..] else {
         panic!("expected 1 entry in {:?}", report.minutes);
     };

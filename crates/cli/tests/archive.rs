@@ -41,7 +41,7 @@ fn the_node_can_read_what_root_archives_and_reports_what_it_cannot_read() {
     }
     let archive_segments = |target: &str| {
         run_script(&format!(
-            "umask 077; exec \"$0\" archive --dir {NODE} --keep 0 --to {target}"
+            "umask 077; exec \"$0\" archive --dir {NODE} --keep 0 --init --to {target}"
         ))
     };
     let first_segment = cluster
@@ -52,7 +52,7 @@ fn the_node_can_read_what_root_archives_and_reports_what_it_cannot_read() {
     archive_segments("closed")
         .assert_exit(1)
         .assert_contains("who owns the node's data");
-    assert!(!first_segment.is_symlink());
+    assert!(first_segment.exists());
 
     // The node's user places links to directories that it cannot write.
     let create_link = |target: &str, name: &str| {
@@ -75,14 +75,15 @@ fn the_node_can_read_what_root_archives_and_reports_what_it_cannot_read() {
     }
 
     archive_segments("mount/archive").assert_exit(0);
-    assert!(first_segment.is_symlink());
+    assert!(!first_segment.exists());
+    let first_copy = cluster.list_archived_segments("mount/archive").remove(0);
     let node_user_id = directory.join(NODE).metadata().unwrap().uid();
-    assert_eq!(first_segment.metadata().unwrap().uid(), node_user_id);
+    assert_eq!(first_copy.metadata().unwrap().uid(), node_user_id);
     let process = Process::spawn_prepared(&directory, node_command);
     cluster.processes.insert(NODE.to_owned(), process);
     cluster.assert_serves_payments(NODE);
 
-    set_mode(first_segment, 0);
+    set_mode(first_copy, 0);
     cluster.wait_for_report(NODE, "an unreadable archive", |report| {
         let mut archives = report.unavailable_archives.iter();
         archives.any(|archive| archive.detail.contains("Permission denied"))

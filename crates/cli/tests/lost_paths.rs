@@ -153,7 +153,7 @@ fn each_derived_file_is_rebuilt_without_the_archive() {
     let mut cluster = start_cluster(true);
     cluster.cover_payments(DAMAGED);
     cluster.archive_segments(DAMAGED, "archive");
-    assert!(cluster.list_files("validator-0/data/batches/segments")[0].is_symlink());
+    assert!(cluster.is_first_segment_archived("validator-0"));
     fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
     for loss in DERIVED_LOSSES {
         restart_with_loss(&mut cluster, loss);

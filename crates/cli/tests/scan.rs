@@ -3,7 +3,6 @@
 mod harness;
 
 use std::fs;
-use std::path::PathBuf;
 use std::time::Instant;
 
 use harness::Signal;
@@ -12,7 +11,7 @@ use vatrena_node::config::read_genesis;
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{FindingCode, StatusReport};
 use vatrena_node::scan::DataKind;
-use vatrena_storage::{BatchStore, HeightStore, archive_segment, list_sealed_segments};
+use vatrena_storage::{Archive, BatchStore, HeightStore, list_sealed_segments};
 use vatrena_types::{Batch, Digest, Height, Signer, testing::TestNetwork};
 
 const NODE: &str = "validator-0";
@@ -25,12 +24,6 @@ fn start_cluster(validator_count: u16, payment_count: usize) -> Cluster {
     cluster.send_payments(payment_count);
     cluster.cover_payments(NODE);
     cluster
-}
-
-fn list_archived_segments(cluster: &Cluster) -> Vec<PathBuf> {
-    let mut paths = cluster.list_files("archive");
-    paths.retain(|path| path.extension() == Some("segment".as_ref()));
-    paths
 }
 
 fn count_damage(report: &StatusReport) -> u64 {
@@ -87,7 +80,7 @@ fn each_kind_of_file_is_repaired_in_a_running_node() {
         wait_for_repair(&cluster, kind, earlier_count);
     };
     let get_path = |name| cluster.get_path(format!("{NODE}/data/{name}"));
-    let archived = list_archived_segments(&cluster);
+    let archived = cluster.list_archived_segments("archive");
     // A repair also stores the later batches of that block and lane again, whatever their segment. So
     // only the first damage to a segment is sure to hit a batch in use. A record's framing has 16 bytes.
     assert_repaired(DataKind::Batch, &|| {
@@ -150,7 +143,7 @@ fn missing_archived_segment_is_repaired_in_a_running_node() {
     let mut cluster = start_cluster(3, 400);
     cluster.archive_segments(NODE, "archive");
     assert_eq!(count_damage(&wait_for_clean_pass(&cluster)), 0);
-    fs::remove_file(&list_archived_segments(&cluster)[1]).unwrap();
+    fs::remove_file(&cluster.list_archived_segments("archive")[1]).unwrap();
     wait_for_repair(&cluster, DataKind::Batch, 0);
     wait_for_clean_pass(&cluster);
     cluster.assert_passes_audit(NODE);
@@ -164,8 +157,8 @@ fn loss_of_the_newest_archived_segment_is_reported_only_until_its_repair() {
     for name in peers {
         cluster.stop_node(name, Signal::TERM);
     }
-    fs::remove_file(list_archived_segments(&cluster).last().unwrap()).unwrap();
-    let is_reported = |report: &StatusReport| !report.unavailable_archives.is_empty();
+    fs::remove_file(cluster.list_archived_segments("archive").last().unwrap()).unwrap();
+    let is_reported = |report: &StatusReport| report.has_lost_records;
     let start = cluster.wait_for_report(NODE, "the loss is reported", is_reported);
     cluster.wait_for_report(NODE, "three passes have ended", |report| {
         assert!(is_reported(report), "the report ended before the repair");
@@ -176,70 +169,28 @@ fn loss_of_the_newest_archived_segment_is_reported_only_until_its_repair() {
         cluster.start_node(name);
     }
     wait_for_repair(&cluster, DataKind::Batch, 0);
-    cluster.wait_for_report(NODE, "the archive is available", |report| {
-        !is_reported(report)
-    });
+    cluster.wait_for_report(NODE, "the loss is repaired", |report| !is_reported(report));
     fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
-    cluster.wait_for_report(NODE, "the unmounted archive is reported", is_reported);
+    cluster.wait_for_report(NODE, "the unmounted archive is reported", |report| {
+        !report.unavailable_archives.is_empty()
+    });
     fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
     cluster.assert_passes_audit(NODE);
 }
 
 #[test]
-fn repair_is_durable_before_the_link_is_removed() {
+fn repair_of_a_lost_copy_is_durable_when_it_is_reported() {
     let mut cluster = start_cluster(3, 400);
     cluster.archive_segments(NODE, "archive");
-    let mut links = cluster.list_files(&format!("{NODE}/data/batches/segments"));
-    links.retain(|path| path.is_symlink());
-    let link = links.last().unwrap();
-    fs::remove_file(link.read_link().unwrap()).unwrap();
-    harness::wait_until("the link is removed", || !link.is_symlink());
+    fs::remove_file(cluster.list_archived_segments("archive").last().unwrap()).unwrap();
+    wait_for_repair(&cluster, DataKind::Batch, 0);
     cluster.stop_node(NODE, Signal::KILL);
     let command = format!("audit --genesis genesis.toml {NODE}");
     cluster.run_command(&command).assert_exit(0);
 }
 
-#[test]
-fn restored_file_does_not_block_the_removal_of_another_link() {
-    let mut cluster = start_cluster(3, 400);
-    cluster.cover_payments("validator-1");
-    cluster.archive_segments("validator-1", "peer-archive");
-    cluster.archive_segments(NODE, "archive");
-    for name in cluster.list_validators() {
-        cluster.stop_node(&name, Signal::TERM);
-    }
-    // All results are stored again, so that no index entry names their first segment.
-    let path = cluster.get_path(NODE).join("data/results");
-    let results = HeightStore::open_with_segment_bytes(&path, 1).unwrap();
-    for height in Height::iter_range(Height(1)..=results.get_contiguous_height()) {
-        let value = results.get_record(height).unwrap().unwrap();
-        results.put_record(height, &value).unwrap();
-    }
-    results.sync_records().unwrap();
-    drop(results);
-    let segment = list_sealed_segments(&path, 0).unwrap().remove(0);
-    archive_segment(&segment, &cluster.get_path("results-archive")).unwrap();
-    cluster.start_node(NODE);
-    wait_for_clean_pass(&cluster);
-
-    let target = list_archived_segments(&cluster).pop().unwrap();
-    fs::rename(&target, cluster.get_path("backup")).unwrap();
-    let start = cluster.wait_for_report(NODE, "damage", |report| count_damage(report) > 0);
-    cluster.wait_for_report(NODE, "three passes have ended", |report| {
-        report.scan.pass_count >= start.scan.pass_count + 3
-    });
-    fs::rename(cluster.get_path("backup"), &target).unwrap();
-    wait_for_clean_pass(&cluster);
-
-    // The peer lets the last blocks settle, but cannot answer the pending repair requests.
-    fs::remove_dir_all(cluster.get_path("peer-archive")).unwrap();
-    cluster.start_node("validator-1");
-    fs::remove_file(segment.path.read_link().unwrap()).unwrap();
-    harness::wait_until("the link is removed", || !segment.path.is_symlink());
-}
-
 /// Starts [`NODE`] without peers, and without the index and the newest archived file of `store_name`.
-fn assert_keeps_link_after_index_rebuild(store_name: &str) {
+fn assert_fetches_copy_lost_before_a_rebuild(store_name: &str) {
     let mut cluster = start_cluster(3, 10);
     cluster.wait_for_report(NODE, "five blocks", |report| report.certified_height >= 5);
     for name in cluster.list_validators() {
@@ -248,6 +199,7 @@ fn assert_keeps_link_after_index_rebuild(store_name: &str) {
     let path = cluster.get_path(NODE).join("data").join(store_name);
     fs::rename(&path, cluster.get_path("original")).unwrap();
     let original = HeightStore::open(&cluster.get_path("original")).unwrap();
+    fs::remove_dir_all(path.with_file_name("manifest")).unwrap();
     // The copy has one record per segment, and no checkpoint.
     let copy = HeightStore::open_with_segment_bytes(&path, 1).unwrap();
     for height in Height::iter_range(Height(1)..=original.get_contiguous_height()) {
@@ -257,33 +209,31 @@ fn assert_keeps_link_after_index_rebuild(store_name: &str) {
     copy.sync_records().unwrap();
     drop(copy);
     let segments = list_sealed_segments(&path, 0).unwrap();
-    for segment in &segments[..3] {
-        archive_segment(segment, &cluster.get_path("archive")).unwrap();
-    }
-    let link = &segments[2].path;
-    fs::remove_file(link.read_link().unwrap()).unwrap();
+    let archive = Archive::initialize(path.parent().unwrap(), cluster.get_path("archive")).unwrap();
+    let copies = [0, 1, 2].map(|index| archive.move_segment(&segments[index]).unwrap());
+    copies[2].remove_file().unwrap();
     // The write-ahead log has a second copy of the headers of so short a chain.
     fs::remove_dir_all(cluster.get_path(NODE).join("data/wal")).unwrap();
 
     cluster.start_node(NODE);
     cluster.wait_for_report(NODE, "five passes have ended", |report| {
-        assert!(link.is_symlink(), "the link was removed before the repair");
         report.scan.pass_count >= 5
     });
     cluster.start_node("validator-1");
     cluster.start_node("validator-2");
-    cluster.wait_for_report(NODE, "the link is removed", |_| !link.is_symlink());
+    cluster.send_payments(1);
+    cluster.assert_serves_payments(NODE);
     cluster.assert_passes_audit(NODE);
 }
 
 #[test]
-fn link_to_lost_headers_outlasts_an_index_rebuild() {
-    assert_keeps_link_after_index_rebuild("blocks");
+fn lost_headers_are_fetched_after_an_index_rebuild() {
+    assert_fetches_copy_lost_before_a_rebuild("blocks");
 }
 
 #[test]
-fn link_to_lost_results_outlasts_an_index_rebuild() {
-    assert_keeps_link_after_index_rebuild("results");
+fn lost_results_are_fetched_after_an_index_rebuild() {
+    assert_fetches_copy_lost_before_a_rebuild("results");
 }
 
 #[test]

@@ -80,9 +80,11 @@ fn wiped_validator_executes_without_the_old_log_and_then_completes_it() {
         cluster.stop_node(WIPED, Signal::TERM);
         cluster.start_node(WIPED);
         wait_for_execution(&cluster, WIPED);
-        (cluster.run_command(&format!("archive --dir {WIPED} --to archive --keep 0")))
-            .assert_exit(0);
-        cluster.list_files("validator-0/data/batches/segments")[0].is_symlink()
+        (cluster.run_command(&format!(
+            "archive --dir {WIPED} --to archive --keep 0 --init"
+        )))
+        .assert_exit(0);
+        cluster.is_first_segment_archived("validator-0")
     });
 
     cluster.stop_node(WIPED, Signal::TERM);

@@ -115,12 +115,7 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
             .assert_exit(0)
             .assert_contains("archived 0 segments");
         let segments = cluster.list_files(&format!("{name}/data/batches/segments"));
-        assert!(
-            segments.len() > 2
-                && segments[..segments.len() - 1]
-                    .iter()
-                    .all(|path| path.is_symlink())
-        );
+        assert!(segments.len() == 1 && cluster.is_first_segment_archived(name));
         // A restart empties the cache of recent batches.
         cluster.stop_node(name, Signal::TERM);
         cluster.start_node(name);
@@ -136,7 +131,7 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
     // The new disk's segments have the numbers of the old disk's.
     cluster.cover_payments(DAMAGED);
     cluster.archive_segments(DAMAGED, "archive");
-    assert!(cluster.list_files("validator-0/data/batches/segments")[0].is_symlink());
+    assert!(cluster.is_first_segment_archived("validator-0"));
     cluster.assert_passes_audit(DAMAGED);
     cluster.assert_passes_audit("validator-1");
 
@@ -176,7 +171,14 @@ fn lone_validator_restarts_without_its_archive() {
     cluster.start_validators();
     cluster.send_payments(300);
     let command = "archive --dir validator-0 --to archive --keep 0";
-    let output = cluster.run_command(command).assert_exit(0);
+    cluster
+        .run_command(command)
+        .assert_exit(1)
+        .assert_contains("--init");
+    assert!(!cluster.get_path("archive").exists());
+    let output = cluster
+        .run_command(&format!("{command} --init"))
+        .assert_exit(0);
     output
         .assert_contains("archived 0 segments")
         .assert_contains("which a restart would read");
@@ -188,12 +190,12 @@ fn lone_validator_restarts_without_its_archive() {
     limited.args(["-c", &script, env!("CARGO_BIN_EXE_vatrena")]);
     let output = harness::Output::capture_command(limited.current_dir(cluster.get_path("")));
     output.assert_exit(1).assert_contains("disk full");
-    assert!(cluster.list_files("archive").is_empty());
+    assert!(cluster.list_archived_segments("archive").is_empty());
 
     cluster.send_payments(300);
     let output = cluster.run_command(command).assert_exit(0);
     output.assert_contains("which a restart would read");
-    assert!(cluster.list_files("validator-0/data/batches/segments")[0].is_symlink());
+    assert!(cluster.is_first_segment_archived("validator-0"));
 
     cluster.stop_node(DAMAGED, Signal::KILL);
     fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
@@ -230,10 +232,11 @@ fn segments_become_archivable_before_a_small_disk_is_full() {
     cluster.send_payments(400);
     harness::wait_until("a segment is archived", || {
         cluster.send_payments(5);
-        (cluster.run_command(&format!("archive --dir {SMALL} --to archive --keep 0")))
-            .assert_exit(0);
-        let segments = cluster.list_files("validator-2/data/batches/segments");
-        segments[0].is_symlink()
+        (cluster.run_command(&format!(
+            "archive --dir {SMALL} --to archive --keep 0 --init"
+        )))
+        .assert_exit(0);
+        cluster.is_first_segment_archived(SMALL)
     });
 }
 
@@ -262,17 +265,17 @@ fn gap_in_the_sequence_index_keeps_no_segment_once_one_is_lost() {
             .unwrap();
         }
     }
-    let command = "archive --dir validator-0 --to archive --keep 0";
+    let command = "archive --dir validator-0 --to archive --keep 0 --init";
     let segments = cluster.list_files("validator-0/data/batches/segments");
     cluster.run_command(command).assert_exit(0);
     assert!(
-        !segments[1].is_symlink(),
+        segments[1].exists(),
         "a rebuild from the own disk has lost its segments"
     );
     fs::remove_file(&segments[0]).unwrap();
     cluster.run_command(command).assert_exit(0);
     assert!(
-        segments[1].is_symlink(),
+        !segments[1].exists(),
         "the segment is kept for a rebuild that needs its space"
     );
 }
@@ -291,7 +294,7 @@ fn feed_rebuild_after_a_lost_archive_waits_for_disk_space() {
 fn measure_segments(cluster: &Cluster) -> u64 {
     let segments = cluster.list_files("validator-0/data/batches/segments");
     (segments.iter())
-        .map(|path| path.symlink_metadata().unwrap().len())
+        .map(|path| path.metadata().unwrap().len())
         .sum()
 }
 
@@ -332,9 +335,8 @@ fn assert_repair_waits_for_space(is_feed_index_lost: bool) {
     if is_feed_index_lost {
         fs::remove_dir_all(cluster.get_path("validator-0/data/feed-index")).unwrap();
     }
-    let segments = cluster.list_files("validator-0/data/batches/segments");
-    for link in segments.iter().filter(|path| path.is_symlink()) {
-        fs::remove_file(link).unwrap();
+    for path in cluster.list_archived_segments("archive") {
+        fs::remove_file(path).unwrap();
     }
     fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
     cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
@@ -444,19 +446,17 @@ fn remove_batch_index_and_copies(cluster: &mut Cluster) -> Vec<(std::path::PathB
     cluster.stop_node(DAMAGED, Signal::TERM);
     fs::remove_file(cluster.get_path("validator-0/data/batches/0000000000.index")).unwrap();
     let mut copies = Vec::new();
-    for path in cluster.list_files("validator-0/data/batches/segments") {
-        if let Ok(target) = path.read_link() {
-            let contents = fs::read(&target).unwrap();
-            fs::remove_file(&target).unwrap();
-            copies.push((target, contents));
-        }
+    for path in cluster.list_archived_segments("archive") {
+        let contents = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        copies.push((path, contents));
     }
     assert!(!copies.is_empty());
     copies
 }
 
 #[test]
-fn node_indexes_restored_batches_after_its_checkpoint_is_deleted() {
+fn running_node_indexes_batches_that_are_restored_after_a_rebuild() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.send_payments(400);
@@ -468,10 +468,6 @@ fn node_indexes_restored_batches_after_its_checkpoint_is_deleted() {
     for (path, contents) in copies {
         fs::write(path, contents).unwrap();
     }
-    cluster.stop_node(DAMAGED, Signal::TERM);
-    fs::remove_file(cluster.get_path("validator-0/data/batches/checkpoint")).unwrap();
-    cluster.start_node(DAMAGED);
-    cluster.wait_for_report(DAMAGED, "its restart", |_| true);
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
     cluster.assert_passes_audit(DAMAGED);

@@ -126,6 +126,8 @@ pub enum Input<L> {
     Repair(BatchRange),
     /// Like `Repair`, for batches that [`Lanes::skip_blocks`](crate::Lanes::skip_blocks) has skipped. All other requests go first.
     Backfill(BatchRange),
+    /// Stored batches that are served by digest and assembled if a block orders them, but never held.
+    Quarantined(Vec<(SignedBatchHeader, L)>),
 }
 
 #[derive(Debug, Clone)]

@@ -1,6 +1,6 @@
 //! The wait of a start that must read an unavailable archive, since it rebuilds an index.
 
-use std::{fs::File, io::ErrorKind, path::Path, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::{runtime::Runtime, time::timeout};
@@ -23,7 +23,7 @@ pub(crate) fn start_with_archive<T>(
             Ok(node) => return Ok(Some(node)),
             Err(error) => error,
         };
-        let Some(StorageError::ArchiveUnavailable { path, .. }) = error.downcast_ref() else {
+        let Some(StorageError::ArchiveUnavailable { target, .. }) = error.downcast_ref() else {
             return Err(error);
         };
         tracing::warn!("the rebuild of an index waits for the archive: {error:#}");
@@ -32,13 +32,9 @@ pub(crate) fn start_with_archive<T>(
             if runtime.block_on(signal).is_ok() {
                 return Ok(None);
             }
-            if File::open(path).is_ok() || is_deleted(path) {
+            if target.exists() {
                 break;
             }
         }
     }
-}
-
-fn is_deleted(link_path: &Path) -> bool {
-    (link_path.symlink_metadata()).is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }

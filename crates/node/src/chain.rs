@@ -77,7 +77,7 @@ impl HeaderStore for StoredHeaders {
     }
 
     fn get_corrupt_heights(&self) -> BTreeSet<Height> {
-        self.0.get_corrupt_heights()
+        self.0.list_repair_heights()
     }
 
     fn put_block(&mut self, block: &FinalizedBlock) -> Result<bool, StorageError> {

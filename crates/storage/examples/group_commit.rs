@@ -21,6 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: group_commit DIRECTORY MEGABYTES_PER_SECOND".into());
     };
     let temporary = tempfile::tempdir_in(PathBuf::from(parent))?;
+    let directory = temporary.path().join("batches");
     let network = TestNetwork::new(LANE_COUNT);
     let payment = network.sign_payment("alice", 1, "bob", 1);
     let batch_bytes = rate.parse::<usize>()? * 1_000_000 / BATCHES_PER_SECOND as usize;
@@ -30,7 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         |signer| Batch::seal_transactions(signer, 1, Digest::default(), payments.clone());
     let batches: Vec<Batch> = network.signers.iter().map(seal_batch).collect();
 
-    let (mut writer, ..) = BatchStore::open(temporary.path(), LANE_COUNT)?;
+    let (mut writer, ..) = BatchStore::open(&directory, LANE_COUNT)?;
     let (start, mut latencies) = (Instant::now(), Vec::new());
     for first in (0..DURATION_S * BATCHES_PER_SECOND).step_by(BATCHES_PER_GROUP as usize) {
         let due_at = start + Duration::from_micros(first * 1_000_000 / BATCHES_PER_SECOND);
@@ -53,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("group commit: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}");
 
     let start = Instant::now();
-    let (_writer, reader, _) = BatchStore::open(temporary.path(), LANE_COUNT)?;
+    let (_writer, reader, _) = BatchStore::open(&directory, LANE_COUNT)?;
     println!("reopen: {:.2?}", start.elapsed());
     let (start, mut read_bytes) = (Instant::now(), 0);
     for height in 1..=2 * BATCHES_PER_SECOND / LANE_COUNT as u64 {

@@ -5,7 +5,9 @@
 //! batches and the end of the log, so a restart reads only those and the records appended since.
 
 mod checkpointer;
+mod quarantine;
 mod rebuild;
+mod reindex;
 mod search;
 
 use std::collections::BTreeSet;
@@ -17,20 +19,26 @@ use parking_lot::Mutex;
 use vatrena_types::{Batch, Height, SignedBatchHeader, ValidatorIndex};
 
 use self::checkpointer::Checkpointer;
+use self::quarantine::apply_cuts;
+pub(crate) use self::quarantine::quarantine_batches;
+pub use self::reindex::BatchReindexer;
 pub use self::search::BatchSearch;
-use crate::archive::create_reserve;
+use crate::archive::RestartSet;
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
 use crate::index::LocationIndex;
+use crate::manifest::{Manifest, StoreEdit};
 use crate::record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
 };
-use crate::restart_set::RestartSet;
-use crate::{CHECKPOINT_FILE, DirectReader, LogGap, SEGMENT_DIRECTORY};
+use crate::recovery::Cut;
+use crate::segment_store::SegmentStore;
+use crate::{CHECKPOINT_FILE, DirectReader, LogGap};
 
-/// Version 2 puts the index's number of interleaved lanes before the [`Checkpoint`].
-const CHECKPOINT_VERSION: u32 = 2;
+/// Version 2 puts the index's number of interleaved lanes before the [`Checkpoint`]. Version 3 has the same
+/// layout. It stops the releases without a manifest, to which the archived segments would seem lost.
+const CHECKPOINT_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct PendingBatch {
@@ -47,35 +55,41 @@ struct Checkpoint {
     pending: BTreeSet<PendingBatch>,
 }
 
-/// Returns the checkpoint of the store in `directory`, and the index that it describes.
-fn read_indexed_checkpoint(directory: &DiskPath) -> Result<Option<(LocationIndex, Checkpoint)>> {
+/// Returns the checkpoint of the store after its recoveries, and the index that it describes.
+fn read_indexed_checkpoint(segments: &SegmentStore) -> Result<Option<(LocationIndex, Checkpoint)>> {
+    let directory = &segments.get_store_directory();
     let path = directory.join(CHECKPOINT_FILE);
     let contents: Option<(u32, Checkpoint)> = match read_checkpoint(&path, CHECKPOINT_VERSION) {
+        Err(StorageError::UnsupportedVersion { found: 2, .. }) => read_checkpoint(&path, 2)?,
         // With version 1, all lanes of the checkpoint are interleaved.
         Err(StorageError::UnsupportedVersion { found: 1, .. }) => read_checkpoint(&path, 1)?
             .map(|checkpoint: Checkpoint| (checkpoint.lane_heights.len() as u32, checkpoint)),
         result => result?,
     };
-    Ok(contents.map(|(interleaved_count, checkpoint)| {
+    Ok(contents.map(|(interleaved_count, mut checkpoint)| {
         let index = LocationIndex::new(directory, interleaved_count as usize);
+        apply_cuts(segments, &index, &mut checkpoint);
         (index, checkpoint)
     }))
 }
 
 /// Like [`read_indexed_checkpoint`], for `lane_count` lanes. Returns `None` if the index is lost.
 fn read_plausible_checkpoint(
-    directory: &DiskPath,
+    segments: &SegmentStore,
     lane_count: usize,
     gap: &LogGap,
 ) -> Result<Option<(LocationIndex, Checkpoint)>> {
-    let Some((index, mut checkpoint)) = read_indexed_checkpoint(directory)? else {
+    let Some((index, mut checkpoint)) = read_indexed_checkpoint(segments)? else {
         return Ok(None);
     };
     let found = checkpoint.lane_heights.len();
     // A change can add lanes.
     if found > lane_count {
         return Err(StorageError::LaneCountMismatch {
-            path: directory.join(CHECKPOINT_FILE).to_path_buf(),
+            path: segments
+                .get_store_directory()
+                .join(CHECKPOINT_FILE)
+                .to_path_buf(),
             found,
             expected: lane_count,
         });
@@ -91,6 +105,22 @@ fn read_plausible_checkpoint(
         }
     }
     Ok(Some((index, checkpoint)))
+}
+
+/// Returns the index and the checkpoint of a store in which no block is assembled.
+fn create_empty_checkpoint(
+    segments: &SegmentStore,
+    lane_count: usize,
+) -> (LocationIndex, Checkpoint) {
+    let index = LocationIndex::new(segments.get_store_directory(), lane_count);
+    apply_cuts(segments, &index, &mut Checkpoint::default());
+    (
+        index,
+        Checkpoint {
+            lane_heights: vec![0; lane_count],
+            ..Checkpoint::default()
+        },
+    )
 }
 
 /// Durably writes the entries of `index` that `checkpoint` covers, and then the checkpoint.
@@ -128,7 +158,7 @@ impl BatchStore {
     }
 
     /// Opens or creates the store. Segments are sealed once they reach `segment_bytes`. A rebuild of the
-    /// index fails with [`StorageError::ArchiveUnavailable`] while an archive is not mounted, or has only markers.
+    /// index fails with [`StorageError::ArchiveUnavailable`] while an archive is not mounted.
     pub fn open_with_segment_bytes(
         directory: impl Into<DiskPath>,
         lane_count: usize,
@@ -136,7 +166,9 @@ impl BatchStore {
     ) -> Result<(BatchWriter, BatchReader, Recovered)> {
         let directory = &directory.into();
         let lock = DirectoryLock::acquire_exclusive(directory)?;
-        let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
+        let segments = SegmentStore::open_writable(directory)?;
+        let (shared, mut recovered, replay_from) =
+            Shared::load_checkpoint(segments.clone(), lane_count)?;
         // Assembly skips the blocks up to the gap's base, so only the backfill can index their batches.
         if recovered.assembled_height == 0 {
             let mut gap = shared.gap.lock();
@@ -145,13 +177,14 @@ impl BatchStore {
                 gap.write_file(directory)?;
             }
         }
-        let (log, _) = RecordLog::open(
-            &directory.join(SEGMENT_DIRECTORY),
+        let (log, _) = RecordLog::open_segments(
+            shared.records.clone(),
             segment_bytes,
             replay_from,
             |location, record| shared.recover_batch(&mut recovered, location, record),
         )?;
-        create_reserve(directory);
+        segments.defer_edit(StoreEdit::SetAssembledHeight(recovered.assembled_height));
+        segments.commit_deferred(None)?;
         let shared = Arc::new(shared);
         let pending = recovered
             .pending
@@ -183,13 +216,15 @@ impl BatchStore {
     /// It must precede the opening of the store, whose next checkpoint forgets those batches.
     pub fn lacks_pending_segment(directory: impl Into<DiskPath>) -> Result<bool> {
         let directory = &directory.into();
-        let needed = read_restart_set(directory, &[])?;
-        let numbers =
-            (RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files).list_numbers()?;
-        let last_number = numbers.last().copied().unwrap_or(0);
-        let scanned_numbers = needed.first_scanned..=last_number.max(needed.first_scanned);
-        Ok((scanned_numbers.chain(needed.numbers))
-            .any(|number| numbers.binary_search(&number).is_err()))
+        let segments = SegmentStore::open_read_only(directory)?;
+        let needed = read_restart_set(&segments, &[])?;
+        Ok(
+            segments.list_numbers()?.last() < Some(&needed.first_scanned)
+                || segments
+                    .list_absent_numbers()?
+                    .iter()
+                    .any(|&number| needed.contains_segment(number)),
+        )
     }
 
     /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.
@@ -198,7 +233,8 @@ impl BatchStore {
         lane_count: usize,
     ) -> Result<(BatchReader, Height)> {
         let directory = &directory.into();
-        let (shared, recovered, _) = Shared::load_checkpoint(directory, lane_count)?;
+        let (shared, recovered, _) =
+            Shared::load_checkpoint(SegmentStore::open_read_only(directory)?, lane_count)?;
         let reader = BatchReader {
             shared: Arc::new(shared),
             _lock: None,
@@ -214,7 +250,7 @@ impl BatchStore {
         let directory = &directory.into();
         let lock = Arc::new(DirectoryLock::acquire_shared(directory)?);
         let (mut shared, mut recovered, replay_from) =
-            Shared::load_checkpoint(directory, lane_count)?;
+            Shared::load_checkpoint(SegmentStore::open_read_only(directory)?, lane_count)?;
         let damage = shared
             .records
             .scan_records(replay_from, |location, record| {
@@ -231,19 +267,26 @@ impl BatchStore {
     }
 }
 
-/// Returns the segments that the store in `directory` reads when it opens, and those of the ordered
+/// Returns the segments that the store reads when it opens, and those of the ordered
 /// batches above `executed_lane_heights`.
 pub(crate) fn read_restart_set(
-    directory: &DiskPath,
+    segments: &SegmentStore,
     executed_lane_heights: &[u64],
 ) -> Result<RestartSet> {
-    let Some((index, checkpoint)) = read_indexed_checkpoint(directory)? else {
+    let Some((index, checkpoint)) = read_indexed_checkpoint(segments)? else {
         return Ok(RestartSet::ALL);
     };
     let pending = checkpoint.pending.iter();
     let mut numbers: BTreeSet<_> = pending
         .map(|batch| batch.location.position.segment)
         .collect();
+    segments.read_state(|state| {
+        for (location, SignedBatchHeader { header, .. }) in &state.quarantined_batches {
+            if Some(&header.height) > checkpoint.lane_heights.get(usize::from(header.lane)) {
+                numbers.insert(location.position.segment);
+            }
+        }
+    });
     let ranges = executed_lane_heights.iter().zip(&checkpoint.lane_heights);
     for (lane, (&executed_height, &assembled_height)) in ranges.enumerate() {
         for height in executed_height + 1..=assembled_height {
@@ -269,23 +312,19 @@ struct Shared {
     /// The lane heights of the last checkpoint: up to them, a missing index entry is corruption.
     assembled_lane_heights: Mutex<Vec<u64>>,
     gap: Mutex<LogGap>,
+    cuts: Vec<Cut>,
     first_damage: Option<StorageError>,
 }
 
 impl Shared {
     fn load_checkpoint(
-        directory: &DiskPath,
+        segments: Arc<SegmentStore>,
         lane_count: usize,
     ) -> Result<(Self, Recovered, Position)> {
+        let directory = &segments.get_store_directory();
         let gap = LogGap::read_file(directory)?;
-        let (index, checkpoint) = read_plausible_checkpoint(directory, lane_count, &gap)?
-            .unwrap_or_else(|| {
-                let checkpoint = Checkpoint {
-                    lane_heights: vec![0; lane_count],
-                    ..Checkpoint::default()
-                };
-                (LocationIndex::new(directory, lane_count), checkpoint)
-            });
+        let (index, checkpoint) = read_plausible_checkpoint(&segments, lane_count, &gap)?
+            .unwrap_or_else(|| create_empty_checkpoint(&segments, lane_count));
         let Checkpoint {
             replay_from,
             assembled_height,
@@ -294,7 +333,8 @@ impl Shared {
         } = checkpoint;
         let mut shared = Self {
             directory: directory.to_owned(),
-            records: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
+            cuts: segments.list_cuts(),
+            records: RecordReader::new(segments.clone()),
             index,
             assembled_lane_heights: Mutex::new(lane_heights.clone()),
             gap: Mutex::new(gap),
@@ -311,11 +351,15 @@ impl Shared {
             height,
         } in pending
         {
+            if shared.is_quarantined(location, lane, height) {
+                continue;
+            }
             match shared.records.read_record(location) {
                 Ok(record) => shared.recover_batch(&mut recovered, location, &record)?,
                 Err(error) if error.is_corruption() => {
                     tracing::warn!(lane = lane.0, height, %error, "dropping a corrupt pending batch");
                     shared.first_damage.get_or_insert(error);
+                    segments.defer_edit(StoreEdit::MarkUnindexed(location.position.segment));
                 }
                 Err(error) => return Err(error),
             }
@@ -330,6 +374,9 @@ impl Shared {
         record: &[u8],
     ) -> Result<()> {
         let signed = self.decode_header(record)?;
+        if self.is_quarantined(location, signed.header.lane, signed.header.height) {
+            return Ok(());
+        }
         let lane = usize::from(signed.header.lane);
         let lane_height =
             recovered
@@ -344,6 +391,11 @@ impl Shared {
             recovered.pending.push((signed, location));
         }
         Ok(())
+    }
+
+    fn is_quarantined(&self, location: Location, lane: ValidatorIndex, lane_height: u64) -> bool {
+        let mut cuts = self.cuts.iter();
+        cuts.any(|cut| cut.excludes_batch(location.position.segment, lane.into(), lane_height))
     }
 
     fn decode_header(&self, record: &[u8]) -> Result<SignedBatchHeader> {
@@ -495,11 +547,29 @@ impl BatchReader {
         self.shared.assembled_lane_heights.lock().clone()
     }
 
-    /// Returns whether the segment or the index entry of an assembled batch is lost. It reads no segment.
-    pub fn is_lost(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
-        let Shared { index, records, .. } = &*self.shared;
-        !self.is_in_gap(lane, lane_height)
-            && records.is_entry_lost(index.get_entry(lane.into(), lane_height))
+    /// Returns the batches that recoveries have quarantined, in the order in which they were appended.
+    pub fn list_quarantined(&self) -> Vec<(SignedBatchHeader, Location)> {
+        let mut batches = self.shared.records.segments.read_state(|state| {
+            let batches = state.quarantined_batches.iter();
+            Vec::from_iter(batches.map(|(&location, &signed)| (signed, location)))
+        });
+        batches.retain(|(signed, location)| {
+            self.shared
+                .is_quarantined(*location, signed.header.lane, signed.header.height)
+        });
+        batches
+    }
+
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.shared.records.segments.manifest
+    }
+
+    /// Returns whether a restart would find the batch's present index entry.
+    pub fn is_entry_durable(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
+        self.shared
+            .index
+            .get_unflushed((lane.into(), lane_height))
+            .is_none()
     }
 
     /// Returns the segment that the index names for an assembled batch, or `None` in the [`LogGap`].

@@ -21,6 +21,7 @@ struct Shared {
     recent_blocks: Mutex<BTreeMap<Height, FinalizedBlock>>,
     put_mutex: Mutex<()>,
     filled_height: Mutex<Height>,
+    deferred_height: Mutex<Height>,
 }
 
 /// The blocks from height 1 on; the genesis block is not stored. Clones share one store.
@@ -136,9 +137,32 @@ impl BlockStore {
         self.0.store.is_corrupt(height)
     }
 
-    /// See [`HeightStore::is_lost`].
-    pub fn is_lost(&self, height: Height) -> bool {
-        self.0.store.is_lost(height)
+    /// See [`HeightStore::index_restored_records`].
+    pub fn index_restored_records(&self) -> Result<()> {
+        self.0.store.index_restored_records()
+    }
+
+    /// See [`HeightStore::read_set_aside_records`].
+    pub fn read_set_aside_blocks(&self) -> Result<Vec<FinalizedBlock>> {
+        let values = self.0.store.read_set_aside_records()?;
+        Ok(values
+            .iter()
+            .filter_map(|value| decode(value).ok())
+            .collect())
+    }
+
+    /// Defers the repair of the corrupt blocks up to `height`, except those passed to [`Self::request_repair`].
+    pub fn defer_repairs(&self, height: Height) {
+        *self.0.deferred_height.lock() = height;
+    }
+
+    /// Returns the corrupt heights that are to be fetched now.
+    pub fn list_repair_heights(&self) -> BTreeSet<Height> {
+        let (mut heights, deferred_height) =
+            (self.get_corrupt_heights(), *self.0.deferred_height.lock());
+        heights
+            .retain(|&height| height > deferred_height || self.0.store.is_repair_required(height));
+        heights
     }
 
     /// See [`HeightStore::find_segment`].
@@ -223,6 +247,7 @@ impl BlockStore {
             recent_blocks: Mutex::default(),
             put_mutex: Mutex::default(),
             filled_height: Mutex::default(),
+            deferred_height: Mutex::default(),
         }))
     }
 }

@@ -7,8 +7,7 @@ use std::path::PathBuf;
 
 use crc_fast::crc32_iscsi;
 
-use crate::archive_timeout::call_with_timeout;
-use crate::disk::{DiskPath, OpenMode};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::is_bad_sector;
 use crate::files::evict_file;
 use crate::index::{ENTRY_BYTES, Key, LocationIndex, decode_entry};
@@ -24,6 +23,8 @@ const MIN_CHARGED_BYTES: usize = 32 << 10;
 /// One index page for each lane of a large committee, and the segments around them.
 const MAX_WINDOW_COUNT: usize = 192;
 const MAX_CACHED_BYTES: usize = 4 << 20;
+
+type OpenFile<'a> = dyn Fn(OpenMode) -> io::Result<Box<dyn DiskFile>> + 'a;
 
 struct Window {
     path: PathBuf,
@@ -63,7 +64,9 @@ impl DirectReader {
         offset: u64,
         length: usize,
     ) -> io::Result<Option<Vec<u8>>> {
-        self.read_windows(path, offset, length, WINDOW_BYTES, || true)
+        self.read_windows(path, offset, length, WINDOW_BYTES, &|mode| {
+            path.open_file(mode)
+        })
     }
 
     /// Returns the record that `index` has for `key`, if the entry and the record are intact. If not, it
@@ -84,9 +87,12 @@ impl DirectReader {
             return Some(record);
         }
         // Otherwise each record of a lost segment would cost new windows.
-        if (unflushed.or(stored))
-            .is_some_and(|location| !records.has_segment(location.position.segment))
-        {
+        if (unflushed.or(stored)).is_some_and(|location| {
+            records
+                .segments
+                .open_uncached(location.position.segment, OpenMode::Read)
+                .is_err()
+        }) {
             return None;
         }
         // A window may predate the entry or the record.
@@ -106,23 +112,29 @@ impl DirectReader {
         let (number, offset) = index.get_address(key);
         let path = index.files.get_path(number);
         let entry = self
-            .read_windows(&path, offset, ENTRY_BYTES, ALIGNMENT_BYTES, || true)
+            .read_windows(&path, offset, ENTRY_BYTES, ALIGNMENT_BYTES, &|mode| {
+                path.open_file(mode)
+            })
             .ok()??;
         decode_entry(key, &entry)
     }
 
     fn read_record(&mut self, records: &RecordReader, location: Location) -> Option<Vec<u8>> {
-        let (files, number) = (&records.files, location.position.segment);
+        let (segments, number) = (&records.segments, location.position.segment);
         let offset = u64::from(location.position.offset) + RECORD_HEADER_BYTES;
         // A direct read holds the file's lock until the disk answers, which would delay appends.
-        let is_sealed = || files.get_path(number + 1).symlink_metadata().is_ok();
+        let open_file = |mode| {
+            let is_sealed =
+                segments.read_state(|state| state.segments.range(number + 1..).next().is_some());
+            segments.open_uncached(number, if is_sealed { mode } else { OpenMode::Read })
+        };
         let length = location.length as usize;
         self.read_windows(
-            &files.get_path(number),
+            &segments.files.get_path(number),
             offset,
             length,
             WINDOW_BYTES,
-            is_sealed,
+            &open_file,
         )
         .ok()?
         .filter(|payload| crc32_iscsi(payload) == location.checksum)
@@ -134,7 +146,7 @@ impl DirectReader {
         offset: u64,
         length: usize,
         window_bytes: usize,
-        is_direct: impl Fn() -> bool,
+        open_file: &OpenFile<'_>,
     ) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = Vec::new();
         while bytes.len() < length {
@@ -142,7 +154,7 @@ impl DirectReader {
             let start = (position % window_bytes as u64) as usize;
             let end = window_bytes.min(start + length - bytes.len());
             let window =
-                self.load_window(path, position - start as u64, window_bytes, &is_direct)?;
+                self.load_window(path, position - start as u64, window_bytes, open_file)?;
             let Some(part) = window.get(start..end) else {
                 return Ok(None);
             };
@@ -156,7 +168,7 @@ impl DirectReader {
         path: &DiskPath,
         offset: u64,
         window_bytes: usize,
-        is_direct: impl Fn() -> bool,
+        open_file: &OpenFile<'_>,
     ) -> io::Result<&[u8]> {
         let is_match = |window: &Window| {
             window.offset == offset && window.path.as_os_str() == path.as_os_str()
@@ -166,9 +178,7 @@ impl DirectReader {
         let window = match cached {
             Some(window) => window,
             None => {
-                let (opened_path, is_direct) = (path.to_owned(), is_direct());
-                let read = move || read_window(&opened_path, offset, window_bytes, is_direct);
-                let result = call_with_timeout(path, read).flatten();
+                let result = read_window(open_file, offset, window_bytes);
                 let read_bytes = result.as_ref().map_or(0, Vec::len);
                 (self.charge_bytes)(read_bytes.max(MIN_CHARGED_BYTES) as u64);
                 self.cached_bytes += read_bytes;
@@ -195,29 +205,23 @@ impl DirectReader {
     }
 }
 
-fn read_window(
-    path: &DiskPath,
-    offset: u64,
-    length: usize,
-    is_direct: bool,
-) -> io::Result<Vec<u8>> {
+fn read_window(open_file: &OpenFile<'_>, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    match open_file(OpenMode::ReadDirect).and_then(|file| read_aligned(&*file, offset, length)) {
+        // The file system has no direct IO.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            let file = open_file(OpenMode::Read)?;
+            read_aligned(&*file, offset, length).inspect(|_| file.evict_pages())
+        }
+        result => result,
+    }
+}
+
+/// Returns up to `length` bytes at `offset`, which it reads into a buffer that suits direct IO.
+pub(crate) fn read_aligned(file: &dyn DiskFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {
     let mut allocation = vec![0; length + ALIGNMENT_BYTES];
     let padding = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
     let buffer = &mut allocation[padding..padding + length];
-    let file = path.open_file(if is_direct {
-        OpenMode::ReadDirect
-    } else {
-        OpenMode::Read
-    });
-    let read_bytes = match file.and_then(|file| file.read_at(buffer, offset)) {
-        // The file system has no direct IO.
-        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {
-            let file = path.open_file(OpenMode::Read)?;
-            file.read_at(buffer, offset)
-                .inspect(|_| file.evict_pages())?
-        }
-        result => result?,
-    };
+    let read_bytes = file.read_at(buffer, offset)?;
     Ok(buffer[..read_bytes].to_vec())
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use vatrena_types::{Digest, Height};
 
-use crate::archive_loss::is_target_lost;
+use crate::archive::ArchiveFailure;
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -57,7 +57,25 @@ pub enum StorageError {
     /// Another process, or another handle in this one, has the directory open.
     #[error("{path} is locked by another process; stop the node that uses it")]
     Locked { path: PathBuf },
-    /// An archived segment's symbolic link cannot be followed.
+    /// A later release has converted the data directory.
+    #[error(
+        "{path} has storage version {version}, which needs release {oldest_release} or a later one"
+    )]
+    NewerStorage {
+        path: PathBuf,
+        version: u32,
+        oldest_release: String,
+    },
+    #[error(
+        "both copies of the manifest in {path} are damaged; restore one, or move that directory away, and the node fetches its archived segments from peers"
+    )]
+    ManifestDamaged { path: PathBuf },
+    /// The directory lacks the identity that the manifest expects.
+    #[error(
+        "{path} is not an initialized archive of this node; mount the archive, or, if it is mounted, run the command once with --init"
+    )]
+    UnknownArchive { path: PathBuf },
+    /// A segment is in an archive that is not mounted or does not work.
     #[error("{path} is archived at {target}, which cannot be read: {cause}; mount the archive")]
     ArchiveUnavailable {
         path: PathBuf,
@@ -90,14 +108,12 @@ impl StorageError {
     pub(crate) fn from_failed_read(path: &Path, cause: io::Error) -> Self {
         let is_missing = cause.kind() == ErrorKind::NotFound;
         let (path, cause) = (path.to_owned(), Arc::new(cause));
-        match std::fs::read_link(&path) {
-            Ok(target) if !(is_missing && is_target_lost(&path, &target)) => {
-                Self::ArchiveUnavailable {
-                    path,
-                    target,
-                    cause,
-                }
-            }
+        match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(ArchiveFailure { target, cause }) => Self::ArchiveUnavailable {
+                path,
+                target: target.clone(),
+                cause: cause.clone(),
+            },
             _ if is_missing => Self::new_corrupt(&path, "the file is missing"),
             _ if is_bad_sector(&cause) => Self::new_corrupt(&path, cause.to_string()),
             _ => Self::Io {

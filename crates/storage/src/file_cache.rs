@@ -6,9 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::archive_timeout::call_with_timeout;
-use crate::cached_file::CachedFile;
-use crate::disk::{DiskPath, OpenMode};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
 
 /// Open descriptors per directory, not counting those that reads in progress still hold.
@@ -20,7 +18,7 @@ const MAX_DESCRIPTOR_AGE: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 struct OpenFile {
     number: u32,
-    file: Arc<CachedFile>,
+    file: Arc<dyn DiskFile>,
     opened_at: Instant,
 }
 
@@ -74,7 +72,16 @@ impl FileCache {
     }
 
     /// Returns a descriptor for file `number`. A missing file is reported as corruption.
-    pub(crate) fn open_file(&self, number: u32) -> Result<Arc<CachedFile>> {
+    pub(crate) fn open_file(&self, number: u32) -> Result<Arc<dyn DiskFile>> {
+        self.open_with(number, || self.get_path(number).open_file(OpenMode::Read))
+    }
+
+    /// Like [`Self::open_file`], but it calls `open_file` if no descriptor is cached.
+    pub(crate) fn open_with(
+        &self,
+        number: u32,
+        open_file: impl FnOnce() -> std::io::Result<Box<dyn DiskFile>>,
+    ) -> Result<Arc<dyn DiskFile>> {
         self.close_expired();
         if let Some(open) = self
             .open_files
@@ -84,16 +91,9 @@ impl FileCache {
         {
             return Ok(open.file.clone());
         }
-        let path = self.get_path(number);
-        let opened_path = path.clone();
-        let open_file = move || {
-            opened_path
-                .open_file(OpenMode::Read)
-                .map_err(|cause| StorageError::from_failed_read(&opened_path, cause))
-        };
-        let file = call_with_timeout(&path, open_file)
-            .map_err(|cause| StorageError::from_failed_read(&path, cause))??;
-        let file = Arc::new(CachedFile::new(file, &path));
+        let file: Arc<dyn DiskFile> = open_file()
+            .map_err(|cause| StorageError::from_failed_read(&self.get_path(number), cause))?
+            .into();
         let mut open_files = self.open_files.lock();
         let is_full = open_files.len() == MAX_OPEN_FILES;
         let evicted = is_full.then(|| open_files.pop_front());
@@ -106,6 +106,10 @@ impl FileCache {
         drop(open_files);
         drop(evicted);
         Ok(file)
+    }
+
+    pub(crate) fn close_all(&self) {
+        let _closed = std::mem::take(&mut *self.open_files.lock());
     }
 
     /// Closes the descriptors that are older than [`MAX_DESCRIPTOR_AGE`].

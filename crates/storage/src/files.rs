@@ -3,11 +3,11 @@
 use std::fmt::Debug;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
-use crate::archive_timeout::call_with_timeout;
 use crate::disk::{DiskFile, DiskPath, LockMode, OpenMode};
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::open_syncs::track_sync;
@@ -41,6 +41,14 @@ pub fn sync_directory(directory: impl Into<DiskPath>) -> Result<()> {
         .with_path("sync directory", directory)
 }
 
+/// Makes the names on the path to `directory` durable, which a killed process may have created without a sync.
+/// That process cannot have written to an ancestor that this one cannot open.
+pub(crate) fn sync_ancestors(directory: &DiskPath) {
+    for path in directory.ancestors() {
+        _ = sync_directory(directory.replace_path(path).get_parent());
+    }
+}
+
 /// Deletes the file at `path` if it exists, and syncs its directory.
 pub(crate) fn remove_durably(path: &DiskPath) -> Result<()> {
     path.remove_file().with_path("delete", path)?;
@@ -59,12 +67,9 @@ pub(crate) fn discard_cached_pages(file: &dyn DiskFile, path: &Path) -> Result<(
 
 /// Advises the kernel to drop the clean cached pages of the file at `path`, if it can be opened.
 pub(crate) fn evict_file(path: &DiskPath) {
-    let opened_path = path.to_owned();
-    _ = call_with_timeout(path, move || {
-        opened_path
-            .open_file(OpenMode::Read)
-            .map(|file| file.evict_pages())
-    });
+    _ = path
+        .open_file(OpenMode::Read)
+        .map(|file| file.evict_pages());
 }
 
 /// Replaces the file at `path`. After a crash it has either the old or the new `contents`. Of concurrent
@@ -205,6 +210,20 @@ impl DirectoryLock {
         let directory = &directory.into();
         create_directory(directory)?;
         Self::acquire_lock(directory, LockMode::Exclusive)
+    }
+
+    /// Like [`Self::acquire_exclusive`], but it waits up to `timeout` for another holder.
+    pub(crate) fn wait_for_exclusive(directory: &DiskPath, mut timeout: Duration) -> Result<Self> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(2);
+        loop {
+            match Self::acquire_exclusive(directory) {
+                Err(StorageError::Locked { .. })
+                    if !timeout.is_zero() && directory.get_disk().allows_threads() => {}
+                result => return result,
+            }
+            std::thread::sleep(POLL_INTERVAL);
+            timeout = timeout.saturating_sub(POLL_INTERVAL);
+        }
     }
 
     /// Locks the existing `directory` against writers.

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex,
+    Batch, BatchId, BlockHeader, FinalizedBlock, Height, LaneEntry, SignedBatchHeader,
+    ValidatorIndex,
 };
 
 use crate::{BatchReader, BlockStore, Location, LogGap, StorageError};
@@ -264,6 +265,40 @@ impl FinalizedLog {
     /// their repair, whereas [`Self::take_corrupt_batches`] is for the thread that fetches them.
     pub fn take_failed_reads(&self) -> BTreeSet<LanePosition> {
         std::mem::take(&mut self.failed_reads.lock())
+    }
+
+    /// Returns the height and the lane entry of the block that orders the batch, or `None` if the batch
+    /// is not assembled or a header that the search needs is itself unreadable.
+    pub fn find_ordering_block(
+        &self,
+        (lane, lane_height): LanePosition,
+    ) -> Option<(Height, LaneEntry)> {
+        let (mut low, mut high) = (Height(1), self.get_assembled_height());
+        // The headers that a backfill has not reached are absent, and so are their batches.
+        if let LogGap::Open { base, .. } = self.get_gap() {
+            if base.lane_heights.get(usize::from(lane)) >= Some(&lane_height) {
+                let heights = self.get_block_store().get_heights();
+                high = base.height.min(heights.get_contiguous_height());
+            } else {
+                low = base.height + 1;
+            }
+        }
+        while low <= high {
+            let middle = low + (high - low) / 2;
+            let entry = self
+                .get_required_block(middle)
+                .ok()??
+                .header
+                .get_lane_entry(lane);
+            if entry.get_heights().contains(&lane_height) {
+                return Some((middle, entry));
+            } else if entry.height < lane_height {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        None
     }
 
     pub fn get_batch_reader(&self) -> &BatchReader {

@@ -3,25 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatrena_types::{Height, HeightSet};
 
-use crate::archive::create_reserve;
+use crate::archive::RestartSet;
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{
     DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
 };
-use crate::incomplete_segments::IncompleteSegments;
 use crate::index::{DamagedRange, LocationIndex};
+use crate::manifest::StoreEdit;
 use crate::record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
 };
-use crate::restart_set::RestartSet;
-use crate::{CHECKPOINT_FILE, DirectReader, SEGMENT_DIRECTORY};
+use crate::recovery::Cut;
+use crate::segment_store::SegmentStore;
+use crate::{CHECKPOINT_FILE, DirectReader};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -57,9 +59,12 @@ pub struct HeightStore {
     reader: RecordReader,
     index: LocationIndex,
     heights: Mutex<HeightSet>,
+    cuts: Vec<Cut>,
     /// See [`LogGap::get_base_height`](crate::LogGap::get_base_height).
     base_height: Mutex<Option<Height>>,
     corrupt_heights: Mutex<BTreeSet<Height>>,
+    /// The corrupt heights for which [`Self::request_repair`] was called.
+    required_heights: Mutex<BTreeSet<Height>>,
     /// The regions that the opening of a read-only store skipped, in the order of the log.
     damage: Vec<Damage>,
     checkpoint_mutex: Mutex<()>,
@@ -78,52 +83,75 @@ impl HeightStore {
     ) -> Result<Self> {
         let directory = &directory.into();
         let lock = DirectoryLock::acquire_exclusive(directory)?;
-        let (mut store, replay_from) = Self::load_checkpoint(directory, Some(lock))?;
-        let (log, _) = RecordLog::open_with_tracking(
-            &directory.join(SEGMENT_DIRECTORY),
+        let (mut store, replay_from) =
+            Self::load_checkpoint(SegmentStore::open_writable(directory)?, Some(lock))?;
+        let (log, _) = RecordLog::open_segments(
+            store.reader.clone(),
             segment_bytes,
             replay_from,
-            true,
             |location, record| store.replay_record(location, record),
         )?;
-        create_reserve(directory);
         // The owner may not sync for hours, and a scan of sealed segments may need the archive.
         let has_rebuilt_index = replay_from == Position::START && log.get_end().segment > 0;
+        let has_new_cut = store
+            .cuts
+            .iter()
+            .any(|cut| replay_from.segment < cut.first_segment);
         store.log = Some(Mutex::new(log));
-        if has_rebuilt_index {
+        if has_rebuilt_index || has_new_cut {
             store.sync_log(0)?;
         }
         store.index_restored_records()?;
         Ok(store)
     }
 
-    /// Indexes the records that have appeared in archived segments since a rebuild read those.
-    fn index_restored_records(&self) -> Result<()> {
-        let mut segments = IncompleteSegments::read_file(&self.directory)?;
-        segments.scan_changed_segments(|location, record| {
-            if !self.is_record_indexed(location, record) {
-                _ = self.replay_record(location, record);
+    /// Reads the segments that were absent, partial or damaged when the index was built, and indexes the records
+    /// that it lacks. It replaces no entry, and does nothing if the manifest lists no such segment.
+    pub fn index_restored_records(&self) -> Result<()> {
+        let (mut edits, mut has_new_entries) = (Vec::new(), false);
+        for number in self.reader.segments.list_unindexed() {
+            let index_if_absent = |location, record: &[u8]| {
+                // The lock excludes `put_record`, whose newer entry must stay.
+                let _log = self.log.as_ref().map(Mutex::lock);
+                if let Some(height) = self.read_kept_height(location, record)?
+                    && !self.contains_height(height)
+                {
+                    self.index_record(height, location);
+                    has_new_entries = true;
+                }
+                Ok(())
+            };
+            // The status reports an unavailable archive, and the next call tries again.
+            if self.is_complete_beyond(number)
+                || self
+                    .reader
+                    .scan_single_segment(number, index_if_absent)
+                    .unwrap_or(false)
+            {
+                edits.push(StoreEdit::MarkIndexed(number));
             }
-        });
-        if segments.is_modified() {
-            self.sync_log(0)?;
         }
-        segments.write_file()
+        if self.log.is_some() && (has_new_entries || !edits.is_empty()) {
+            self.sync_log(0)?;
+            self.reader.segments.commit_edits(edits)?;
+        }
+        Ok(())
     }
 
-    /// Returns whether the index has `record`, which is at `location`, or a later value of its height.
-    fn is_record_indexed(&self, location: Location, record: &[u8]) -> bool {
-        (record.first_chunk().copied().map(u64::from_le_bytes)).is_some_and(|height| {
-            self.contains_height(Height(height))
-                && (self.index.get_entry(0, height))
-                    .is_ok_and(|entry| entry.position >= location.position)
-        })
+    /// Returns whether no height is absent, up to a value more than one segment after `number`.
+    fn is_complete_beyond(&self, number: u32) -> bool {
+        let highest_height = self.heights.lock().get_highest_height();
+        self.contains_prefix(highest_height)
+            && self
+                .find_segment(highest_height)
+                .is_ok_and(|segment| segment > Some(number + 1))
     }
 
     /// Opens the store of a stopped node without modifying any file.
     pub fn open_read_only(directory: impl Into<DiskPath>) -> Result<Self> {
         let directory = &directory.into();
-        Self::scan_tail(directory, Some(DirectoryLock::acquire_shared(directory)?))
+        let store = Self::scan_tail(directory, Some(DirectoryLock::acquire_shared(directory)?))?;
+        store.index_restored_records().map(|()| store)
     }
 
     /// Opens a read-only view of the values that a possibly running node has stored so far.
@@ -133,7 +161,8 @@ impl HeightStore {
     }
 
     fn scan_tail(directory: &DiskPath, lock: Option<DirectoryLock>) -> Result<Self> {
-        let (mut store, replay_from) = Self::load_checkpoint(directory, lock)?;
+        let (mut store, replay_from) =
+            Self::load_checkpoint(SegmentStore::open_read_only(directory)?, lock)?;
         store.damage = store.reader.scan_records(replay_from, |location, record| {
             store.replay_record(location, record)
         })?;
@@ -176,7 +205,10 @@ impl HeightStore {
             .is_ok_and(|location| {
                 let Position { segment, offset } = location.position;
                 (&*damage.path, damage.byte_range.start)
-                    < (&*self.reader.files.get_path(segment), offset.into())
+                    < (
+                        &*self.reader.segments.files.get_path(segment),
+                        offset.into(),
+                    )
             });
         is_before_highest
             .then_some(())
@@ -185,7 +217,7 @@ impl HeightStore {
 
     /// Closes the cached descriptors that may keep the space of an archived segment allocated.
     pub fn close_expired_files(&self) {
-        self.reader.files.close_expired();
+        self.reader.segments.files.close_expired();
     }
 
     /// Stores `value`. It is readable at once, and durable after the next [`Self::sync_records`].
@@ -237,12 +269,6 @@ impl HeightStore {
                 .is_err_and(|error| error.is_corruption())
     }
 
-    /// Returns whether the value at `height` was stored, and its segment or its index entry is lost. It
-    /// reads no segment.
-    pub fn is_lost(&self, height: Height) -> bool {
-        self.contains_height(height) && self.reader.is_entry_lost(self.index.get_entry(0, height.0))
-    }
-
     /// Returns the segment that the index names for `height`, or `None` if no value is stored.
     pub fn find_segment(&self, height: Height) -> Result<Option<u32>> {
         if !self.contains_height(height) {
@@ -259,6 +285,19 @@ impl HeightStore {
     /// If the value at `height` is in an unavailable archive, has it and the next ones there fetched like
     /// corrupt values. A client's read never causes that, since it could fill the disk.
     pub fn request_repair(&self, height: Height) {
+        self.list_unavailable_values(height);
+        let corrupt_heights = self.corrupt_heights.lock();
+        let mut required_heights = self.required_heights.lock();
+        required_heights.insert(height);
+        required_heights.retain(|height| corrupt_heights.contains(height));
+    }
+
+    /// Returns whether the node cannot proceed without the repair of `height`.
+    pub(crate) fn is_repair_required(&self, height: Height) -> bool {
+        self.required_heights.lock().contains(&height)
+    }
+
+    fn list_unavailable_values(&self, height: Height) {
         let is_unavailable = |&height: &Height| {
             !self.corrupt_heights.lock().contains(&height) && self.is_archive_unavailable(height)
         };
@@ -279,7 +318,8 @@ impl HeightStore {
         first_height: Height,
     ) -> Result<RestartSet> {
         let directory = &directory.into();
-        let (store, replay_from) = Self::load_checkpoint(directory, None)?;
+        let (store, replay_from) =
+            Self::load_checkpoint(SegmentStore::open_read_only(directory)?, None)?;
         let heights = store.get_heights();
         let numbers = Height::iter_range(first_height..=heights.get_highest_height())
             .filter(|&height| heights.contains_height(height))
@@ -330,13 +370,13 @@ impl HeightStore {
         let (mut locations, mut search_result) = (BTreeMap::new(), Ok(()));
         for number in BTreeSet::from_iter(numbers) {
             let result = self.reader.scan_single_segment(number, |location, record| {
-                let height = record.first_chunk().copied().map(u64::from_le_bytes);
+                let height = self.read_kept_height(location, record)?.map(u64::from);
                 if let Some(height) = height.filter(|height| range.heights.contains(height)) {
                     locations.insert(height, location);
                 }
                 Ok(())
             });
-            search_result = search_result.and(result);
+            search_result = search_result.and(result.map(drop));
         }
         // The lock excludes `put_record`, whose newer entry must stay.
         let log = self.lock_log()?;
@@ -351,6 +391,7 @@ impl HeightStore {
     }
 
     pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {
+        self.contains_height(height).then_some(())?;
         let record = reader.read_indexed(&self.index, &self.reader, (0, u64::from(height)))?;
         Some(Bytes::from(record).slice(HEIGHT_BYTES..))
     }
@@ -430,13 +471,21 @@ impl HeightStore {
     }
 
     fn load_checkpoint(
-        directory: &DiskPath,
+        segments: Arc<SegmentStore>,
         lock: Option<DirectoryLock>,
     ) -> Result<(Self, Position)> {
+        let (directory, cuts) = (&segments.get_store_directory(), segments.list_cuts());
         let index = LocationIndex::new(directory, 1);
         let mut checkpoint: Checkpoint =
             read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?
                 .unwrap_or_default();
+        for cut in &cuts {
+            if checkpoint.replay_from.segment < cut.first_segment {
+                let heights = cut.kept.height.0 + 1..=checkpoint.heights.get_highest_height().0;
+                heights.for_each(|height| index.erase_entry(0, height));
+                checkpoint.heights.remove_above(cut.kept.height);
+            }
+        }
         let heights = &checkpoint.heights;
         let is_plausible = |last_height: Height| {
             index.is_plausible(0, last_height.0, |height| {
@@ -451,11 +500,13 @@ impl HeightStore {
         let store = Self {
             directory: directory.to_owned(),
             log: None,
-            reader: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
+            reader: RecordReader::new(segments),
+            cuts,
             index,
             heights: Mutex::new(checkpoint.heights),
             base_height: Mutex::new(Some(Height(0))),
             corrupt_heights: Mutex::default(),
+            required_heights: Mutex::default(),
             damage: Vec::new(),
             checkpoint_mutex: Mutex::default(),
             _lock: lock,
@@ -464,14 +515,44 @@ impl HeightStore {
     }
 
     fn replay_record(&self, location: Location, record: &[u8]) -> Result<()> {
+        if let Some(height) = self.read_kept_height(location, record)? {
+            self.index_record(height, location);
+        }
+        Ok(())
+    }
+
+    /// Returns the height of `record`, unless a recovery has set it aside.
+    fn read_kept_height(&self, location: Location, record: &[u8]) -> Result<Option<Height>> {
         let height = record.first_chunk().ok_or_else(|| {
             StorageError::new_corrupt(
                 &self.directory,
                 format!("the record at {location:?} has no height"),
             )
         })?;
-        self.index_record(Height(u64::from_le_bytes(*height)), location);
-        Ok(())
+        let height = Height(u64::from_le_bytes(*height));
+        let is_excluded = |cut: &Cut| cut.excludes_height(location.position.segment, height);
+        Ok((!self.cuts.iter().any(is_excluded)).then_some(height))
+    }
+
+    /// Returns the values that recoveries have set aside, oldest first. It reads every available earlier segment.
+    pub fn read_set_aside_records(&self) -> Result<Vec<Bytes>> {
+        let end_number = self.cuts.last().map_or(0, |cut| cut.first_segment);
+        let (numbers, mut values) = (self.reader.segments.list_numbers()?, Vec::new());
+        for number in numbers.into_iter().filter(|number| *number < end_number) {
+            let result = self.reader.scan_single_segment(number, |location, record| {
+                if self.read_kept_height(location, record)?.is_none() {
+                    values.push(Bytes::copy_from_slice(&record[HEIGHT_BYTES..]));
+                }
+                Ok(())
+            });
+            if !result
+                .as_ref()
+                .is_err_and(StorageError::is_archive_unavailable)
+            {
+                result?;
+            }
+        }
+        Ok(values)
     }
 
     fn index_record(&self, height: Height, location: Location) {

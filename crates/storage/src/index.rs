@@ -34,6 +34,13 @@ const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
 const STREAM_PAGE_COUNT: u64 = 4096;
 const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * STREAM_PAGE_COUNT;
 
+/// The entry of a record whose location is unknown. No record is at offset 0.
+const ERASED: Location = Location {
+    position: Position::START,
+    length: 0,
+    checksum: 0,
+};
+
 /// How far from a damaged entry its intact neighbors may be.
 const MAX_NEIGHBOR_DISTANCE: usize = 4 * ENTRIES_PER_PAGE as usize;
 
@@ -94,6 +101,11 @@ impl LocationIndex {
         self.unflushed.lock().insert((stream, height), location);
     }
 
+    /// Makes reads of the entry fail like those of a damaged one, although the index remains plausible.
+    pub(crate) fn erase_entry(&self, stream: usize, height: u64) {
+        self.unflushed.lock().insert((stream, height), ERASED);
+    }
+
     pub(crate) fn get_unflushed_count(&self) -> usize {
         self.unflushed.lock().len()
     }
@@ -112,6 +124,18 @@ impl LocationIndex {
 
     /// Returns the entry, or [`StorageError::Corrupt`] if it is damaged or was never inserted.
     pub(crate) fn get_entry(&self, stream: usize, height: u64) -> Result<Location> {
+        let location = self.read_entry(stream, height)?;
+        if location == ERASED {
+            let reason = format!("the location for stream {stream}, height {height} is unknown");
+            return Err(StorageError::new_corrupt(
+                self.files.get_directory(),
+                reason,
+            ));
+        }
+        Ok(location)
+    }
+
+    fn read_entry(&self, stream: usize, height: u64) -> Result<Location> {
         if let Some(location) = self.get_unflushed((stream, height)) {
             return Ok(location);
         }
@@ -131,7 +155,7 @@ impl LocationIndex {
             }
             Ok(()) => {}
         }
-        decode_entry((stream, height), &entry).ok_or_else(|| {
+        decode_stored_entry((stream, height), &entry).ok_or_else(|| {
             let reason =
                 format!("the entry for stream {stream}, height {height} fails its checksum");
             StorageError::new_corrupt(&self.files.get_path(number), reason)
@@ -181,7 +205,7 @@ impl LocationIndex {
     ) -> Result<bool> {
         let file_ends = (HEIGHTS_PER_FILE - 1..last_height).step_by(HEIGHTS_PER_FILE as usize);
         for height in file_ends.chain((last_height > 0).then_some(last_height)) {
-            match self.get_entry(stream, height) {
+            match self.read_entry(stream, height) {
                 Ok(_) => {}
                 Err(error) if error.is_corruption() && may_be_absent(height) => {}
                 Err(error) if error.is_corruption() => {
@@ -253,6 +277,10 @@ impl LocationIndex {
 }
 
 pub(crate) fn decode_entry(key: Key, entry: &[u8]) -> Option<Location> {
+    decode_stored_entry(key, entry).filter(|location| *location != ERASED)
+}
+
+fn decode_stored_entry(key: Key, entry: &[u8]) -> Option<Location> {
     borsh::from_slice(entry.get(..ENTRY_BYTES - 4)?)
         .ok()
         .filter(|location| encode_entry(key, *location) == entry)

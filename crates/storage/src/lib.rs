@@ -2,6 +2,7 @@
 //!
 //! | Type | Holds |
 //! |---|---|
+//! | [`Manifest`] | The segments of a node and their locations, known damage, and recoveries |
 //! | [`RecordLog`] | Checksummed records in append-only segments, with concurrent readers |
 //! | [`Wal`] | The consensus records that must survive a crash |
 //! | [`HeightStore`] | Byte strings by height, written in any order |
@@ -24,13 +25,9 @@
 //! `docs/storage.md` describes the files and their recovery.
 
 mod archive;
-mod archive_loss;
-mod archive_timeout;
-mod bad_sector;
 mod batch_store;
 mod block_store;
 mod bounded_read;
-mod cached_file;
 mod direct_reader;
 pub mod disk;
 mod error;
@@ -39,28 +36,29 @@ mod file_cache;
 mod files;
 mod finalized_log;
 mod height_store;
-mod incomplete_segments;
 mod index;
 mod log_gap;
+mod manifest;
+mod migration;
 mod node_directory;
 mod open_syncs;
 mod record_log;
-mod restart_set;
+mod recovery;
 mod result_store;
 mod segment;
+mod segment_store;
 pub mod sequence_index;
 mod snapshot_chunks;
 pub mod snapshot_store;
 mod wal;
 
 pub use archive::{
-    ArchiveMonitor, ArchivePlan, LocalSegmentMeter, SealedSegment, archive_readable_segments,
-    archive_segment, check_archive_mounted, is_archive_read_at_restart, list_sealed_segments,
-    list_unavailable_archives, plan_archive, remove_abandoned_copies,
+    Archive, ArchivePlan, LocalSegmentMeter, SealedSegment, SegmentMonitor, SegmentReport,
+    is_archive_read_at_restart, list_sealed_segments, plan_archive, set_archive_timeout,
 };
-pub use archive_loss::remove_lost_link;
-pub use archive_timeout::set_archive_timeout;
-pub use batch_store::{BatchReader, BatchSearch, BatchStore, BatchWriter, Recovered};
+pub use batch_store::{
+    BatchReader, BatchReindexer, BatchSearch, BatchStore, BatchWriter, Recovered,
+};
 pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
 pub use direct_reader::{DirectReader, lower_io_priority};
@@ -71,12 +69,14 @@ pub use files::{
 };
 pub use finalized_log::{FinalizedLog, LanePosition, LogError, RepairPriority};
 pub use height_store::HeightStore;
-pub use log_gap::{LogCursor, LogGap, count_missing_segments, has_segments};
+pub use log_gap::{LogCursor, LogGap, has_segments};
+pub use manifest::{DamagedRecord, KnownDamage, Manifest};
 pub use node_directory::NodeDirectory;
 pub use open_syncs::find_oldest_sync;
 pub use record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, PendingSync, Position, RecordLog, RecordReader,
 };
+pub use recovery::{RecoveryPlan, RecoverySummary, commit_recovery, list_recoveries};
 pub use result_store::{ResultStore, read_result_record};
 pub use segment::MAX_RECORD_BYTES;
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};

@@ -9,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{BlockHeader, Height};
 
 use crate::disk::DiskPath;
+use crate::file_cache::FileCache;
 use crate::{
-    NodeDirectory, RecordReader, Result, SEGMENT_DIRECTORY, create_directory,
+    NodeDirectory, Result, SEGMENT_DIRECTORY, create_directory,
     error::IoContext,
     files::{read_checkpoint, remove_durably, write_checksummed},
 };
@@ -111,17 +112,7 @@ pub fn has_segments(store_directory: impl Into<DiskPath>) -> Result<bool> {
     let store_directory = &store_directory.into();
     let directory = store_directory.join(SEGMENT_DIRECTORY);
     Ok(directory.try_exists().with_path("inspect", &directory)?
-        && !RecordReader::new(&directory)
-            .files
+        && !FileCache::new(&directory, "segment")
             .list_numbers()?
             .is_empty())
-}
-
-/// Returns how many numbers below that of the store's last segment have neither a file nor a link.
-pub fn count_missing_segments(store_directory: impl Into<DiskPath>) -> Result<usize> {
-    let store_directory = &store_directory.into();
-    let reader = RecordReader::new(&store_directory.join(SEGMENT_DIRECTORY));
-    let numbers = reader.files.list_numbers()?;
-    let expected_count = numbers.last().map_or(0, |&last| last as usize + 1);
-    Ok(expected_count.saturating_sub(numbers.len()))
 }

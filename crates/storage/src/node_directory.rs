@@ -2,6 +2,13 @@
 
 use std::path::PathBuf;
 
+pub(crate) const BATCHES_DIRECTORY: &str = "batches";
+pub(crate) const BLOCKS_DIRECTORY: &str = "blocks";
+pub(crate) const RESULTS_DIRECTORY: &str = "results";
+pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
+pub(crate) const SEQUENCE_INDEX_DIRECTORY: &str = "sequence-index";
+pub(crate) const FEED_INDEX_DIRECTORY: &str = "feed-index";
+
 /// The files of one node. Deleting the data directory is the same as replacing the disk.
 #[derive(Debug, Clone)]
 pub struct NodeDirectory(pub PathBuf);
@@ -57,11 +64,11 @@ impl NodeDirectory {
     }
 
     pub fn get_batches_directory(&self) -> PathBuf {
-        self.get_data_directory().join("batches")
+        self.get_data_directory().join(BATCHES_DIRECTORY)
     }
 
     pub fn get_blocks_directory(&self) -> PathBuf {
-        self.get_data_directory().join("blocks")
+        self.get_data_directory().join(BLOCKS_DIRECTORY)
     }
 
     pub fn get_wal_directory(&self) -> PathBuf {
@@ -69,7 +76,7 @@ impl NodeDirectory {
     }
 
     pub fn get_results_directory(&self) -> PathBuf {
-        self.get_data_directory().join("results")
+        self.get_data_directory().join(RESULTS_DIRECTORY)
     }
 
     /// Returns the stores whose sealed segments can be archived: batches, headers and results.
@@ -82,15 +89,15 @@ impl NodeDirectory {
     }
 
     pub fn get_snapshot_directory(&self) -> PathBuf {
-        self.get_data_directory().join("snapshots")
+        self.get_data_directory().join(SNAPSHOT_DIRECTORY)
     }
 
     pub fn get_sequence_index_directory(&self) -> PathBuf {
-        self.get_data_directory().join("sequence-index")
+        self.get_data_directory().join(SEQUENCE_INDEX_DIRECTORY)
     }
 
     pub fn get_feed_index_directory(&self) -> PathBuf {
-        self.get_data_directory().join("feed-index")
+        self.get_data_directory().join(FEED_INDEX_DIRECTORY)
     }
 
     /// The directory that holds the positions of the background scan.

@@ -1,7 +1,5 @@
 //! An append-only log of checksummed records in numbered segment files.
 
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,15 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::archive_loss::check_segment_skippable;
-use crate::archive_timeout::call_with_timeout;
-use crate::disk::{DiskFile, DiskPath};
+use crate::archive::compute_checksum;
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
-use crate::file_cache::FileCache;
-use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
-use crate::incomplete_segments::{IncompleteSegments, ScanSummary, is_scan_complete};
+use crate::files::{DirectoryLock, discard_cached_pages};
+use crate::manifest::StoreEdit;
 use crate::open_syncs::track_sync;
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
+use crate::segment_store::SegmentStore;
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
@@ -26,7 +23,8 @@ pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
 /// With one more record of the largest size, offsets still fit in 32 bits.
 const MAX_SEGMENT_BYTES: u32 = 2 << 30;
 
-pub(crate) const SEGMENT_EXTENSION: &str = "segment";
+/// Of a gap in the numbers that the manifest does not list, this many segments are awaited.
+const MAX_UNLISTED_COUNT: usize = 1 << 12;
 
 /// A byte position in a log. Later records have greater positions.
 #[derive(
@@ -129,11 +127,12 @@ pub struct RecordLog {
     latch: FailureLatch,
     /// Linux reports a write-back error to only one of several concurrent `fsync` calls.
     sync_mutex: Arc<Mutex<()>>,
-    _lock: DirectoryLock,
+    /// `None` if the owner has locked the directory.
+    _lock: Option<DirectoryLock>,
 }
 
 impl RecordLog {
-    /// Opens or creates the log in `directory`, and passes the records from `replay_from` on to
+    /// Opens or creates the log of the store in `directory`, and passes the records from `replay_from` on to
     /// `visit`. A torn tail is truncated; other damage is skipped and returned. An unavailable
     /// archive is an error, since the caller's next checkpoint would omit its records for good.
     ///
@@ -146,67 +145,77 @@ impl RecordLog {
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<(Self, Vec<Damage>)> {
         let directory = &directory.into();
-        Self::open_with_tracking(directory, segment_bytes, replay_from, false, visit)
+        let lock = DirectoryLock::acquire_exclusive(directory)?;
+        let reader = RecordReader::new(SegmentStore::open_writable(directory)?);
+        let (mut log, damage) = Self::open_segments(reader, segment_bytes, replay_from, visit)?;
+        log._lock = Some(lock);
+        Ok((log, damage))
     }
 
-    /// Like [`Self::open`]. If `tracks_incomplete_segments`, the archived segments that were read incompletely
-    /// are listed in a file beside `directory`.
-    pub(crate) fn open_with_tracking(
-        directory: &DiskPath,
+    /// Like [`Self::open`], for segments that the caller has locked. The manifest lists those that were read
+    /// incompletely, so the caller's next checkpoint omits no record for good.
+    pub(crate) fn open_segments(
+        reader: RecordReader,
         segment_bytes: u32,
         replay_from: Position,
-        tracks_incomplete_segments: bool,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<(Self, Vec<Damage>)> {
-        let lock = DirectoryLock::acquire_exclusive(directory)?;
-        let reader = RecordReader::new(directory);
-        let last_number = reader.files.list_numbers()?.last().copied();
-        // An archived segment is last only if the later ones were lost. It is never written again.
-        let writable_number = last_number.filter(|&number| !reader.is_archived(number));
-        if let Some(number) = writable_number {
+        let segments = &reader.segments;
+        let last_number = segments.list_numbers()?.last().copied();
+        let local_numbers = segments.files.list_numbers()?;
+        let last_local_number = last_number.filter(|number| local_numbers.last() == Some(number));
+        if let Some(number) = last_local_number {
             discard_cached_pages(
-                reader.files.open_file(number)?.as_ref().as_ref(),
-                &reader.files.get_path(number),
+                &*segments.open_segment(number)?,
+                &segments.files.get_path(number),
             )?;
         }
-        let LogScan {
-            damage,
-            last_segment,
-            incomplete_segments,
-        } = reader.scan_segments(replay_from, tracks_incomplete_segments, visit)?;
-        if tracks_incomplete_segments {
-            IncompleteSegments::read_file(&directory.get_parent())?
-                .record_scan(replay_from, incomplete_segments)?;
-        }
-        let last_segment = last_segment.filter(|(number, _)| Some(*number) == writable_number);
-        let (segment_number, resumed) = match last_segment {
-            Some((number, scan)) => {
-                match SegmentWriter::resume_file(&reader.files.get_path(number), &scan)? {
-                    Some(segment) => (number, Some(segment)),
-                    None => (number + 1, None),
-                }
+        let log_scan = reader.scan_segments(replay_from, visit)?;
+        let resumed = match log_scan.last_segment {
+            Some((number, scan)) if Some(number) == last_local_number => {
+                SegmentWriter::resume_file(&segments.files.get_path(number), &scan)?
+                    .zip(Some(number))
             }
-            None if replay_from == Position::START && last_number.is_none() => (0, None),
-            // The segment of `replay_from` is missing. Its number is not reused.
-            None => (replay_from.segment.max(last_number.unwrap_or(0)) + 1, None),
+            _ => None,
         };
-        let segment = match resumed {
-            Some(segment) => segment,
-            None => create_segment(&reader.files.get_path(segment_number))?,
+        let min_number = segments
+            .list_cuts()
+            .last()
+            .map_or(0, |cut| cut.first_segment);
+        let (segment, segment_number) = match resumed.filter(|(_, number)| *number >= min_number) {
+            Some(resumed) => resumed,
+            None => {
+                // The number of a missing segment is not reused.
+                let replayed_number =
+                    (replay_from != Position::START).then_some(replay_from.segment);
+                let number = last_number
+                    .max(replayed_number)
+                    .map_or(0, |last| last + 1)
+                    .max(min_number);
+                (create_segment(&segments.files.get_path(number))?, number)
+            }
         };
-        // A process killed during a roll may have left the last directory entry unsynced.
-        sync_directory(directory)?;
+        let mut edits = list_seal_edits(segments, &local_numbers, segment_number);
+        let unindexed_numbers = segments.list_unindexed();
+        let incomplete_numbers = log_scan.incomplete_numbers.into_iter();
+        edits.extend(
+            incomplete_numbers
+                .filter(|number| !unindexed_numbers.contains(number))
+                .map(StoreEdit::MarkUnindexed),
+        );
+        segments.commit_edits(edits)?;
+        // The scan's descriptors would keep the space of a segment allocated after it is archived.
+        segments.files.close_all();
         let log = Self {
-            // Nothing would close the scan's descriptors, which keep archived segments allocated.
-            reader: RecordReader::new(directory),
+            reader,
             segment,
             segment_number,
             segment_bytes: segment_bytes.min(MAX_SEGMENT_BYTES),
             latch: FailureLatch::default(),
             sync_mutex: Arc::default(),
-            _lock: lock,
+            _lock: None,
         };
-        Ok((log, damage))
+        Ok((log, log_scan.damage))
     }
 
     /// Appends a record. It is readable at once, and durable after the next [`Self::sync_records`].
@@ -260,11 +269,38 @@ impl RecordLog {
     /// Syncs the current segment before it starts the next, so only the last can have a torn tail.
     fn seal_segment(&mut self) -> Result<()> {
         self.sync_records()?;
-        let path = self.reader.files.get_path(self.segment_number + 1);
+        let segments = &self.reader.segments;
+        let (number, size_bytes) = (self.segment_number, self.segment.end_offset);
+        let path = segments.files.get_path(number + 1);
         self.segment = self.latch.guard_write(|| create_segment(&path))?;
         self.segment_number += 1;
+        segments.defer_edit(StoreEdit::SealSegment { number, size_bytes });
+        segments.defer_edit(StoreEdit::AddSegment(number + 1));
         Ok(())
     }
+}
+
+/// Returns the edits that list `active_number`, and seal the other local segments, unless the manifest has them.
+fn list_seal_edits(
+    segments: &SegmentStore,
+    local_numbers: &[u32],
+    active_number: u32,
+) -> Vec<StoreEdit> {
+    let mut edits = Vec::new();
+    if local_numbers.last() != Some(&active_number) {
+        edits.push(StoreEdit::AddSegment(active_number));
+    }
+    for &number in local_numbers {
+        // `archive` may have moved the file meanwhile.
+        if number < active_number
+            && segments.get_sealed_bytes(number).is_none()
+            && let Ok(metadata) = segments.files.get_path(number).read_metadata()
+        {
+            let size_bytes = metadata.size_bytes;
+            edits.push(StoreEdit::SealSegment { number, size_bytes });
+        }
+    }
+    edits
 }
 
 fn create_segment(path: &DiskPath) -> Result<SegmentWriter> {
@@ -291,26 +327,28 @@ impl PendingSync {
     }
 }
 
+#[derive(Default)]
 struct LogScan {
     damage: Vec<Damage>,
     last_segment: Option<(u32, SegmentScan)>,
-    /// The archived segments that may have further records after a restore.
-    incomplete_segments: BTreeMap<u32, ScanSummary>,
+    /// The segments that may have further records after a restore.
+    incomplete_numbers: Vec<u32>,
 }
 
 /// The reading half of a log. Clones share a bounded cache of descriptors and never modify a file.
 #[derive(Clone, Debug)]
 pub struct RecordReader {
-    pub(crate) files: Arc<FileCache>,
+    pub(crate) segments: Arc<SegmentStore>,
 }
 
 impl RecordReader {
-    /// Returns a reader of the log in `directory`, without locking it.
-    pub fn new(directory: impl Into<DiskPath>) -> Self {
-        let directory = &directory.into();
-        Self {
-            files: Arc::new(FileCache::new(directory, SEGMENT_EXTENSION)),
-        }
+    /// Returns a reader of the log of the store in `directory`, without locking it.
+    pub fn open(directory: impl Into<DiskPath>) -> Result<Self> {
+        SegmentStore::open_read_only(&directory.into()).map(Self::new)
+    }
+
+    pub(crate) fn new(segments: Arc<SegmentStore>) -> Self {
+        Self { segments }
     }
 
     /// Returns the payload at `location`, or [`StorageError::Corrupt`] if it is missing or altered.
@@ -320,18 +358,18 @@ impl RecordReader {
             length,
             checksum,
         } = location;
-        let (file, path) = (self.files.open_file(segment)?, self.files.get_path(segment));
+        let file = self.segments.open_segment(segment)?;
         let extent = Extent {
             offset: offset.into(),
             length,
             checksum,
         };
-        let payload = read_payload(&file, &path, extent);
-        if let Some(payload) =
-            payload.map_err(|cause| StorageError::from_failed_read(&path, cause))?
-        {
+        let classify_error =
+            |cause| StorageError::from_failed_read(&self.segments.files.get_path(segment), cause);
+        if let Some(payload) = read_payload(&*file, extent).map_err(classify_error)? {
             return Ok(payload);
         }
+        let path = self.segments.locate_segment(segment);
         let reason = format!("the record of {length} bytes at offset {offset} fails its checksum");
         Err(StorageError::new_corrupt(&path, reason))
     }
@@ -343,12 +381,12 @@ impl RecordReader {
         start: Position,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<Vec<Damage>> {
-        let mut log_scan = self.scan_segments(start, false, visit)?;
+        let mut log_scan = self.scan_segments(start, visit)?;
         if let Some((number, scan)) = log_scan.last_segment
             && scan.has_damaged_tail
         {
             let (path, range) = (
-                self.files.get_path(number),
+                self.segments.files.get_path(number),
                 scan.end_offset..scan.file_bytes,
             );
             log_scan.damage.push(Damage::report_range(&path, range));
@@ -356,68 +394,69 @@ impl RecordReader {
         Ok(log_scan.damage)
     }
 
-    /// Passes the intact records of the segment `number` to `visit`. A missing file has none.
+    /// Passes the intact records of the segment `number` to `visit`, and returns whether it is sealed and has no
+    /// others. A missing file has none.
     pub(crate) fn scan_single_segment(
         &self,
         number: u32,
+        visit: impl FnMut(Location, &[u8]) -> Result<()>,
+    ) -> Result<bool> {
+        // A restore may have replaced the file of a cached descriptor.
+        self.segments.files.close_all();
+        let scan = self.scan_file(number, 0, visit)?;
+        Ok(scan.is_some_and(|(_, is_complete)| is_complete))
+    }
+
+    /// Returns `None` for a missing file. Otherwise it also tells whether the scan has reached the end of the
+    /// sealed segment without damage. A partial copy may end at a record boundary, so only the manifest shows that.
+    fn scan_file(
+        &self,
+        number: u32,
+        start_offset: u64,
         mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let file = match self.files.open_file(number) {
-            Err(error) if error.is_corruption() => return Ok(()),
-            file => file?,
+    ) -> Result<Option<(SegmentScan, bool)>> {
+        let path = self.segments.files.get_path(number);
+        let file = self.segments.open_uncached(number, OpenMode::Read);
+        let file = match file.map_err(|cause| StorageError::from_failed_read(&path, cause)) {
+            Err(error) if error.is_corruption() => return Ok(None),
+            result => result?,
         };
-        scan_segment(
-            &***file,
-            &self.files.get_path(number),
-            0,
-            |extent, payload| visit(Location::from_extent(number, extent), payload),
-        )
-        .map(drop)
-    }
-
-    /// Returns false if the file is missing, or in an archive that is not mounted or does not answer.
-    pub(crate) fn has_segment(&self, number: u32) -> bool {
-        let path = self.files.get_path(number);
-        call_with_timeout(&path.clone(), move || path.exists()).unwrap_or(false)
-    }
-
-    /// Returns whether `entry`, the result of an index lookup, is damaged or names a segment that has neither a
-    /// file nor a link. It does not access the archive.
-    pub(crate) fn is_entry_lost(&self, entry: Result<Location>) -> bool {
-        match entry {
-            Ok(location) => self
-                .files
-                .get_directory()
-                .get_disk()
-                .read_link(&self.files.get_path(location.position.segment))
-                .is_err_and(|error| error.kind() == ErrorKind::NotFound),
-            Err(error) => error.is_corruption(),
-        }
-    }
-
-    pub(crate) fn is_archived(&self, number: u32) -> bool {
-        self.files.get_path(number).is_symlink()
+        let scan = scan_segment(&*file, &path, start_offset, |extent, payload| {
+            visit(Location::from_extent(number, extent), payload)
+        })?;
+        let has_sealed_size = || match self.segments.get_sealed_bytes(number) {
+            Some(size_bytes) => size_bytes <= scan.file_bytes,
+            None => self.segments.get_copy(number).is_some_and(|copy| {
+                compute_checksum(&*file, &path, |_, _| Ok(()))
+                    .is_ok_and(|checksum| Some(checksum) == copy.checksum)
+                    && file
+                        .read_metadata()
+                        .is_ok_and(|now| now.size_bytes == scan.file_bytes)
+            }),
+        };
+        let is_complete =
+            scan.damaged.is_empty() && scan.end_offset == scan.file_bytes && has_sealed_size();
+        Ok(Some((scan, is_complete)))
     }
 
     fn scan_segments(
         &self,
         start: Position,
-        tracks_incomplete_segments: bool,
         mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<LogScan> {
-        let mut numbers = self.files.list_numbers()?;
+        let mut numbers = self.segments.list_numbers()?;
         numbers.retain(|number| *number >= start.segment);
-        let mut log_scan = LogScan {
-            damage: Vec::new(),
-            last_segment: None,
-            incomplete_segments: BTreeMap::new(),
-        };
+        let mut log_scan = LogScan::default();
+        let get_path = |number| self.segments.files.get_path(number);
         let mut expected_number = start.segment;
         for (index, &number) in numbers.iter().enumerate() {
-            let path = self.files.get_path(number);
             if number > expected_number {
-                let missing_path = self.files.get_path(expected_number);
-                (log_scan.damage).push(Damage::report_range(&missing_path, 0..0));
+                log_scan
+                    .damage
+                    .push(Damage::report_range(&get_path(expected_number), 0..0));
+                log_scan
+                    .incomplete_numbers
+                    .extend((expected_number..number).take(MAX_UNLISTED_COUNT));
             }
             expected_number = number.saturating_add(1);
             let start_offset = if number == start.segment {
@@ -425,46 +464,32 @@ impl RecordReader {
             } else {
                 0
             };
-            let is_tracked = tracks_incomplete_segments && self.is_archived(number);
-            let mut summary = match is_tracked && start_offset == 0 {
-                true => ScanSummary::start_scan(&path),
-                false => ScanSummary::default(),
+            let report_range = |range| Damage::report_range(&get_path(number), range);
+            let Some((mut scan, is_complete)) = self.scan_file(number, start_offset, &mut visit)?
+            else {
+                log_scan.damage.push(report_range(0..0));
+                log_scan.incomplete_numbers.push(number);
+                log_scan.last_segment = None;
+                continue;
             };
-            let file = match self.files.open_file(number) {
-                Err(error) if error.is_corruption() => {
-                    check_segment_skippable(&path)?;
-                    log_scan.damage.push(Damage::report_range(&path, 0..0));
-                    if is_tracked {
-                        (log_scan.incomplete_segments).insert(number, ScanSummary::default());
-                    }
-                    continue;
-                }
-                file => file?,
-            };
-            let mut scan = scan_segment(&***file, &path, start_offset, |extent, payload| {
-                let location = Location::from_extent(number, extent);
-                summary.add_record(location);
-                visit(location, payload)
-            })?;
-            if is_tracked && !is_scan_complete(&path, &scan) {
-                log_scan.incomplete_segments.insert(number, summary);
-            }
-            let is_sealed = index + 1 < numbers.len();
+            let is_sealed = index + 1 < numbers.len() || self.segments.get_copy(number).is_some();
             if is_sealed && scan.end_offset < scan.file_bytes {
                 scan.damaged.push(scan.end_offset..scan.file_bytes);
             }
-            log_scan.damage.extend(
-                scan.damaged
-                    .drain(..)
-                    .map(|range| Damage::report_range(&path, range)),
-            );
-            log_scan.last_segment = Some((number, scan));
+            if (is_sealed && !is_complete) || !scan.damaged.is_empty() {
+                log_scan.incomplete_numbers.push(number);
+            }
+            log_scan
+                .damage
+                .extend(scan.damaged.drain(..).map(report_range));
+            log_scan.last_segment = (!is_sealed).then_some((number, scan));
         }
         Ok(log_scan)
     }
 
-    /// Advises the kernel to drop the cached pages of `segment`. Failure costs only memory.
+    /// Drops the cached pages of `segment`. Failure costs only memory.
     pub(crate) fn evict_segment(&self, segment: u32) {
-        evict_file(&self.files.get_path(segment));
+        let file = self.segments.open_uncached(segment, OpenMode::Read);
+        _ = file.map(|file| file.evict_pages());
     }
 }

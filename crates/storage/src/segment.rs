@@ -19,9 +19,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
-use crate::archive_timeout::call_with_timeout;
-use crate::bad_sector::{PAGE_BYTES, PageReader, ReadExactAt, iter_page_parts};
-use crate::cached_file::CachedFile;
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::files::{check_version, replace_file};
@@ -32,6 +29,8 @@ pub const MAX_RECORD_BYTES: usize = 256 << 20;
 
 pub(crate) const SEGMENT_HEADER_BYTES: u64 = 20;
 pub(crate) const RECORD_HEADER_BYTES: u64 = 16;
+/// The unit in which a bad sector makes a file unreadable.
+pub(crate) const PAGE_BYTES: u64 = 4096;
 const MAGIC: [u8; 4] = *b"VTRS";
 const FORMAT_VERSION: u32 = 1;
 const SCAN_BUFFER_BYTES: u64 = 1 << 20;
@@ -84,21 +83,25 @@ impl SegmentWriter {
 
     /// Reopens a scanned segment after its last intact record, and truncates the torn tail.
     ///
-    /// It syncs the file, because the records that a killed process left in the page cache look
-    /// intact but are not durable. Returns `None` if the segment cannot take further records.
+    /// The caller has synced the file before its scan. Returns `None` if the segment cannot take further records.
     pub(crate) fn resume_file(path: &DiskPath, scan: &SegmentScan) -> Result<Option<Self>> {
+        let segment = Self::reopen_file(path, scan)?;
+        segment
+            .as_ref()
+            .map_or(Ok(()), Self::sync_file)
+            .map(|()| segment)
+    }
+
+    /// Like [`Self::resume_file`], without the sync.
+    pub(crate) fn reopen_file(path: &DiskPath, scan: &SegmentScan) -> Result<Option<Self>> {
+        let Some(marker) = scan.marker.filter(|_| scan.can_append()) else {
+            return Ok(None);
+        };
         let file = path.open_file(OpenMode::Write).with_path("open", path)?;
-        // An unreadable page may hold intact records, and a write into it may fail.
-        let marker = (scan.marker)
-            .filter(|_| scan.end_offset <= scan.file_bytes && !scan.has_unreadable_page);
-        if marker.is_some() {
-            file.set_size(scan.end_offset).with_path("truncate", path)?;
-        }
-        track_sync(path, || file.sync_data()).with_path("sync", path)?;
-        let (file, path) = (Arc::from(file), path.to_owned());
-        Ok(marker.map(|marker| Self {
-            file,
-            path,
+        file.set_size(scan.end_offset).with_path("truncate", path)?;
+        Ok(Some(Self {
+            file: file.into(),
+            path: path.clone(),
             end_offset: scan.end_offset,
             marker,
         }))
@@ -146,75 +149,32 @@ impl SegmentWriter {
     }
 }
 
-/// Reads the payload at `extent` of the segment at `path`. Returns `None` if it is truncated or altered, or has
-/// a bad sector.
-pub(crate) fn read_payload(
-    file: &Arc<CachedFile>,
-    path: &Path,
-    extent: Extent,
-) -> io::Result<Option<Bytes>> {
+/// Reads the payload at `extent`. Returns `None` if it is truncated or altered, or has a bad sector.
+pub(crate) fn read_payload(file: &dyn DiskFile, extent: Extent) -> io::Result<Option<Bytes>> {
     if extent.length as usize > MAX_RECORD_BYTES {
         return Ok(None);
     }
-    let (offset, length) = (extent.offset + RECORD_HEADER_BYTES, extent.length as usize);
-    let payload = match read_range(file, path, offset, length) {
-        Err(cause) if is_bad_sector(&cause) => read_range_by_page(file, path, offset, length),
-        result => result.map(Some),
-    };
-    match payload {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-        result => Ok(result?
-            .filter(|payload| crc32_iscsi(payload) == extent.checksum)
-            .map(Bytes::from)),
-    }
-}
-
-fn read_range(
-    file: &Arc<CachedFile>,
-    path: &Path,
-    offset: u64,
-    length: usize,
-) -> io::Result<Vec<u8>> {
-    let file = file.clone();
-    call_with_timeout(path, move || {
-        let mut bytes = vec![0; length];
-        file.read_exact_at(&mut bytes, offset).map(|()| bytes)
-    })?
-}
-
-fn fill_buffer(
-    file: &Arc<CachedFile>,
-    path: &Path,
-    buffer: &mut [u8],
-    offset: u64,
-) -> io::Result<()> {
-    read_range(file, path, offset, buffer.len()).map(|bytes| buffer.copy_from_slice(&bytes))
-}
-
-fn measure_file(file: &Arc<CachedFile>, path: &Path) -> io::Result<u64> {
-    let file = file.clone();
-    Ok(call_with_timeout(path, move || file.read_metadata())??.size_bytes)
-}
-
-/// Returns `None` if the range has a bad sector.
-fn read_range_by_page(
-    file: &Arc<CachedFile>,
-    path: &Path,
-    offset: u64,
-    length: usize,
-) -> io::Result<Option<Vec<u8>>> {
-    let pages = PageReader {
-        read_exact_at: &|part, offset| fill_buffer(file, path, part, offset),
-        path,
-        file_bytes: measure_file(file, path)?,
-    };
-    let mut bytes = vec![0; length];
-    for (part, offset) in iter_page_parts(&mut bytes, offset) {
-        if !pages.read_page_part(part, offset)? {
-            return Ok(None);
+    let mut payload = vec![0; extent.length as usize];
+    match file.read_exact_at(&mut payload, extent.offset + RECORD_HEADER_BYTES) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_bad_sector(&error) => Ok(None),
+        result => {
+            result.map(|()| (crc32_iscsi(&payload) == extent.checksum).then(|| payload.into()))
         }
     }
-    Ok(Some(bytes))
+}
+
+/// Splits `buffer`, which is to receive the bytes from `offset` on, at the page boundaries. Yields each part
+/// with its offset.
+pub(crate) fn iter_page_parts(
+    buffer: &mut [u8],
+    offset: u64,
+) -> impl Iterator<Item = (&mut [u8], u64)> {
+    let first_length = buffer
+        .len()
+        .min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
+    let (first, rest) = buffer.split_at_mut(first_length);
+    let rest_offsets = (offset + first_length as u64..).step_by(PAGE_BYTES as usize);
+    std::iter::once((first, offset)).chain(rest.chunks_mut(PAGE_BYTES as usize).zip(rest_offsets))
 }
 
 /// What a scan found in one segment, besides the records.
@@ -232,46 +192,32 @@ pub(crate) struct SegmentScan {
     has_unreadable_page: bool,
 }
 
+impl SegmentScan {
+    /// An unreadable page may hold intact records, and a write into it may fail.
+    pub(crate) fn can_append(&self) -> bool {
+        self.marker.is_some() && self.end_offset <= self.file_bytes && !self.has_unreadable_page
+    }
+
+    pub(crate) fn has_damaged_start(&self) -> bool {
+        let first_range = self.damaged.first();
+        self.marker.is_none()
+            || first_range.is_some_and(|range| range.start == SEGMENT_HEADER_BYTES)
+    }
+}
+
 /// Passes every intact record of `file` at or after `start_offset` to `visit`.
 pub(crate) fn scan_segment(
     file: &dyn DiskFile,
     path: &Path,
     start_offset: u64,
-    visit: impl FnMut(Extent, &[u8]) -> Result<()>,
-) -> Result<SegmentScan> {
-    let metadata = file.read_metadata();
-    let metadata = metadata.map_err(|cause| StorageError::from_failed_read(path, cause))?;
-    let read_exact_at = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
-    scan_contents(
-        &read_exact_at,
-        metadata.size_bytes,
-        path,
-        start_offset,
-        visit,
-    )
-}
-
-/// Like [`scan_segment`] from offset 0. Each system call has the timeout of [`crate::set_archive_timeout`].
-pub(crate) fn scan_segment_with_timeout(
-    file: &Arc<CachedFile>,
-    path: &Path,
-    visit: impl FnMut(Extent, &[u8]) -> Result<()>,
-) -> Result<SegmentScan> {
-    let file_bytes =
-        measure_file(file, path).map_err(|cause| StorageError::from_failed_read(path, cause))?;
-    let read_exact_at = |buffer: &mut [u8], offset| fill_buffer(file, path, buffer, offset);
-    scan_contents(&read_exact_at, file_bytes, path, 0, visit)
-}
-
-fn scan_contents(
-    read_exact_at: &ReadExactAt<'_>,
-    file_bytes: u64,
-    path: &Path,
-    start_offset: u64,
     mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
+    let file_bytes = file
+        .read_metadata()
+        .map_err(|cause| StorageError::from_failed_read(path, cause))?
+        .size_bytes;
     let mut scanner = Scanner {
-        read_exact_at,
+        file,
         path,
         file_bytes,
         buffer: Vec::new(),
@@ -312,7 +258,7 @@ fn scan_contents(
 }
 
 struct Scanner<'a> {
-    read_exact_at: &'a ReadExactAt<'a>,
+    file: &'a dyn DiskFile,
     path: &'a Path,
     file_bytes: u64,
     buffer: Vec<u8>,
@@ -332,7 +278,7 @@ impl Scanner<'_> {
             let fill_bytes = length.max(SCAN_BUFFER_BYTES).min(self.file_bytes - offset);
             self.buffer.resize(fill_bytes as usize, 0);
             self.buffer_offset = offset;
-            match (self.read_exact_at)(&mut self.buffer, offset) {
+            match self.file.read_exact_at(&mut self.buffer, offset) {
                 Err(cause) if is_bad_sector(&cause) => self.fill_buffer_by_page()?,
                 result => {
                     result.map_err(|cause| StorageError::from_failed_read(self.path, cause))?
@@ -344,17 +290,15 @@ impl Scanner<'_> {
     }
 
     fn fill_buffer_by_page(&mut self) -> Result<()> {
-        let pages = PageReader {
-            read_exact_at: self.read_exact_at,
-            path: self.path,
-            file_bytes: self.file_bytes,
-        };
         for (part, offset) in iter_page_parts(&mut self.buffer, self.buffer_offset) {
             let page_index = offset / PAGE_BYTES;
-            if self.unreadable_pages.contains(&page_index)
-                || !(pages.read_page_part(part, offset))
-                    .map_err(|cause| StorageError::from_failed_read(self.path, cause))?
-            {
+            let is_unreadable = self.unreadable_pages.contains(&page_index)
+                || match self.file.read_exact_at(part, offset) {
+                    Ok(()) => false,
+                    Err(cause) if is_bad_sector(&cause) => true,
+                    Err(cause) => return Err(StorageError::from_failed_read(self.path, cause)),
+                };
+            if is_unreadable {
                 self.unreadable_pages.insert(page_index);
                 part.fill(0);
             }
@@ -442,35 +386,86 @@ pub(crate) fn copy_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N]
 }
 
 #[cfg(test)]
-mod tests {
-    use std::fs::File;
-    use std::os::unix::fs::FileExt;
-    use std::path::PathBuf;
-
+pub(crate) mod tests {
     use super::*;
 
     const RECORD_COUNT: u8 = 20;
     const RECORD_BYTES: u64 = 1024;
 
-    fn create_segment(directory: &Path) -> PathBuf {
-        let path = directory.join("segment");
+    pub(crate) fn create_segment(directory: &Path) -> DiskPath {
+        let path = DiskPath::from(directory).join("segment");
         let payload_bytes = (RECORD_BYTES - RECORD_HEADER_BYTES) as usize;
         let records = (0..RECORD_COUNT).map(|number| vec![number; payload_bytes]);
-        SegmentWriter::create_file(&path.as_path().into(), records).unwrap();
+        SegmentWriter::create_file(&path, records).unwrap();
         path
     }
 
-    /// Returns the first byte of each record. A read that overlaps `bad_range` fails with `EIO`.
-    fn scan_with_bad_range(path: &Path, bad_range: Range<u64>) -> Result<(Vec<u8>, SegmentScan)> {
-        let (file, mut numbers) = (File::open(path).unwrap(), Vec::new());
-        let read_exact_at = |buffer: &mut [u8], offset: u64| {
-            if offset < bad_range.end && offset + buffer.len() as u64 > bad_range.start {
-                return Err(io::Error::from_raw_os_error(libc::EIO));
+    /// A read-only file whose reads of some ranges fail with `EIO`.
+    pub(crate) struct FailingFile {
+        path: DiskPath,
+        file: Box<dyn DiskFile>,
+        is_failing: Box<dyn Fn(Range<u64>) -> bool + Send + Sync>,
+    }
+
+    impl FailingFile {
+        pub(crate) fn new(
+            path: &DiskPath,
+            is_failing: impl Fn(Range<u64>) -> bool + Send + Sync + 'static,
+        ) -> Self {
+            Self {
+                path: path.clone(),
+                file: path.open_file(OpenMode::Read).unwrap(),
+                is_failing: Box::new(is_failing),
             }
-            file.read_exact_at(buffer, offset)
-        };
-        let file_bytes = file.metadata().unwrap().len();
-        let scan = scan_contents(&read_exact_at, file_bytes, path, 0, |_, payload| {
+        }
+
+        pub(crate) fn with_bad_range(path: &DiskPath, bad: Range<u64>) -> Self {
+            Self::new(path, move |range| {
+                range.start < bad.end && range.end > bad.start
+            })
+        }
+    }
+
+    impl std::fmt::Debug for FailingFile {
+        fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            self.path.fmt(formatter)
+        }
+    }
+
+    impl DiskFile for FailingFile {
+        fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+            match (self.is_failing)(offset..offset + buffer.len() as u64) {
+                true => Err(io::Error::from_raw_os_error(libc::EIO)),
+                false => self.file.read_at(buffer, offset),
+            }
+        }
+
+        /// Its error names the open write in the file's directory.
+        fn write_parts_at(&self, _: &[&[u8]], _: u64) -> io::Result<()> {
+            let open_path = crate::find_oldest_sync(&self.path.get_parent()).map(|(path, _)| path);
+            Err(io::Error::other(format!("{open_path:?}")))
+        }
+
+        fn sync_data(&self) -> io::Result<()> {
+            self.file.sync_data()
+        }
+
+        fn set_size(&self, size_bytes: u64) -> io::Result<()> {
+            self.file.set_size(size_bytes)
+        }
+
+        fn read_metadata(&self) -> io::Result<crate::disk::FileMetadata> {
+            self.file.read_metadata()
+        }
+    }
+
+    /// Returns the first byte of each record. A read that overlaps `bad_range` fails with `EIO`.
+    fn scan_with_bad_range(
+        path: &DiskPath,
+        bad_range: Range<u64>,
+    ) -> Result<(Vec<u8>, SegmentScan)> {
+        let (file, mut numbers) = (FailingFile::with_bad_range(path, bad_range), Vec::new());
+        let scan = scan_segment(&file, path, 0, |_, payload| {
             numbers.push(payload[0]);
             Ok(())
         })?;
@@ -481,80 +476,14 @@ mod tests {
     fn a_bad_sector_costs_only_its_records_and_ends_the_segment() {
         let directory = tempfile::tempdir().unwrap();
         let path = create_segment(directory.path());
-        let contents = std::fs::read(&path).unwrap();
+        let contents = std::fs::read(&*path).unwrap();
         for (page_index, lost_numbers) in [(1, 3..=7), (5, 19..=19)] {
             let offset = page_index * PAGE_BYTES;
             let (numbers, scan) = scan_with_bad_range(&path, offset..offset + PAGE_BYTES).unwrap();
             let expected = (0..RECORD_COUNT).filter(|number| !lost_numbers.contains(number));
             assert_eq!(numbers, Vec::from_iter(expected));
-            assert!(
-                SegmentWriter::resume_file(&path.as_path().into(), &scan)
-                    .unwrap()
-                    .is_none()
-            );
-            assert!(std::fs::read(&path).unwrap() == contents);
-        }
-    }
-
-    #[test]
-    fn an_archive_that_fails_every_read_is_unavailable() {
-        let directory = tempfile::tempdir().unwrap();
-        let link = directory.path().join("link");
-        std::os::unix::fs::symlink(create_segment(directory.path()), &link).unwrap();
-        let error = scan_with_bad_range(&link, 0..u64::MAX).unwrap_err();
-        assert!(error.is_archive_unavailable(), "{error}");
-        let (numbers, _) = scan_with_bad_range(&link, PAGE_BYTES..2 * PAGE_BYTES).unwrap();
-        assert_eq!(numbers.len(), 15);
-    }
-
-    #[test]
-    fn random_timeouts_of_an_archive_cost_no_record() {
-        let directory = tempfile::tempdir().unwrap();
-        let link = directory.path().join("link");
-        std::os::unix::fs::symlink(create_segment(directory.path()), &link).unwrap();
-        let (file, random) = (
-            File::open(&link).unwrap(),
-            std::cell::RefCell::new(<rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0)),
-        );
-        let read_exact_at = |buffer: &mut [u8], offset: u64| {
-            if rand::RngExt::random_bool(&mut *random.borrow_mut(), 0.3) {
-                return Err(io::Error::from_raw_os_error(libc::EIO));
-            }
-            file.read_exact_at(buffer, offset)
-        };
-        let file_bytes = file.metadata().unwrap().len();
-        for _ in 0..1_000 {
-            match scan_contents(&read_exact_at, file_bytes, &link, 0, |_, _| Ok(())) {
-                Ok(scan) => assert!(!scan.has_unreadable_page, "{scan:?}"),
-                Err(error) => assert!(error.is_archive_unavailable(), "{error}"),
-            }
-        }
-    }
-
-    /// Fails every call. A write's error names the open write below the directory.
-    #[derive(Debug)]
-    struct ProbingFile(PathBuf);
-
-    impl DiskFile for ProbingFile {
-        fn write_parts_at(&self, _: &[&[u8]], _: u64) -> io::Result<()> {
-            let open_path = crate::find_oldest_sync(&self.0).map(|(path, _)| path);
-            Err(io::Error::other(format!("{open_path:?}")))
-        }
-
-        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
-            Err(ErrorKind::Unsupported.into())
-        }
-
-        fn sync_data(&self) -> io::Result<()> {
-            Err(ErrorKind::Unsupported.into())
-        }
-
-        fn set_size(&self, _: u64) -> io::Result<()> {
-            Err(ErrorKind::Unsupported.into())
-        }
-
-        fn read_metadata(&self) -> io::Result<crate::disk::FileMetadata> {
-            Err(ErrorKind::Unsupported.into())
+            assert!(SegmentWriter::resume_file(&path, &scan).unwrap().is_none());
+            assert!(std::fs::read(&*path).unwrap() == contents);
         }
     }
 
@@ -563,7 +492,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = DiskPath::from(directory.path()).join("segment");
         let mut segment = SegmentWriter::create_file(&path, [[0]]).unwrap();
-        segment.file = Arc::new(ProbingFile(directory.path().to_owned()));
+        segment.file = Arc::new(FailingFile::with_bad_range(&path, 0..0));
         let error = segment.append_record(&[&[0]]).unwrap_err().to_string();
         assert!(error.ends_with(&format!("{:?}", Some(path))), "{error}");
     }
@@ -572,9 +501,9 @@ mod tests {
     fn only_a_truncated_record_is_a_torn_tail() {
         let directory = tempfile::tempdir().unwrap();
         let path = create_segment(directory.path());
-        let contents = std::fs::read(&path).unwrap();
+        let contents = std::fs::read(&*path).unwrap();
         let has_damaged_tail = |contents: &[u8]| {
-            std::fs::write(&path, contents).unwrap();
+            std::fs::write(&*path, contents).unwrap();
             scan_with_bad_range(&path, 0..0).unwrap().1.has_damaged_tail
         };
         for offset in contents.len() - RECORD_BYTES as usize..contents.len() {

@@ -16,6 +16,7 @@ use vatrena_ledger::{AccountState, Ledger, StateTree};
 use vatrena_types::{Committee, Height, StateCertificate, decode};
 
 use crate::disk::{DiskPath, OpenMode};
+use crate::error::IoContext;
 use crate::{
     DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES,
     snapshot_chunks::strip_table, sync_directory,
@@ -140,23 +141,40 @@ pub fn encode_snapshot(
 
 /// Returns the height of the oldest snapshot, at which a restart may resume, or 0. It verifies nothing.
 pub(crate) fn read_lowest_height(directory: &DiskPath) -> Height {
-    let read_height = |name| {
-        let file = directory.join(name).open_file(OpenMode::Read).ok()?;
-        let mut prefix = vec![
-            0;
-            file.read_metadata()
-                .ok()?
-                .size_bytes
-                .min(MAX_CERTIFICATE_BYTES) as usize
-        ];
-        file.read_exact_at(&mut prefix, 0).ok()?;
-        let (_, certificate) = <(u8, StateCertificate)>::deserialize(&mut &prefix[..]).ok()?;
-        Some(certificate.statement.height)
-    };
     let heights = [PREVIOUS_FILE, CURRENT_FILE]
         .into_iter()
-        .filter_map(read_height);
+        .filter_map(|name| read_height(&directory.join(name)));
     heights.min().unwrap_or(Height(0))
+}
+
+fn read_height(path: &DiskPath) -> Option<Height> {
+    let file = path.open_file(OpenMode::Read).ok()?;
+    let mut prefix = vec![
+        0;
+        file.read_metadata()
+            .ok()?
+            .size_bytes
+            .min(MAX_CERTIFICATE_BYTES) as usize
+    ];
+    file.read_exact_at(&mut prefix, 0).ok()?;
+    let (_, certificate) = <(u8, StateCertificate)>::deserialize(&mut &prefix[..]).ok()?;
+    Some(certificate.statement.height)
+}
+
+/// Renames the snapshots above `kept_height`, so that no restart uses them.
+pub(crate) fn set_aside_snapshots(directory: &DiskPath, kept_height: Height) -> crate::Result<()> {
+    if !directory.try_exists().with_path("inspect", directory)? {
+        return Ok(());
+    }
+    for path in [CURRENT_FILE, PREVIOUS_FILE].map(|name| directory.join(name)) {
+        // An unreadable snapshot may become readable again.
+        let height = read_height(&path).unwrap_or(Height::MAX);
+        if height > kept_height && path.try_exists().with_path("inspect", &path)? {
+            path.rename_file(&directory.join(format!("set-aside-{height}")))
+                .with_path("rename", &path)?;
+        }
+    }
+    sync_directory(directory)
 }
 
 /// What [`verify_snapshots`] found. Unless it is the default, a new snapshot is needed.

@@ -31,6 +31,13 @@ impl HeightSet {
         );
     }
 
+    pub fn remove_above(&mut self, height: Height) {
+        self.ranges.retain(|first, last| {
+            *last = height.min(*last);
+            *first <= height
+        });
+    }
+
     pub fn contains_height(&self, height: Height) -> bool {
         self.get_range(height).is_some()
     }

@@ -2,14 +2,13 @@
 //!
 //! No host can store such a log, so each verified copy is then deleted. To the node, its archive is not mounted.
 
-use std::os::unix::fs::symlink;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use vatrena_runtime::{ThreadHandle, spawn_thread};
-use vatrena_storage::{NodeDirectory, SealedSegment, archive_segment, plan_archive};
+use vatrena_storage::{Archive, NodeDirectory, SealedSegment, plan_archive};
 use vatrena_types::Committee;
 
 use super::HostState;
@@ -68,21 +67,26 @@ fn archive_until_stopped(
         // The plan comes first, so that the scan covers its segments.
         let plan = plan_archive(directory, 1)?;
         scanner.scan_running_node(directory)?;
-        for segment in &plan.segments {
-            archive_and_discard(directory, segment)?;
+        if !plan.segments.is_empty() {
+            archive_and_discard(directory, &plan.segments)?;
         }
     }
     Ok(scanner)
 }
 
-fn archive_and_discard(directory: &NodeDirectory, segment: &SealedSegment) -> Result<()> {
-    archive_segment(segment, &directory.0.join("archive"))?;
-    let copy_path = segment.path.read_link()?;
-    let file_name = copy_path.file_name().context("the copy has no file name")?;
-    // A file that is missing from a mounted archive would be fetched from peers again.
-    let link_path = directory.0.join("archive-link");
-    let absent_directory = std::path::absolute(directory.0.join("unmounted-archive"))?;
-    symlink(absent_directory.join(file_name), &link_path)?;
-    std::fs::rename(link_path, &segment.path)?;
-    Ok(std::fs::remove_file(copy_path)?)
+/// A file that is missing from a mounted archive would be fetched from peers again. So each call has an archive of
+/// its own, which then disappears whole.
+fn archive_and_discard(directory: &NodeDirectory, segments: &[SealedSegment]) -> Result<()> {
+    let path = std::path::absolute(
+        directory
+            .0
+            .join(format!("archive-{}", vatrena_runtime::get_unix_time_ms())),
+    )?;
+    let archive = Archive::initialize(directory.get_data_directory(), &path)?;
+    for segment in segments {
+        archive.move_segment(segment)?;
+    }
+    let discarded_path = path.with_extension("discarded");
+    std::fs::rename(&path, &discarded_path)?;
+    Ok(std::fs::remove_dir_all(discarded_path)?)
 }

@@ -7,8 +7,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use vatrena_node::config::NodeDirectory;
 use vatrena_storage::{
-    ArchivePlan, DirectoryLock, SealedSegment, archive_readable_segments, check_archive_mounted,
-    plan_archive, remove_abandoned_copies,
+    Archive, ArchivePlan, DirectoryLock, SealedSegment, create_directory, plan_archive,
 };
 
 use crate::node_user::switch_to_node_user;
@@ -25,6 +24,9 @@ pub struct Arguments {
     /// The number of newest sealed segments of each kind that stay on the node's disk
     #[arg(long, value_name = "COUNT", default_value_t = 8)]
     keep: usize,
+    /// Declare that the directory is mounted, and make it an archive; leave this out of scheduled runs
+    #[arg(long)]
+    init: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -34,25 +36,26 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     // The node locks only the directories below this one. Locking it needs no space on a full disk.
     let _lock = DirectoryLock::acquire_exclusive(&node_directory.get_data_directory())
         .context("cannot exclude another run of `vatrena archive`")?;
-    let check_mounted = || {
-        (node_directory.list_log_directories().iter())
-            .filter(|directory| directory.exists())
-            .try_for_each(|directory| check_archive_mounted(directory, &arguments.to))
+    // Root creates this directory if it is absent.
+    let owned_directory = if arguments.init {
+        &arguments.to
+    } else {
+        &batches_directory
     };
-    check_mounted()?;
-    let user_id = switch_to_node_user(&node_directory, &arguments.to)?;
+    let user_id = switch_to_node_user(&node_directory, owned_directory)?;
     let describe_requirement = || {
         let path = arguments.to.display();
         format!("cannot archive to {path} as user {user_id}, who owns the node's data")
     };
-    check_mounted().with_context(describe_requirement)?;
+    let archive = open_archive(&node_directory, &arguments.to, arguments.init)
+        .with_context(describe_requirement)?;
     let ArchivePlan {
         segments,
         required_count,
     } = plan_archive(&node_directory, arguments.keep)?;
-    remove_abandoned_copies(&arguments.to);
     let progress = create_progress_bar(segments.len() as u64, "segments");
-    let failures = archive_readable_segments(progress.wrap_iter(segments.iter()), &arguments.to)
+    let failures = archive
+        .move_readable_segments(progress.wrap_iter(segments.iter()))
         .with_context(describe_requirement)?;
     let is_archived = |segment: &&SealedSegment| {
         failures
@@ -84,6 +87,20 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         failures.len()
     );
     Ok(Exit::Success)
+}
+
+fn open_archive(node: &NodeDirectory, directory: &Path, is_new: bool) -> Result<Archive> {
+    if is_new {
+        create_directory(directory)?;
+        return Ok(Archive::initialize(
+            node.get_data_directory(),
+            directory.canonicalize()?,
+        )?);
+    }
+    let directory = directory
+        .canonicalize()
+        .or_else(|_| std::path::absolute(directory))?;
+    Ok(Archive::open(node.get_data_directory(), directory)?)
 }
 
 fn get_device(directory: &Path) -> Result<u64> {

@@ -4,7 +4,9 @@ use std::fs;
 
 use vatrena_node::operator::FindingCode;
 use vatrena_node::scan::DataKind;
-use vatrena_storage::{HeightStore, NodeDirectory, write_checksummed};
+use vatrena_storage::{
+    DamagedRecord, HeightStore, KnownDamage, Manifest, NodeDirectory, write_checksummed,
+};
 use vatrena_types::Height;
 
 use super::*;
@@ -143,14 +145,13 @@ fn header_that_a_read_found_damaged_is_reported_until_its_repair() {
     node.assert_reports_damage_until_repair();
 }
 
-const HEADER_TAG: u8 = 0;
-const RESULTS_TAG: u8 = 1;
+fn open_manifest(cluster: &Cluster) -> Manifest {
+    Manifest::open(cluster.get_path("validator-0/data")).unwrap()
+}
 
-/// Writes `scan/unrepaired` with `records`, each a variant tag and a height.
-fn write_saved_damage(cluster: &Cluster, records: impl IntoIterator<Item = (u8, u64)>) {
-    let entries = Vec::from_iter(records.into_iter().map(|record| (record, None::<u64>)));
-    let path = cluster.get_path("validator-0/data/scan/unrepaired");
-    write_checksummed(&path, 1, &entries).unwrap();
+fn write_saved_damage(cluster: &Cluster, records: impl IntoIterator<Item = DamagedRecord>) {
+    let damage = records.into_iter().map(|record| (record, None)).collect();
+    open_manifest(cluster).store_damage(&damage).unwrap();
 }
 
 #[test]
@@ -159,7 +160,13 @@ fn saved_damage_is_not_requested_without_spare_disk_space() {
     node.set_scan_position(u64::MAX);
     let cluster = &mut node.cluster;
     // The intact result record is checked after the damaged header.
-    write_saved_damage(cluster, [(HEADER_TAG, 1), (RESULTS_TAG, 1)]);
+    write_saved_damage(
+        cluster,
+        [
+            DamagedRecord::Header(Height(1)),
+            DamagedRecord::Results(Height(1)),
+        ],
+    );
     cluster.edit_config(NODE, |config| config.min_free_disk_mib = Some(1 << 30));
     cluster.start_node(NODE);
     let report = cluster.wait_for_report(NODE, "the first recheck", |report| {
@@ -177,7 +184,10 @@ fn restored_headers_are_cleared_before_their_batches_are_verified() {
     let mut node = DamagedNode::new(DataKind::Batch, BATCH_SEGMENT, 20_000);
     node.set_scan_position(u64::MAX);
     let cluster = &mut node.cluster;
-    write_saved_damage(cluster, (1..=4_096).map(|height| (HEADER_TAG, height)));
+    write_saved_damage(
+        cluster,
+        (1..=4_096).map(|height| DamagedRecord::Header(Height(height))),
+    );
     cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
     cluster.start_node(NODE);
     let report = cluster.wait_for_report(NODE, "the damaged batch", |report| {
@@ -200,8 +210,8 @@ fn saved_damage_is_rechecked_while_batches_of_restored_headers_are_verified() {
     cluster.stop_node(NODE, Signal::TERM);
     let path = cluster.get_path("validator-0/data/batches/segments/0000000001.segment");
     overwrite_range(&path, fs::metadata(&path).unwrap().len() / 2, DAMAGE_BYTES);
-    let headers = (1..=4_096).map(|height| (HEADER_TAG, height));
-    write_saved_damage(&cluster, headers.chain([(RESULTS_TAG, 1)]));
+    let headers = (1..=4_096).map(|height| DamagedRecord::Header(Height(height)));
+    write_saved_damage(&cluster, headers.chain([DamagedRecord::Results(Height(1))]));
     cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
     cluster.start_node(NODE);
     let report = cluster.wait_for_report(NODE, "the damaged batch", |report| {
@@ -242,18 +252,16 @@ fn damaged_result_record_stays_reported_while_its_archive_is_unmounted() {
     std::os::unix::fs::symlink(cluster.get_path("mount/results.segment"), &path).unwrap();
     write_saved_damage(
         &cluster,
-        [1, 2, ABSENT_HEIGHT].map(|height| (RESULTS_TAG, height)),
+        [1, 2, ABSENT_HEIGHT].map(|height| DamagedRecord::Results(Height(height))),
     );
     cluster.start_node(NODE);
-    let saved_path = cluster.get_path("validator-0/data/scan/unrepaired");
-    let mut entries: Vec<((u8, u64), Option<u64>)> = Vec::new();
     harness::wait_until("the first recheck is saved", || {
-        entries = vatrena_storage::read_checksummed(&saved_path, 1)
-            .unwrap()
-            .unwrap();
-        entries.len() < 3
+        open_manifest(&cluster).get_damage().len() < 3
     });
-    assert_eq!(entries, [((RESULTS_TAG, 1), None)]);
+    assert_eq!(
+        open_manifest(&cluster).get_damage(),
+        KnownDamage::from([(DamagedRecord::Results(Height(1)), None)])
+    );
 
     // The archived copy is intact.
     fs::rename(cluster.get_path("unmounted"), cluster.get_path("mount")).unwrap();
@@ -263,9 +271,7 @@ fn damaged_result_record_stays_reported_while_its_archive_is_unmounted() {
     });
 }
 
-/// See `journal/bug-damaged-headers-fetched-without-disk-space.md`.
 #[test]
-#[should_panic(expected = "the header was fetched without spare disk space")]
 fn damaged_header_is_not_fetched_without_spare_disk_space() {
     use std::time::{Duration, Instant};
 
@@ -300,9 +306,7 @@ fn start_with_damaged_batch(cluster: &mut Cluster) {
     });
 }
 
-/// See `journal/bug-known-damage-in-unmounted-archive-not-fetched.md`.
 #[test]
-#[should_panic(expected = "the archived batch is not fetched")]
 fn known_damage_is_fetched_while_its_archive_is_unmounted() {
     use std::time::{Duration, Instant};
 
@@ -339,12 +343,8 @@ fn known_damage_is_fetched_while_its_archive_is_unmounted() {
     });
 }
 
-/// See `journal/bug-crash-after-repair-forgets-damage.md`.
 #[test]
-#[should_panic(expected = "the crash undid the repair")]
 fn repair_is_durable_when_its_record_leaves_the_saved_damage() {
-    const EMPTY_FILE_BYTES: u64 = 12;
-
     // A checkpoint may precede the SIGKILL, so one attempt is not enough.
     for _ in 0..20 {
         let mut cluster = Cluster::create_stopped(3);
@@ -355,13 +355,11 @@ fn repair_is_durable_when_its_record_leaves_the_saved_damage() {
             cluster.stop_node(&name, Signal::TERM);
         }
         start_with_damaged_batch(&mut cluster);
-        let path = cluster.get_path("validator-0/data/scan/unrepaired");
-        let has_saved_damage =
-            || fs::metadata(&path).is_ok_and(|file| file.len() > EMPTY_FILE_BYTES);
-        harness::wait_until("the damage is saved", has_saved_damage);
+        let has_saved_damage = |cluster: &Cluster| !open_manifest(cluster).get_damage().is_empty();
+        harness::wait_until("the damage is saved", || has_saved_damage(&cluster));
         cluster.start_node("validator-1");
         cluster.start_node("validator-2");
-        harness::wait_until("the repair is saved", || !has_saved_damage());
+        harness::wait_until("the repair is saved", || !has_saved_damage(&cluster));
         for name in cluster.list_validators() {
             cluster.stop_node(&name, Signal::KILL);
         }

@@ -199,7 +199,7 @@ impl Cluster {
 
     /// Archives every sealed segment of a node whose payments are [covered](Self::cover_payments).
     pub fn archive_segments(&self, name: &str, archive_directory: &str) {
-        let command = format!("archive --dir {name} --to {archive_directory} --keep 0");
+        let command = format!("archive --dir {name} --to {archive_directory} --keep 0 --init");
         wait_until("every sealed segment is archived", || {
             !self
                 .run_command(&command)
@@ -207,6 +207,20 @@ impl Cluster {
                 .stdout
                 .contains("kept")
         });
+    }
+
+    pub fn is_first_segment_archived(&self, name: &str) -> bool {
+        !self
+            .get_path(name)
+            .join("data/batches/segments/0000000000.segment")
+            .exists()
+    }
+
+    /// Returns the copies of segments in an archive, in the order of their numbers.
+    pub fn list_archived_segments(&self, archive_directory: &str) -> Vec<PathBuf> {
+        let mut paths = self.list_files(archive_directory);
+        paths.retain(|path| path.extension().is_some_and(|name| name == "segment"));
+        paths
     }
 
     /// Stops a node and audits its whole log.

@@ -40,9 +40,18 @@ fn feed_indexer_requires_a_corrupt_batch_and_a_client_does_not() {
 fn feed_indexer_requests_no_batch_of_an_unmounted_archive() {
     let mut cluster = start_cluster();
     let batches_directory = cluster.get_directory(0).get_batches_directory();
-    let path = &list_files(&batches_directory.join("segments"))[0];
-    fs::remove_file(path).unwrap();
-    std::os::unix::fs::symlink(batches_directory.join("unmounted/archive/segment"), path).unwrap();
+    let segment = vatrena_storage::SealedSegment {
+        number: 0,
+        path: list_files(&batches_directory.join("segments"))
+            .remove(0)
+            .into(),
+        size_bytes: 0,
+    };
+    let path = batches_directory.join("archive");
+    let archive =
+        vatrena_storage::Archive::initialize(batches_directory.parent().unwrap(), &path).unwrap();
+    archive.move_segment(&segment).unwrap();
+    fs::remove_dir_all(path).unwrap();
     // The cached descriptor stays readable until it expires.
     cluster.run_until(|cluster| {
         let settlements = &cluster.get_node(0).settlements;

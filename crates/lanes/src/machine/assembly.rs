@@ -25,7 +25,7 @@ pub(super) struct PartialBody<L> {
     /// The number of advanced lanes whose batches are all in `batches`.
     complete_lane_count: usize,
     /// `None` at the tip of a lane.
-    next_id: Option<BatchId>,
+    pub(super) next_id: Option<BatchId>,
 }
 
 impl<L> Default for PartialBody<L> {
@@ -141,6 +141,13 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub(super) fn assemble_blocks(&mut self, now: Duration) {
+        self.assemble_stored_blocks(now);
+        while self.release_awaited_batch() {
+            self.assemble_stored_blocks(now);
+        }
+    }
+
+    fn assemble_stored_blocks(&mut self, now: Duration) {
         while let Some(header) = self.blocks.front() {
             let body = &mut self.partial_body;
             for (lane, entry) in header.iter_advanced_lanes().skip(body.complete_lane_count) {

@@ -1,15 +1,21 @@
 //! The state machine. Its handlers are grouped by topic in the submodules.
 
 mod assembly;
+mod quarantine;
 mod reception;
 mod sending;
 mod serving;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use vatrena_flow::{PeerScores, RateMeter, ServingBudget};
 use vatrena_types::{
-    BatchId, BlockHeader, Committee, Height, LaneEntry, PeerIndex, ValidatorIndex, ValidatorSet,
+    BatchId, BlockHeader, Committee, Height, LaneEntry, PeerIndex, SignedBatchHeader,
+    ValidatorIndex, ValidatorSet,
 };
 
 use self::assembly::PartialBody;
@@ -79,6 +85,7 @@ pub struct Lanes<L> {
     blocks: VecDeque<BlockHeader>,
     /// The stored batches of the first of `blocks`.
     partial_body: PartialBody<L>,
+    quarantined: BTreeMap<BatchId, (SignedBatchHeader, L)>,
     assembled_height: Height,
     finalized_timestamp_ms: u64,
     /// Of the newest finalized block.
@@ -124,6 +131,7 @@ impl<L: Copy> Lanes<L> {
             finalized_timestamp_ms: 0,
             dedicated_leader: None,
             partial_body: PartialBody::default(),
+            quarantined: BTreeMap::new(),
             removed_rules: Vec::new(),
             actions: VecDeque::new(),
             config,
@@ -193,6 +201,7 @@ impl<L: Copy> Lanes<L> {
             Input::Read(request, bytes) => self.send_read_batch(now, request, bytes),
             Input::Repair(range) => self.start_repair(now, range, Purpose::Repair),
             Input::Backfill(range) => self.start_repair(now, range, Purpose::Backfill),
+            Input::Quarantined(batches) => self.add_quarantined(batches),
         }
     }
 

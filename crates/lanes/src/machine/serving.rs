@@ -74,7 +74,7 @@ impl<L: Copy> Lanes<L> {
             .get(usize::from(range.tip.lane))
             .is_some_and(|lane| {
                 range.tip.height <= lane.progress.assembled_height
-                    || lane.get_location(&range.tip).is_some()
+                    || self.find_location(&range.tip).is_some()
             });
         // That ticket would make the answer exempt from credit.
         if is_known && ticket != Ticket::NONE {
@@ -133,7 +133,7 @@ impl<L: Copy> Lanes<L> {
             }
             Content::Range(ticket, range) => Action::Read(ReadRequest {
                 range,
-                location: self.lanes[range.tip.lane].get_location(&range.tip),
+                location: self.find_location(&range.tip),
                 ticket,
                 transfer: Box::new(transfer),
             }),

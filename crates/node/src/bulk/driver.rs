@@ -27,6 +27,7 @@ use vatrena_types::{BlockHeader, MemberStatus, PeerIndex, SignedBatchHeader};
 use super::{
     BulkContext, BulkQueues, BulkWatches,
     pipeline::Pipeline,
+    quarantine::list_quarantined,
     verifier::has_valid_transactions,
     writer::{IndexedBlock, WriteJob},
 };
@@ -85,7 +86,7 @@ pub(crate) fn start_threads(
         lane_heights: lane_heights.clone(),
     };
     let headers = StoredHeaders(context.log.get_block_store().clone());
-    let plane = BulkPlane::new(
+    let mut plane = BulkPlane::new(
         config,
         context.committee.clone(),
         Recovered {
@@ -96,6 +97,7 @@ pub(crate) fn start_threads(
         &headers,
         |location| has_valid_transactions(context, location),
     );
+    plane.handle_input(Duration::ZERO, list_quarantined(context));
 
     let pipeline = Pipeline::start_workers(context, batch_writer, indexed, queues.repairs.clone())?;
     let create_waker = || {

@@ -6,6 +6,7 @@
 mod check_queue;
 mod driver;
 mod pipeline;
+mod quarantine;
 mod repair;
 mod verifier;
 mod writer;

@@ -81,6 +81,10 @@ impl Pipeline {
                     indexed,
                 )
             })?;
+        let restored_batches = completion_sender.clone();
+        context.spawn_thread("batch-reindex", move |context| {
+            super::quarantine::run_reindexer(context, &restored_batches)
+        })?;
         context.spawn_thread("batch-reader", move |context| {
             run_reader(context, &read_jobs, &completion_sender)
         })?;

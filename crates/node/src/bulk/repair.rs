@@ -14,7 +14,7 @@ use std::{
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_storage::{BatchSearch, FinalizedLog, LanePosition, LogGap, RepairPriority};
+use vatrena_storage::{BatchSearch, FinalizedLog, LanePosition, RepairPriority};
 use vatrena_types::{Height, LaneEntry, MAX_BATCH_BYTES, ValidatorIndex};
 
 use super::BulkContext;
@@ -110,7 +110,7 @@ impl Repairer<'_> {
             Err(error) => tracing::warn!(%error, "cannot search a segment for an unindexed batch"),
         }
         for position in search.iter_damaged() {
-            if let Some((_, entry)) = find_ordering_block(&self.context.log, position) {
+            if let Some((_, entry)) = self.context.log.find_ordering_block(position) {
                 search.restore_entries(&entry);
             }
         }
@@ -124,7 +124,7 @@ impl Repairer<'_> {
         for ((lane, lane_height), priority) in log.take_corrupt_batches() {
             if !self.requested.contains_key(&(lane, lane_height))
                 && self.has_disk_space(priority)
-                && let Some((next_height, entry)) = find_ordering_block(log, (lane, lane_height))
+                && let Some((next_height, entry)) = log.find_ordering_block((lane, lane_height))
             {
                 if is_corrupt(log, (lane, lane_height)) {
                     self.request_batches(lane, &entry, is_corrupt);
@@ -220,42 +220,9 @@ fn is_unreadable(log: &FinalizedLog, (lane, height): LanePosition) -> bool {
     result.is_err_and(|error| error.is_corruption() || error.is_archive_unavailable())
 }
 
-/// Returns the height and the lane entry of the block that orders the batch, or `None` if the batch
-/// is not assembled or a header that the search needs is itself unreadable.
-fn find_ordering_block(
-    log: &FinalizedLog,
-    (lane, lane_height): LanePosition,
-) -> Option<(Height, LaneEntry)> {
-    let (mut low, mut high) = (Height(1), log.get_assembled_height());
-    // The headers that a backfill has not reached are absent, and so are their batches.
-    if let LogGap::Open { base, .. } = log.get_gap() {
-        if base.lane_heights.get(usize::from(lane)) >= Some(&lane_height) {
-            let heights = log.get_block_store().get_heights();
-            high = base.height.min(heights.get_contiguous_height());
-        } else {
-            low = base.height + 1;
-        }
-    }
-    while low <= high {
-        let middle = low + (high - low) / 2;
-        let entry = log
-            .get_required_block(middle)
-            .ok()??
-            .header
-            .get_lane_entry(lane);
-        if entry.get_heights().contains(&lane_height) {
-            return Some((middle, entry));
-        } else if entry.height < lane_height {
-            low = middle + 1;
-        } else {
-            high = middle - 1;
-        }
-    }
-    None
-}
-
 #[cfg(test)]
 mod tests {
+    use vatrena_storage::LogGap;
     use vatrena_storage::{BatchStore, BlockStore, LogCursor};
     use vatrena_types::{
         BatchId, BlockHeader, Digest, FinalizedBlock,
@@ -296,7 +263,9 @@ mod tests {
             }
         }
         for height in stored_heights() {
-            let block_height = find_ordering_block(&log, (lane, height)).map(|(height, _)| height);
+            let block_height = log
+                .find_ordering_block((lane, height))
+                .map(|(height, _)| height);
             assert_eq!(block_height, Some(Height(height)));
         }
     }

@@ -1,4 +1,5 @@
-//! The thread that restores the damaged index entries of headers and results that a read has met.
+//! The thread that restores the damaged index entries of headers and results that a read has met, and
+//! indexes the segments that were restored after an index rebuild.
 //!
 //! Execution may wait for such an entry, no peer may have its record, and the scan may reach it days later.
 
@@ -21,12 +22,20 @@ const RETRY_INTERVAL_MULTIPLE: u32 = 100;
 #[derive(Default)]
 struct RetryTimes(BTreeMap<Height, Instant>);
 
-pub(super) fn run_repairs(context: &ScanContext) {
+pub(super) fn run_repairs(context: &ScanContext) -> anyhow::Result<()> {
     let blocks = context.log.get_block_store();
     let results = context.settlements.get_stores().0.get_height_store();
     let [mut header_retries, mut result_retries] = <[RetryTimes; 2]>::default();
+    let mut reindex_at = Instant::now();
     while !context.supervisor.is_stopping() {
         std::thread::sleep(STOP_CHECK_INTERVAL);
+        context.check_spare_disk_space();
+        let started_at = Instant::now();
+        if started_at >= reindex_at {
+            blocks.index_restored_records()?;
+            results.index_restored_records()?;
+            reindex_at = compute_retry_time(started_at);
+        }
         header_retries.search_due_heights(context, blocks.get_corrupt_heights(), |height| {
             let heights = blocks.find_damaged_entries(height)?;
             report_search_failure(blocks.restore_entries(*heights.start()));
@@ -38,6 +47,11 @@ pub(super) fn run_repairs(context: &ScanContext) {
             Some(heights)
         });
     }
+    Ok(())
+}
+
+fn compute_retry_time(started_at: Instant) -> Instant {
+    Instant::now() + MIN_RETRY_INTERVAL.max(RETRY_INTERVAL_MULTIPLE * started_at.elapsed())
 }
 
 impl RetryTimes {
@@ -56,9 +70,9 @@ impl RetryTimes {
             }
             let started_at = Instant::now();
             let heights = search_around(height).unwrap_or(height..=height);
-            let interval = MIN_RETRY_INTERVAL.max(RETRY_INTERVAL_MULTIPLE * started_at.elapsed());
-            let retry_at = Instant::now() + interval;
-            (self.0).extend(Height::iter_range(heights).map(|height| (height, retry_at)));
+            let retry_at = compute_retry_time(started_at);
+            self.0
+                .extend(Height::iter_range(heights).map(|height| (height, retry_at)));
         }
     }
 }

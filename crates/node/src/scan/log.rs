@@ -1,19 +1,17 @@
 //! The scan of the log: for each height the header, the results and the batches, each through its index.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::{DirectReader, LanePosition};
+use vatrena_storage::{DamagedRecord, DirectReader, KnownDamage, LanePosition};
 use vatrena_types::{BlockHeader, Height};
 
 use super::{DataKind, PositionFile, ScanContext};
-use crate::disk_space::measure_spare_bytes;
 
 /// The pass waits while this many records await their repair.
 const MAX_UNREPAIRED_COUNT: usize = 4_096;
@@ -23,56 +21,37 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A round of checks ends after this many records that are still damaged.
 const RECHECK_COUNT: usize = 128;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-enum Record {
-    Header(Height),
-    Results(Height),
-    Batch(LanePosition),
-}
-
-impl Record {
-    fn get_kind(self) -> DataKind {
-        match self {
-            Self::Header(_) => DataKind::Header,
-            Self::Results(_) => DataKind::Results,
-            Self::Batch(_) => DataKind::Batch,
-        }
+fn get_data_kind(record: DamagedRecord) -> DataKind {
+    match record {
+        DamagedRecord::Header(_) => DataKind::Header,
+        DamagedRecord::Results(_) => DataKind::Results,
+        DamagedRecord::Batch(_) => DataKind::Batch,
     }
-}
-
-/// Each record with the height of its block, which is unknown if only a read has found it.
-type UnrepairedRecords = BTreeMap<Record, Option<Height>>;
-
-/// The records that were unrepaired when the process or the epoch ended.
-pub(super) struct SavedDamage {
-    file: PositionFile,
-    records: UnrepairedRecords,
 }
 
 /// Counts the saved records as unrepaired, until [`run_scan`] has read them successfully.
-pub(super) fn load_damage(context: &ScanContext) -> SavedDamage {
-    let (file, mut records) = PositionFile::open::<UnrepairedRecords>(context, "unrepaired");
+pub(super) fn load_damage(context: &ScanContext) -> KnownDamage {
+    let mut records = context.log.get_batch_reader().get_manifest().get_damage();
     // A header that the store does not list is missing, not damaged, and the ledger may not have its height.
     let heights = context.log.get_block_store().get_heights();
     records.retain(|record, _| match record {
-        Record::Header(height) => heights.contains_height(*height),
-        Record::Results(_) | Record::Batch(_) => true,
+        DamagedRecord::Header(height) => heights.contains_height(*height),
+        DamagedRecord::Results(_) | DamagedRecord::Batch(_) => true,
     });
-    for record in records.keys() {
-        context.record_damage(record.get_kind(), 1);
+    for &record in records.keys() {
+        context.record_damage(get_data_kind(record), 1);
     }
-    SavedDamage { file, records }
+    records
 }
 
 struct LogScan<'a> {
     context: &'a ScanContext,
     reader: DirectReader,
-    unrepaired: UnrepairedRecords,
-    unrepaired_file: PositionFile,
+    unrepaired: KnownDamage,
     /// Whether a member of `unrepaired` was added or removed since the last save.
     has_unsaved_changes: bool,
     /// The members of `unrepaired`, in the order in which they are checked again.
-    rechecks: VecDeque<Record>,
+    rechecks: VecDeque<DamagedRecord>,
     rechecked_at: Instant,
     /// When a member of `unrepaired` was last added or removed.
     progressed_at: Instant,
@@ -83,7 +62,7 @@ struct LogScan<'a> {
 pub(super) fn run_scan(
     context: &ScanContext,
     reader: DirectReader,
-    saved_damage: SavedDamage,
+    saved_damage: KnownDamage,
 ) -> Result<()> {
     let (mut file, mut height) = PositionFile::open::<Height>(context, "log");
     if height > 0 {
@@ -92,9 +71,9 @@ pub(super) fn run_scan(
     let mut scan = LogScan {
         context,
         reader,
-        rechecks: saved_damage.records.keys().copied().collect(),
-        unrepaired: saved_damage.records,
-        unrepaired_file: saved_damage.file,
+        rechecks: saved_damage.keys().copied().collect(),
+        unrepaired: saved_damage,
+
         has_unsaved_changes: false,
         rechecked_at: Instant::now(),
         progressed_at: Instant::now(),
@@ -155,15 +134,8 @@ impl LogScan<'_> {
 
     /// Finding a damaged header or result record has it fetched, so the pass itself must wait.
     fn lacks_disk_space(&mut self) -> bool {
-        self.has_new_damage = self.has_new_damage && !self.has_spare_disk_space();
+        self.has_new_damage = self.has_new_damage && !self.context.check_spare_disk_space();
         self.has_new_damage
-    }
-
-    fn has_spare_disk_space(&self) -> bool {
-        let ScanContext {
-            directory, config, ..
-        } = self.context;
-        measure_spare_bytes(directory, config.min_free_disk_mib) > 0
     }
 
     /// Untracked damage may follow the unrepaired records, so the pass resumes below them.
@@ -172,13 +144,36 @@ impl LogScan<'_> {
         lowest_height.map_or(height, |lowest| height.min(*lowest - 1))
     }
 
-    /// The periodic save retries one that has failed.
+    /// The repairs become durable before their records leave the manifest. The next call retries a failure.
     fn save_damage(&mut self) {
-        if std::mem::take(&mut self.has_unsaved_changes)
-            || (!self.unrepaired.is_empty() && self.unrepaired_file.is_save_due())
-        {
-            self.unrepaired_file.save_position(&self.unrepaired);
+        if !self.has_unsaved_changes {
+            return;
         }
+        let (log, (results, _)) = (&self.context.log, self.context.settlements.get_stores());
+        let manifest = log.get_batch_reader().get_manifest();
+        let result = log
+            .get_block_store()
+            .sync_blocks()
+            .and_then(|()| results.sync_records())
+            .and_then(|()| manifest.store_damage(&self.unrepaired));
+        match result {
+            Ok(()) => self.has_unsaved_changes = false,
+            Err(error) => tracing::warn!(%error, "cannot save the known damage"),
+        }
+    }
+
+    /// Returns whether a damaged batch is readable, also after a crash. If not, it renews the request, even if the
+    /// damaged copy is in an unavailable archive.
+    fn recheck_batch(&self, (lane, lane_height): LanePosition) -> bool {
+        let log = &self.context.log;
+        let result = self.confirm_batch((lane, lane_height));
+        if result
+            .as_ref()
+            .is_err_and(|error| error.is_archive_unavailable())
+        {
+            log.request_repair(lane, lane_height);
+        }
+        result.is_ok() && log.get_batch_reader().is_entry_durable(lane, lane_height)
     }
 
     fn verify_height(&mut self, height: Height) {
@@ -187,7 +182,7 @@ impl LogScan<'_> {
             .get_height_store()
             .verify_record(&mut self.reader, height)
         {
-            self.report_damage(height, Record::Results(height));
+            self.report_damage(height, DamagedRecord::Results(height));
             report_search_failure(results.get_height_store().restore_entries(height));
         }
         let blocks = self.context.log.get_block_store();
@@ -196,7 +191,7 @@ impl LogScan<'_> {
                 .iter()
                 .for_each(|block| self.verify_batches(&block.header)),
             Err(error) if error.is_corruption() => {
-                self.report_damage(height, Record::Header(height));
+                self.report_damage(height, DamagedRecord::Header(height));
                 report_search_failure(blocks.restore_entries(height));
             }
             // It says nothing about the record, which the next pass verifies.
@@ -215,7 +210,10 @@ impl LogScan<'_> {
                         self.context.status.scan.lock().unavailable_batch_count += 1;
                     }
                     Err(error) if error.is_corruption() => {
-                        self.report_damage(header.height, Record::Batch((lane, lane_height)));
+                        self.report_damage(
+                            header.height,
+                            DamagedRecord::Batch((lane, lane_height)),
+                        );
                     }
                     // Any other failure says nothing about the batch.
                     _ => {}
@@ -234,13 +232,13 @@ impl LogScan<'_> {
         result.map(drop)
     }
 
-    fn report_damage(&mut self, height: Height, record: Record) {
+    fn report_damage(&mut self, height: Height, record: DamagedRecord) {
         self.has_new_damage = true;
         if self.unrepaired.is_empty() {
             tracing::warn!(
                 height = height.0,
                 ?record,
-                "the scan found damage, and has it repaired"
+                "corrupt record; repair requested"
             );
         }
         if !self.is_stalled() {
@@ -248,12 +246,12 @@ impl LogScan<'_> {
         }
     }
 
-    fn track_record(&mut self, record: Record, height: Option<Height>) {
+    fn track_record(&mut self, record: DamagedRecord, height: Option<Height>) {
         if self.unrepaired.insert(record, height).is_none() {
             self.has_unsaved_changes = true;
             self.progressed_at = Instant::now();
             self.rechecks.push_back(record);
-            self.context.record_damage(record.get_kind(), 1);
+            self.context.record_damage(get_data_kind(record), 1);
         }
     }
 
@@ -262,18 +260,20 @@ impl LogScan<'_> {
         let log = &self.context.log;
         let blocks = log.get_block_store();
         for height in blocks.get_corrupt_heights() {
-            self.track_if_corrupt(Record::Header(height), |_| {
+            self.track_if_corrupt(DamagedRecord::Header(height), |_| {
                 blocks.get_block(height).map(drop)
             });
         }
         for position in log.take_failed_reads() {
-            self.track_if_corrupt(Record::Batch(position), |scan| scan.confirm_batch(position));
+            self.track_if_corrupt(DamagedRecord::Batch(position), |scan| {
+                scan.confirm_batch(position)
+            });
         }
     }
 
     fn track_if_corrupt(
         &mut self,
-        record: Record,
+        record: DamagedRecord,
         read_record: impl Fn(&Self) -> vatrena_storage::Result<()>,
     ) {
         if self.unrepaired.len() < MAX_UNREPAIRED_COUNT
@@ -285,11 +285,11 @@ impl LogScan<'_> {
         }
     }
 
-    fn untrack_record(&mut self, record: Record) {
+    fn untrack_record(&mut self, record: DamagedRecord) {
         self.unrepaired.remove(&record);
         self.has_unsaved_changes = true;
         self.progressed_at = Instant::now();
-        self.context.record_repair(record.get_kind(), 1);
+        self.context.record_repair(get_data_kind(record), 1);
     }
 
     /// Clears the saved headers that are readable, before it verifies their batches at `scan_mib_s`.
@@ -297,7 +297,7 @@ impl LogScan<'_> {
         let blocks = self.context.log.get_block_store();
         let mut headers = Vec::new();
         for record in std::mem::take(&mut self.rechecks) {
-            if let Record::Header(height) = record
+            if let DamagedRecord::Header(height) = record
                 && !self.context.supervisor.is_stopping()
                 && !blocks.is_corrupt(height)
                 && let Ok(Some(block)) = blocks.get_block(height)
@@ -324,25 +324,30 @@ impl LogScan<'_> {
         let blocks = context.log.get_block_store();
         let (results, _) = context.settlements.get_stores();
         let results = results.get_height_store();
-        let is_disk_low = !self.rechecks.is_empty() && !self.has_spare_disk_space();
+        let is_disk_low = !self.rechecks.is_empty() && !self.context.check_spare_disk_space();
         let mut damaged = Vec::new();
         while damaged.len() < RECHECK_COUNT
             && let Some(record) = self.rechecks.pop_front()
         {
             let is_repaired = match record {
-                Record::Header(height) if is_disk_low && blocks.is_corrupt(height) => false,
-                Record::Results(height) if is_disk_low && results.is_corrupt(height) => false,
-                Record::Header(height) => {
+                DamagedRecord::Header(height) if is_disk_low && blocks.is_corrupt(height) => false,
+                DamagedRecord::Results(height) if is_disk_low && results.is_corrupt(height) => {
+                    false
+                }
+                DamagedRecord::Header(height) => {
                     let block = context.log.get_block(height).ok().flatten();
+                    if block.is_none() && !is_disk_low && !blocks.is_corrupt(height) {
+                        blocks.request_repair(height);
+                    }
                     block
                         .inspect(|block| self.verify_batches(&block.header))
                         .is_some()
                 }
                 // `None` for a stored height means that its archive is unavailable.
-                Record::Results(height) => results
+                DamagedRecord::Results(height) => results
                     .get_record(height)
                     .is_ok_and(|value| value.is_some() || !results.contains_height(height)),
-                Record::Batch(position) => self.confirm_batch(position).is_ok(),
+                DamagedRecord::Batch(position) => self.recheck_batch(position),
             };
             if is_repaired {
                 self.untrack_record(record);

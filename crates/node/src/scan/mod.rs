@@ -6,7 +6,6 @@
 mod archive_window;
 mod index_repair;
 mod log;
-mod lost_links;
 mod lost_segments;
 mod state;
 
@@ -31,7 +30,7 @@ use vatrena_storage::{
 };
 use vatrena_types::{Digest, Height};
 
-use crate::{config::NodeConfig, status::Status};
+use crate::{config::NodeConfig, disk_space::measure_spare_bytes, status::Status};
 
 const POSITION_FILE_VERSION: u32 = 1;
 /// A crash repeats at most this much of a pass.
@@ -49,7 +48,7 @@ pub enum DataKind {
     SequenceIndex,
     FeedIndex,
     Snapshot,
-    /// The checkpoints of headers and results, and the chain id.
+    /// The manifest, the checkpoints of headers and results, and the chain id.
     Metadata,
 }
 
@@ -132,6 +131,7 @@ type ScanFunction = Box<dyn FnOnce(&ScanContext, DirectReader) -> Result<()> + S
 
 pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
     let context = Arc::new(context);
+    context.check_spare_disk_space();
     // Without a burst, the reads are evenly spaced.
     let limit = RateLimit::per_second(context.config.scan_mib_s << 20, 1);
     let (limiter, origin) = (
@@ -161,22 +161,11 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
     };
     let repair_context = context.clone();
     context.supervisor.spawn_thread("index-repair", move |_| {
-        index_repair::run_repairs(&repair_context);
-        Ok(())
+        index_repair::run_repairs(&repair_context)
     })?;
     spawn_thread(
         "scan-segments",
-        Box::new(|context, _| {
-            lost_segments::run_checks(context);
-            Ok(())
-        }),
-    )?;
-    spawn_thread(
-        "scan-links",
-        Box::new(|context, _| {
-            lost_links::run_checks(context);
-            Ok(())
-        }),
+        Box::new(|context, _| Ok(lost_segments::run_checks(context)?)),
     )?;
     // The API starts after this function, and so never reports readiness without the saved damage.
     let saved_damage = log::load_damage(&context);
@@ -188,6 +177,16 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
 }
 
 impl ScanContext {
+    /// Returns whether the disk has space for repairs for which nothing waits. If not, it defers those of headers.
+    fn check_spare_disk_space(&self) -> bool {
+        let has_space = measure_spare_bytes(&self.directory, self.config.min_free_disk_mib) > 0;
+        // The newest blocks are needed to assemble and to vote.
+        let old_height = self.log.get_assembled_height().checked_sub(1);
+        let deferred_height = old_height.filter(|_| !has_space).unwrap_or_default();
+        self.log.get_block_store().defer_repairs(deferred_height);
+        has_space
+    }
+
     fn record_damage(&self, kind: DataKind, count: u64) {
         let mut report = self.status.scan.lock();
         let counts = report.damage.entry(kind).or_default();

@@ -83,13 +83,20 @@ impl StateScan<'_> {
         }
         let (results, _) = context.settlements.get_stores();
         let count = u64::from(is_id_damaged)
+            + u64::from(
+                context
+                    .log
+                    .get_batch_reader()
+                    .get_manifest()
+                    .repair_copies()?,
+            )
             + store_changes(&context.directory, &context.genesis)?
             + u64::from(context.log.get_block_store().repair_checkpoint()?)
             + u64::from(results.get_height_store().repair_checkpoint()?);
         if count > 0 {
             tracing::warn!(
                 count,
-                "the scan wrote damaged checkpoint, changes or chain id files again"
+                "the scan wrote damaged manifest, checkpoint, changes or chain id files again"
             );
             context.record_damage(DataKind::Metadata, count);
             context.record_repair(DataKind::Metadata, count);

@@ -80,6 +80,8 @@ pub enum Input<L> {
     Verified(BatchToken, Verdict),
     /// The batch is durable at this location.
     Synced(BatchToken, L),
+    /// See [`vatrena_lanes::Input::Quarantined`].
+    Quarantined(Vec<(SignedBatchHeader, L)>),
     /// The result of [`Action::Read`]: the stored bytes, if any.
     Read(ReadRequest<L>, Option<Bytes>),
 }

@@ -125,6 +125,7 @@ impl<L: Copy> BulkPlane<L> {
             Input::RoundTrip(peer, round_trip) => Some(lanes::Input::RoundTrip(peer, round_trip)),
             Input::PacedRates(rates) => Some(lanes::Input::PacedRates(rates)),
             Input::DiskSpace(space) => Some(lanes::Input::DiskSpace(space)),
+            Input::Quarantined(batches) => Some(lanes::Input::Quarantined(batches)),
             Input::Verified(token, verdict) => self.in_flight.record_verdict(token, verdict),
             Input::Synced(token, location) => self.in_flight.record_sync(token, location),
             Input::Read(request, bytes) => Some(lanes::Input::Read(request, bytes)),

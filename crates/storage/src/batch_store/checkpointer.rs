@@ -9,6 +9,8 @@ use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 use super::{Checkpoint, Shared, write_checkpoint};
 use crate::error::{FailureLatch, IoContext, Result};
+use crate::files::evict_file;
+use crate::manifest::StoreEdit;
 use crate::record_log::Position;
 
 /// Sealed segments that stay in the page cache for slightly lagging readers.
@@ -37,14 +39,16 @@ impl CheckpointTask {
         };
         let Shared { index, records, .. } = &*self.shared;
         // The latch hands a failure to the writer's next call.
-        let _ = self
-            .latch
-            .guard_write(|| write_checkpoint(index, &checkpoint));
+        let _ = self.latch.guard_write(|| {
+            write_checkpoint(index, &checkpoint)?;
+            let edit = StoreEdit::SetAssembledHeight(checkpoint.assembled_height);
+            records.segments.commit_deferred(Some(edit))
+        });
         let first_cached = find_first_cached_segment(checkpoint.replay_from);
         for number in self.first_cached_segment.swap(first_cached, Relaxed)..first_cached {
-            records.evict_segment(number);
+            evict_file(&records.segments.files.get_path(number));
         }
-        records.files.close_expired();
+        records.segments.files.close_expired();
     }
 }
 

@@ -12,18 +12,23 @@ use vatrena_types::{
     BatchId, BlockHeader, Committee, Digest, Height, SignedBatchHeader, Statement, ValidatorIndex,
 };
 
-use super::{BatchStore, Checkpoint, PendingBatch, read_plausible_checkpoint, write_checkpoint};
+use super::{
+    BatchStore, Checkpoint, PendingBatch, create_empty_checkpoint, read_plausible_checkpoint,
+    write_checkpoint,
+};
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, remove_durably};
 use crate::index::LocationIndex;
-use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog};
-use crate::{BlockStore, CHECKPOINT_FILE, LogGap, SEGMENT_DIRECTORY};
+use crate::manifest::StoreEdit;
+use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
+use crate::segment_store::SegmentStore;
+use crate::{BlockStore, CHECKPOINT_FILE, LogGap};
 
 /// The index entries that wait in memory.
 const MAX_UNFLUSHED_COUNT: usize = 1 << 16;
-/// Up to this many absent batches count as damage, which is repaired in the background. More of them
-/// end the rebuild, and the node catches up from there.
+/// Above the height that the manifest calls assembled, up to this many absent batches count as damage. More of
+/// them end the rebuild, and the node catches up from there.
 const MAX_ABSENT_COUNT: usize = 1 << 16;
 const CANDIDATE_BYTES: usize = 80;
 
@@ -38,19 +43,20 @@ impl BatchStore {
         let directory = &directory.into();
         let lane_count = committee.get_size();
         let _lock = DirectoryLock::acquire_exclusive(directory)?;
+        let segments = SegmentStore::open_writable(directory)?;
         let gap = LogGap::read_file(directory)?;
         if gap == LogGap::Undecided
-            || read_plausible_checkpoint(directory, lane_count, &gap)?.is_some()
+            || read_plausible_checkpoint(&segments, lane_count, &gap)?.is_some()
         {
             return Ok(());
         }
-        let highest_height = blocks.get_heights().get_highest_height();
-        let Some(last_header) = read_header(blocks, highest_height)? else {
+        let Some(last_header) = read_last_header(blocks)? else {
             return Ok(());
         };
         let mut candidates = CandidateTable::create(directory, lane_count, &last_header)?;
-        let (log, _) = RecordLog::open(
-            &directory.join(SEGMENT_DIRECTORY),
+        let known_height = read_known_height(&segments)?;
+        let (log, _) = RecordLog::open_segments(
+            RecordReader::new(segments.clone()),
             DEFAULT_SEGMENT_BYTES,
             Position::START,
             |location, record| candidates.insert_batch(committee, location, record),
@@ -58,13 +64,19 @@ impl BatchStore {
         // It must not describe the new index, whose layout may differ.
         remove_durably(&directory.join(CHECKPOINT_FILE))?;
 
-        let index = LocationIndex::new(directory, lane_count);
-        let mut checkpoint = Checkpoint {
-            replay_from: log.get_end(),
-            lane_heights: vec![0; lane_count],
-            ..Checkpoint::default()
-        };
-        index_blocks(blocks, &gap, &candidates, &index, &mut checkpoint)?;
+        let (index, mut checkpoint) = create_empty_checkpoint(&segments, lane_count);
+        checkpoint.replay_from = log.get_end();
+        if !index_blocks(
+            blocks,
+            &gap,
+            known_height,
+            &candidates,
+            &index,
+            &mut checkpoint,
+        )? {
+            let numbers = erase_absent_entries(&gap, &candidates, &index, &checkpoint)?;
+            segments.commit_edits(numbers.into_iter().map(StoreEdit::MarkUnindexed))?;
+        }
         checkpoint.pending = candidates.list_pending(&checkpoint.lane_heights)?;
         write_checkpoint(&index, &checkpoint)?;
         let height = checkpoint.assembled_height.0;
@@ -73,54 +85,48 @@ impl BatchStore {
     }
 }
 
-/// Indexes the batches of consecutive blocks. Advances `checkpoint` to the last of those blocks after which
-/// the store has the tip of every lane. Whatever `gap` covers may be absent. So may a header, if the store has
-/// all its batches: the lane tips of the next header select them.
+/// Returns the height up to which an absent batch is damage. A store that has lost every segment catches up instead.
+fn read_known_height(segments: &SegmentStore) -> Result<Height> {
+    let has_local_segments = !segments.files.list_numbers()?.is_empty();
+    Ok(segments.read_state(|state| {
+        match has_local_segments || state.iter_copies().next().is_some() {
+            true => state.assembled_height,
+            false => Height(0),
+        }
+    }))
+}
+
+/// Indexes the batches that the stored headers order, and returns whether no batch or header was absent.
+///
+/// Advances `checkpoint` to the last block after which the store has the tip of every lane. Anything up to
+/// `known_height` or the base of `gap` may be absent.
 fn index_blocks(
     blocks: &BlockStore,
     gap: &LogGap,
+    known_height: Height,
     candidates: &CandidateTable<'_>,
     index: &LocationIndex,
     checkpoint: &mut Checkpoint,
-) -> Result<()> {
-    let (lane_count, base_height) = (
-        checkpoint.lane_heights.len(),
-        gap.get_base_height().unwrap_or_default(),
-    );
-    let (mut parent_hash, mut absent_count) = (None, 0);
+) -> Result<bool> {
+    let base_height = gap.get_base_height().unwrap_or_default();
+    let (mut parent_hash, mut absent_count, mut is_complete) = (None, 0, true);
     let mut lanes_without_tip = BTreeSet::new();
-    // Those of the last header that was read, unless the gap covers its successor.
-    let mut indexed_heights = (base_height == 0).then(|| vec![0; lane_count]);
     for height in Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height()) {
-        let is_in_gap = (gap.get_missing_heights()).is_some_and(|gap| gap.contains(&height));
+        let is_known = height <= known_height.max(base_height);
         let header = match read_header(blocks, height)? {
             Some(header) => header,
-            None if height <= base_height || indexed_heights.is_some() => {
-                parent_hash = None;
+            None if is_known => {
+                (parent_hash, is_complete) = (None, false);
                 continue;
             }
             None => break,
         };
-        if parent_hash.is_some_and(|hash| hash != header.parent) || header.lanes.len() > lane_count
+        if parent_hash.is_some_and(|hash| hash != header.parent)
+            || header.lanes.len() > checkpoint.lane_heights.len()
         {
             break;
         }
-        if parent_hash.is_none()
-            && height > 1
-            && let Some(first_heights) = &indexed_heights
-        {
-            let replay_from = checkpoint.replay_from;
-            if !index_lane_ranges(candidates, index, replay_from, first_heights, &header)? {
-                break;
-            }
-        }
         parent_hash = Some(header.get_hash());
-        indexed_heights = (height >= base_height).then(|| {
-            let lanes = ValidatorIndex::iter_below(lane_count);
-            lanes
-                .map(|lane| header.get_lane_entry(lane).height)
-                .collect()
-        });
         for (lane, entry) in header.iter_advanced_lanes() {
             let (mut id, mut found_count) = (entry.get_tip_id(lane), 0);
             while found_count < entry.batch_count
@@ -130,10 +136,11 @@ fn index_blocks(
                 (id.height, id.digest) = (id.height - 1, candidate.parent);
                 found_count += 1;
             }
-            if !is_in_gap {
+            is_complete &= found_count == entry.batch_count;
+            if !is_known {
                 absent_count += (entry.batch_count - found_count) as usize;
             }
-            if found_count == 0 && height > base_height {
+            if found_count == 0 && !is_known {
                 lanes_without_tip.insert(lane);
             } else {
                 lanes_without_tip.remove(&lane);
@@ -148,35 +155,54 @@ fn index_blocks(
                 *lane_height = entry.height;
             }
         }
-        if index.get_unflushed_count() >= MAX_UNFLUSHED_COUNT {
-            index.flush_entries(checkpoint.replay_from)?;
-        }
+        flush_if_full(index, checkpoint)?;
     }
-    Ok(())
+    Ok(is_complete)
 }
 
-/// Indexes the batches above `indexed_heights`, up to the lane tips of `header`. Returns false if one is absent.
-fn index_lane_ranges(
+/// Marks the assembled batches without an entry as absent. Returns the segments that have a batch at such a
+/// height: its child or its header is absent, and will tell whether it is the ordered one.
+fn erase_absent_entries(
+    gap: &LogGap,
     candidates: &CandidateTable<'_>,
     index: &LocationIndex,
-    synced_end: Position,
-    indexed_heights: &[u64],
-    header: &BlockHeader,
-) -> Result<bool> {
-    for (lane, &indexed_height) in ValidatorIndex::enumerate(indexed_heights) {
-        let mut id = header.get_lane_entry(lane).get_tip_id(lane);
-        while id.height > indexed_height {
-            let Some(candidate) = candidates.find_batch(id)? else {
-                return Ok(false);
-            };
-            index.insert_entry(lane.into(), id.height, candidate.location);
-            (id.height, id.digest) = (id.height - 1, candidate.parent);
-            if index.get_unflushed_count() >= MAX_UNFLUSHED_COUNT {
-                index.flush_entries(synced_end)?;
+    checkpoint: &Checkpoint,
+) -> Result<BTreeSet<u32>> {
+    let mut numbers = BTreeSet::new();
+    for (lane, &last_height) in ValidatorIndex::enumerate(&checkpoint.lane_heights) {
+        for height in (1..=last_height).filter(|&height| !gap.contains_batch(lane.into(), height)) {
+            match index.get_entry(lane.into(), height) {
+                Err(error) if error.is_corruption() => index.erase_entry(lane.into(), height),
+                Err(error) => return Err(error),
+                Ok(_) => continue,
             }
+            let candidate = candidates.read_slot(lane, height)?;
+            numbers.extend(candidate.map(|candidate| candidate.location.position.segment));
+            flush_if_full(index, checkpoint)?;
         }
     }
-    Ok(true)
+    for (id, fork) in &candidates.overflow {
+        if Some(&id.height) <= checkpoint.lane_heights.get(usize::from(id.lane))
+            && index.get_entry(id.lane.into(), id.height).is_err()
+        {
+            numbers.insert(fork.location.position.segment);
+        }
+    }
+    Ok(numbers)
+}
+
+fn flush_if_full(index: &LocationIndex, checkpoint: &Checkpoint) -> Result<()> {
+    match index.get_unflushed_count() >= MAX_UNFLUSHED_COUNT {
+        true => index.flush_entries(checkpoint.replay_from),
+        false => Ok(()),
+    }
+}
+
+fn read_last_header(blocks: &BlockStore) -> Result<Option<BlockHeader>> {
+    let mut heights = (1..=blocks.get_heights().get_highest_height().0).rev();
+    heights
+        .find_map(|height| read_header(blocks, Height(height)).transpose())
+        .transpose()
 }
 
 /// Returns whether a change retired the key of `signed` before a block ordered its height. The owner may have

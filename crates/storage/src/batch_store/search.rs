@@ -25,7 +25,7 @@ impl BatchSearch {
             .assembled_lane_heights
             .lock()
             .get(usize::from(lane))?;
-        let last_segment = *shared.records.files.list_numbers().ok()?.last()?;
+        let last_segment = *shared.records.segments.files.list_numbers().ok()?.last()?;
         let key = (lane.into(), lane_height);
         Some(Self {
             range: (shared.index).find_damaged_range(key, last_height, last_segment)?,

@@ -3,12 +3,12 @@ use std::path::Path;
 
 use vatrena_storage::{
     BatchReader, BatchStore, BatchWriter, LocalSegmentMeter, Location, Recovered, StorageError,
-    archive_segment, list_sealed_segments, remove_abandoned_copies,
+    list_sealed_segments,
 };
 use vatrena_types::testing::TestNetwork;
 use vatrena_types::{Batch, Digest, Height, ValidatorIndex};
 
-use crate::{damage_derived_files, flip_byte, get_segment_path};
+use crate::{StoreDirectory, archive_store, damage_derived_files, flip_byte, get_segment_path};
 
 const LANE_COUNT: usize = 2;
 const BATCH_COUNT: u64 = 20;
@@ -54,7 +54,7 @@ fn write_store(directory: &Path) -> Vec<Location> {
 }
 
 fn corrupt_record(directory: &Path, location: Location) {
-    let path = get_segment_path(&directory.join("segments"), location.position.segment);
+    let path = get_segment_path(directory, location.position.segment);
     flip_byte(&path, u64::from(location.position.offset) + 100);
 }
 
@@ -80,7 +80,7 @@ fn assert_ordered_batches(reader: &BatchReader) {
 
 #[test]
 fn restart_recovers_the_checkpoint_and_the_tail() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     write_store(directory.path());
     for _ in 0..2 {
         let (mut writer, reader, recovered) = open_store(directory.path());
@@ -112,7 +112,7 @@ fn restart_recovers_the_checkpoint_and_the_tail() {
 
 #[test]
 fn corrupt_batch_is_never_served_and_its_repair_is_durable() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let locations = write_store(directory.path());
     corrupt_record(directory.path(), locations[0]);
     corrupt_record(directory.path(), locations[16]);
@@ -144,7 +144,7 @@ fn corrupt_batch_is_never_served_and_its_repair_is_durable() {
 
 #[test]
 fn corrupt_index_entry_is_reported_as_corruption() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     write_store(directory.path());
     flip_byte(&directory.path().join("0000000000.index"), 3 * 20 + 5);
     let (_writer, reader, _) = open_store(directory.path());
@@ -176,7 +176,7 @@ fn lost_index_or_checkpoint_makes_every_batch_pending() {
 
 #[test]
 fn failed_checkpoint_stops_the_writer() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let (mut writer, ..) = open_store(directory.path());
     fs::create_dir(directory.path().join("checkpoint")).unwrap();
     writer.write_checkpoint(Height(0), &[0, 0]).unwrap();
@@ -192,7 +192,7 @@ fn failed_checkpoint_stops_the_writer() {
 
 #[test]
 fn read_only_store_excludes_writers_and_keeps_a_torn_tail() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let last = *write_store(directory.path()).last().unwrap();
     let writer = open_store(directory.path());
     assert!(matches!(
@@ -202,7 +202,7 @@ fn read_only_store_excludes_writers_and_keeps_a_torn_tail() {
     drop(writer);
 
     corrupt_record(directory.path(), last);
-    let path = get_segment_path(&directory.path().join("segments"), last.position.segment);
+    let path = get_segment_path(directory.path(), last.position.segment);
     let contents = fs::read(&path).unwrap();
     let (reader, recovered) = BatchStore::open_read_only(directory.path(), 2).unwrap();
     assert_eq!(
@@ -223,7 +223,7 @@ fn read_only_store_excludes_writers_and_keeps_a_torn_tail() {
 
 #[test]
 fn lanes_can_be_added_but_not_dropped() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     write_store(directory.path());
     let (_, _, recovered) = BatchStore::open(directory.path(), 3).unwrap();
     assert_eq!(recovered.lane_heights, [ORDERED_HEIGHT, ORDERED_HEIGHT, 0]);
@@ -239,38 +239,8 @@ fn lanes_can_be_added_but_not_dropped() {
 }
 
 #[test]
-fn archived_segments_stay_readable_while_the_archive_is_present() {
-    let (directory, archive_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let archive = archive_root.path().join("archive");
-    write_store(directory.path());
-    let (writer, reader, _) = open_store(directory.path());
-    let segments = list_sealed_segments(directory.path(), 1).unwrap();
-    assert!(segments.len() >= 2);
-    for segment in &segments {
-        archive_segment(segment, &archive).unwrap();
-        assert!(segment.path.is_symlink());
-    }
-    assert!(
-        list_sealed_segments(directory.path(), 1)
-            .unwrap()
-            .is_empty()
-    );
-    assert_ordered_batches(&reader);
-    drop(writer);
-
-    fs::rename(&archive, archive_root.path().join("unmounted")).unwrap();
-    let result = open_store(directory.path())
-        .1
-        .read_ordered(ValidatorIndex(0), 1);
-    assert!(matches!(
-        result,
-        Err(StorageError::ArchiveUnavailable { .. })
-    ));
-}
-
-#[test]
 fn the_meter_counts_only_the_segments_that_are_not_archived() {
-    let (directory, archive) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (directory, archive) = (StoreDirectory::new(), StoreDirectory::new());
     write_store(directory.path());
     // The archiving must change this time, however coarse the file system's clock is.
     let segment_directory = fs::File::open(directory.path().join("segments")).unwrap();
@@ -280,60 +250,23 @@ fn the_meter_counts_only_the_segments_that_are_not_archived() {
     let mut meter = LocalSegmentMeter::new(directory.path());
     let total_bytes = meter.measure_after_change().unwrap().unwrap();
     assert_eq!(meter.measure_after_change().unwrap(), None);
-    let segment = &list_sealed_segments(directory.path(), 0).unwrap()[0];
-    archive_segment(segment, archive.path()).unwrap();
+    let copies = archive_store(directory.path(), archive.path());
+    let archived_bytes: u64 = copies.iter().map(|path| crate::get_file_bytes(path)).sum();
     assert_eq!(
         meter.measure_after_change().unwrap(),
-        Some(total_bytes - segment.size_bytes)
-    );
-}
-
-#[test]
-fn archiving_resumes_after_a_crash_at_any_step() {
-    let (directory, archive) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    write_store(directory.path());
-    let segment = &list_sealed_segments(directory.path(), 0).unwrap()[0];
-    let contents = fs::read(&segment.path).unwrap();
-    let foreign_path = get_segment_path(archive.path(), 0);
-    fs::write(&foreign_path, b"an earlier disk's segment").unwrap();
-    archive_segment(segment, archive.path()).unwrap();
-    let target = fs::read_link(&segment.path).unwrap();
-
-    // A partial copy, a complete one, a damaged one, and a link that was not renamed.
-    for (leftover_path, leftover) in [
-        (target.with_added_extension("tmp"), &contents[..100]),
-        (target.clone(), &contents[..]),
-        (target.clone(), &contents[1..]),
-        (segment.path.with_added_extension("tmp"), &[][..]),
-    ] {
-        fs::remove_file(&segment.path).unwrap();
-        fs::write(&segment.path, &contents).unwrap();
-        fs::write(leftover_path, leftover).unwrap();
-        assert_ordered_batches(&open_store(directory.path()).1);
-        remove_abandoned_copies(archive.path());
-        archive_segment(segment, archive.path()).unwrap();
-        assert!(segment.path.is_symlink() && fs::read(&segment.path).unwrap() == contents);
-        // The foreign file, the copy and its marker.
-        assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 3);
-    }
-    assert_eq!(
-        fs::read(foreign_path).unwrap(),
-        b"an earlier disk's segment"
+        Some(total_bytes - archived_bytes)
     );
 }
 
 #[test]
 fn store_never_appends_to_its_archive() {
-    let (directory, archive_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (directory, archive_root) = (StoreDirectory::new(), StoreDirectory::new());
     let archive = archive_root.path().join("archive");
     write_store(directory.path());
     let segments = list_sealed_segments(directory.path(), 0).unwrap();
-    for segment in &segments {
-        archive_segment(segment, &archive).unwrap();
-    }
+    archive_store(directory.path(), &archive);
     let last = segments.last().unwrap();
-    let segment_directory = directory.path().join("segments");
-    fs::remove_file(get_segment_path(&segment_directory, last.number + 1)).unwrap();
+    fs::remove_file(get_segment_path(directory.path(), last.number + 1)).unwrap();
     for has_checkpoint in [true, false] {
         if !has_checkpoint {
             fs::remove_file(directory.path().join("checkpoint")).unwrap();
@@ -346,9 +279,9 @@ fn store_never_appends_to_its_archive() {
 
 #[test]
 fn appends_continue_in_a_new_segment_after_the_open_one_is_deleted() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let (mut writer, reader, _) = open_store(directory.path());
-    fs::remove_file(get_segment_path(&directory.path().join("segments"), 0)).unwrap();
+    fs::remove_file(get_segment_path(directory.path(), 0)).unwrap();
     let batch = &create_batches()[0];
     let location = writer.append_batch(batch).unwrap();
     assert_eq!(reader.read_batch(location).unwrap(), batch.get_bytes());

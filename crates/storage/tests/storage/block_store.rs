@@ -5,7 +5,7 @@ use vatrena_storage::{BlockStore, StorageError};
 use vatrena_types::testing::{TestNetwork, extend_block};
 use vatrena_types::{BlockFields, BlockHeader, CommitVote, FinalizedBlock, Height};
 
-use crate::{damage_derived_files, flip_byte, get_segment_path};
+use crate::{StoreDirectory, damage_derived_files, flip_byte, get_segment_path};
 
 /// More than one checkpoint interval, and more than the cache holds.
 const BLOCK_COUNT: usize = 1500;
@@ -41,7 +41,7 @@ fn assert_complete(store: &BlockStore) {
 
 #[test]
 fn blocks_in_any_order_and_a_later_certificate_survive_a_restart() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let blocks = create_blocks(4);
     let certificate = TestNetwork::new(3).certify_statement(CommitVote(blocks[3].header.get_ref()));
     let certified = FinalizedBlock {
@@ -72,7 +72,7 @@ fn blocks_in_any_order_and_a_later_certificate_survive_a_restart() {
 
 #[test]
 fn conflicting_block_is_refused() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let block = create_blocks(1).remove(0);
     let header = BlockHeader::new(BlockFields {
         view: 9,
@@ -96,9 +96,9 @@ fn conflicting_block_is_refused() {
 
 #[test]
 fn corrupt_block_is_listed_until_it_is_stored_again() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     write_store(directory.path());
-    flip_byte(&get_segment_path(&directory.path().join("segments"), 0), 60);
+    flip_byte(&get_segment_path(directory.path(), 0), 60);
     let store = BlockStore::open(directory.path()).unwrap();
     assert!(store.get_block(Height(1)).unwrap_err().is_corruption());
     assert_eq!(store.get_corrupt_heights(), [Height(1)].into());

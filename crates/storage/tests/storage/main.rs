@@ -3,7 +3,10 @@
 mod archive;
 mod batch_store;
 mod block_store;
+mod manifest;
+mod memory_node;
 mod pinned_directories;
+mod quarantine;
 mod rebuild;
 mod record_log;
 mod restored_segments;
@@ -13,6 +16,41 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use vatrena_storage::{Archive, list_sealed_segments};
+
+/// A temporary directory with a parent of its own, which receives the manifest.
+struct StoreDirectory {
+    path: PathBuf,
+    _parent: tempfile::TempDir,
+}
+
+impl StoreDirectory {
+    fn new() -> Self {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("store");
+        fs::create_dir_all(path.join("segments")).unwrap();
+        Self {
+            path,
+            _parent: parent,
+        }
+    }
+
+    fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// Archives every sealed segment of the store in `directory`, and returns the paths of the copies.
+fn archive_store(directory: &Path, archive_directory: &Path) -> Vec<PathBuf> {
+    let archive = Archive::initialize(directory.parent().unwrap(), archive_directory).unwrap();
+    let segments = list_sealed_segments(directory, 0).unwrap();
+    assert!(!segments.is_empty());
+    segments
+        .iter()
+        .map(|segment| archive.move_segment(segment).unwrap().to_path_buf())
+        .collect()
+}
+
 /// Inverts the byte at `offset`. A second call restores it.
 fn flip_byte(path: &Path, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
@@ -21,8 +59,8 @@ fn flip_byte(path: &Path, offset: u64) {
     file.write_all_at(&[!byte[0]], offset).unwrap();
 }
 
-fn get_segment_path(log_directory: &Path, number: u32) -> PathBuf {
-    log_directory.join(format!("{number:010}.segment"))
+fn get_segment_path(store_directory: &Path, number: u32) -> PathBuf {
+    store_directory.join(format!("segments/{number:010}.segment"))
 }
 
 fn get_file_bytes(path: &Path) -> u64 {
@@ -38,7 +76,7 @@ fn damage_derived_files(create_store: impl Fn(&Path), check_store: impl Fn(&Path
     ];
     for file_name in ["checkpoint", "0000000000.index"] {
         for apply_fault in faults {
-            let directory = tempfile::tempdir().unwrap();
+            let directory = StoreDirectory::new();
             create_store(directory.path());
             apply_fault(&directory.path().join(file_name));
             check_store(directory.path());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use vatrena_storage::{
     BatchSearch, BatchStore, BlockStore, FinalizedLog, HeightStore, Location, LogCursor, LogGap,
-    archive_segment, list_sealed_segments, read_checksummed, write_checksummed,
+    list_sealed_segments, read_checksummed, write_checksummed,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, extend_block};
 use vatrena_types::{
@@ -14,7 +14,7 @@ use vatrena_types::{
     Signer, ValidatorIndex,
 };
 
-use crate::flip_byte;
+use crate::{StoreDirectory, archive_store, flip_byte};
 
 /// Each lane's entries span three pages of the index.
 const LANE_HEIGHT: u64 = 450;
@@ -52,15 +52,9 @@ fn assert_opens_without_rebuild(directory: &Path, lane_count: usize, filled_lane
     }
 }
 
-fn archive_store(directory: &Path, archive: &Path) {
-    let segments = list_sealed_segments(directory, 0).unwrap();
-    assert!(!segments.is_empty());
-    (segments.iter()).for_each(|segment| archive_segment(segment, archive).unwrap());
-}
-
 #[test]
 fn added_lanes_need_no_rebuild() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     fill_lanes(directory.path(), 2);
     for (filled_lane_count, lane_count) in [(2, 3), (3, 5)] {
         assert_opens_without_rebuild(directory.path(), lane_count, filled_lane_count);
@@ -74,10 +68,10 @@ fn added_lanes_need_no_rebuild() {
 fn a_checkpoint_of_version_1_needs_no_rebuild() {
     type Version1 = ((u32, u32), Height, Vec<u64>, Vec<[u8; 26]>);
     for lane_count in [3, 4] {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = StoreDirectory::new();
         fill_lanes(directory.path(), 3);
         let path = directory.path().join("checkpoint");
-        let (_, checkpoint): (u32, Version1) = read_checksummed(&path, 2).unwrap().unwrap();
+        let (_, checkpoint): (u32, Version1) = read_checksummed(&path, 3).unwrap().unwrap();
         write_checksummed(&path, 1, &checkpoint).unwrap();
         assert_opens_without_rebuild(directory.path(), lane_count, 3);
         fill_lanes(directory.path(), lane_count);
@@ -88,7 +82,7 @@ fn a_checkpoint_of_version_1_needs_no_rebuild() {
 /// Damages the index entry at `lane_height`, opens the store as a node without peers does, and reads that batch.
 #[track_caller]
 fn assert_damaged_entry_is_restored(lane_height: u64) {
-    let root = tempfile::tempdir().unwrap();
+    let root = StoreDirectory::new();
     let directory = root.path().join("batches");
     let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
     let batches = store_forked_log(&directory, &blocks);
@@ -127,7 +121,7 @@ fn a_damaged_inner_entry_is_restored_from_the_segments() {
 
 #[test]
 fn one_damaged_entry_at_the_end_of_a_lane_needs_no_rebuild() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     fill_lanes(directory.path(), 1);
     let offset = LANE_HEIGHT / 204 * 4096 + LANE_HEIGHT % 204 * 20;
     flip_byte(&directory.path().join(INDEX_FILE), offset);
@@ -141,7 +135,7 @@ fn one_damaged_entry_at_the_end_of_a_lane_needs_no_rebuild() {
 #[test]
 fn a_rebuilt_height_index_is_saved_when_the_store_opens() {
     for lost_file in [INDEX_FILE, "checkpoint"] {
-        let root = tempfile::tempdir().unwrap();
+        let root = StoreDirectory::new();
         let [directory, archive, unmounted] =
             ["results", "archive", "unmounted"].map(|name| root.path().join(name));
         let store = HeightStore::open_with_segment_bytes(&directory, SEGMENT_BYTES).unwrap();
@@ -162,7 +156,7 @@ fn a_rebuilt_height_index_is_saved_when_the_store_opens() {
 #[test]
 fn a_rebuild_of_the_batch_index_requires_the_archive() {
     for lost_file in [INDEX_FILE, "checkpoint"] {
-        let root = tempfile::tempdir().unwrap();
+        let root = StoreDirectory::new();
         let [directory, archive, unmounted] =
             ["batches", "archive", "unmounted"].map(|name| root.path().join(name));
         fill_lanes(&directory, 2);
@@ -183,17 +177,13 @@ fn a_rebuild_of_the_batch_index_requires_the_archive() {
 
 #[test]
 fn a_lost_last_segment_needs_no_archive_if_the_checkpoint_is_intact() {
-    let root = tempfile::tempdir().unwrap();
+    let root = StoreDirectory::new();
     let [directory, archive, unmounted] =
         ["batches", "archive", "unmounted"].map(|name| root.path().join(name));
     fill_lanes(&directory, 2);
     let lost_number = list_sealed_segments(&directory, 0).unwrap().len() as u32;
     archive_store(&directory, &archive);
-    fs::remove_file(crate::get_segment_path(
-        &directory.join("segments"),
-        lost_number,
-    ))
-    .unwrap();
+    fs::remove_file(crate::get_segment_path(&directory, lost_number)).unwrap();
     fs::rename(&archive, &unmounted).unwrap();
     let (mut writer, _, recovered) = BatchStore::open(&directory, 2).unwrap();
     assert_eq!(recovered.assembled_height, Height(9));
@@ -204,14 +194,14 @@ fn a_lost_last_segment_needs_no_archive_if_the_checkpoint_is_intact() {
 
 #[test]
 fn a_rebuild_of_a_height_index_requires_the_archive() {
-    let root = tempfile::tempdir().unwrap();
+    let root = StoreDirectory::new();
     let [directory, archive, unmounted] =
         ["blocks", "archive", "unmounted"].map(|name| root.path().join(name));
     let store = HeightStore::open_with_segment_bytes(&directory, SEGMENT_BYTES).unwrap();
     (1..=2_000).for_each(|height| store.put_record(Height(height), &[7; 50]).unwrap());
     store.sync_records().unwrap();
     drop(store);
-    archive_store(&directory, &archive);
+    let copies = archive_store(&directory, &archive);
     fs::remove_file(directory.join(INDEX_FILE)).unwrap();
     fs::rename(&archive, &unmounted).unwrap();
     let error = HeightStore::open(&directory).map(drop).unwrap_err();
@@ -219,8 +209,7 @@ fn a_rebuild_of_a_height_index_requires_the_archive() {
 
     // A file that a mounted archive has lost is damage, which peers repair.
     fs::rename(&unmounted, &archive).unwrap();
-    let link = crate::get_segment_path(&directory.join("segments"), 1);
-    fs::remove_file(fs::read_link(link).unwrap()).unwrap();
+    fs::remove_file(&copies[1]).unwrap();
     let heights = HeightStore::open(&directory).unwrap().get_heights();
     assert!(heights.contains_height(Height(1)));
     assert_eq!(heights.iter_gaps(Height(2_000)).count(), 1);
@@ -229,7 +218,7 @@ fn a_rebuild_of_a_height_index_requires_the_archive() {
 /// Assembly skips the blocks below a transferred snapshot, so only the backfill indexes their batches.
 #[test]
 fn a_rebuild_during_a_backfill_restarts_the_backfill() {
-    let root = tempfile::tempdir().unwrap();
+    let root = StoreDirectory::new();
     let directory = root.path().join("batches");
     fill_lanes(&directory, 2);
     let open_log = || {
@@ -259,7 +248,7 @@ fn a_rebuild_during_a_backfill_restarts_the_backfill() {
 
 #[test]
 fn a_lost_height_index_is_rebuilt_although_the_first_heights_are_absent() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let store = HeightStore::open(directory.path()).unwrap();
     (500..=2_000).for_each(|height| store.put_record(Height(height), &[7]).unwrap());
     store.sync_records().unwrap();
@@ -319,65 +308,6 @@ fn store_forked_log(directory: &Path, blocks: &BlockStore) -> Vec<(Batch, Locati
     stored.collect()
 }
 
-/// Rebuilds the batch index while an archived copy is absent or partial, and restores the copy.
-/// Returns whether every batch is readable after the next start.
-fn rebuild_and_restore_batches(is_partial: bool, should_delete_checkpoint: bool) -> bool {
-    let root = tempfile::tempdir().unwrap();
-    let directory = root.path().join("batches");
-    let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
-    let batches = store_forked_log(&directory, &blocks);
-    let (mut writer, ..) = BatchStore::open_with_segment_bytes(&directory, 2, 1).unwrap();
-    (0..3).for_each(|_| _ = writer.append_batch(&batches[0].0).unwrap());
-    drop(writer);
-    let segment = list_sealed_segments(&directory, 0).unwrap().remove(0);
-    archive_store(&directory, &root.path().join("archive"));
-    let target = segment.path.read_link().unwrap();
-    let contents = fs::read(&target).unwrap();
-    let is_log_readable = || {
-        BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks)
-            .unwrap();
-        let (_writer, reader, _) = BatchStore::open(&directory, 2).unwrap();
-        (1..=60).all(|height| matches!(reader.read_ordered(ValidatorIndex(0), height), Ok(Some(_))))
-    };
-    match is_partial {
-        true => fs::write(&target, &contents[..contents.len() / 2]).unwrap(),
-        false => fs::remove_file(&target).unwrap(),
-    }
-    assert!(!is_log_readable());
-    fs::write(&target, contents).unwrap();
-    if should_delete_checkpoint {
-        fs::remove_file(directory.join("checkpoint")).unwrap();
-    }
-    is_log_readable()
-}
-
-/// An open bug: see `journal/bug-restored-file-ignored-after-rebuild.md`.
-#[test]
-#[should_panic(expected = "the index omits restored batches")]
-fn batches_that_are_restored_after_a_rebuild_are_indexed() {
-    assert!(
-        rebuild_and_restore_batches(false, false),
-        "the index omits restored batches"
-    );
-}
-
-/// An open bug: see `journal/bug-rebuild-indexes-partial-copy.md`.
-#[test]
-#[should_panic(expected = "the index omits restored batches")]
-fn batches_of_a_copy_that_is_completed_after_a_rebuild_are_indexed() {
-    assert!(
-        rebuild_and_restore_batches(true, false),
-        "the index omits restored batches"
-    );
-}
-
-#[test]
-fn deleting_the_checkpoint_indexes_restored_batches() {
-    for is_partial in [false, true] {
-        assert!(rebuild_and_restore_batches(is_partial, true));
-    }
-}
-
 #[test]
 fn a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork() {
     // The damaged batches; the assembled height; the absent batches; the number of pending ones.
@@ -387,13 +317,13 @@ fn a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork() {
         (&[60], 29, &[59, 60], 4),
     ];
     for (damaged_heights, assembled_height, absent_heights, pending_count) in cases {
-        let root = tempfile::tempdir().unwrap();
+        let root = StoreDirectory::new();
         let directory = root.path().join("batches");
         let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
         let batches = store_forked_log(&directory, &blocks);
         for (batch, location) in &batches {
             if damaged_heights.contains(&batch.get_id().height) {
-                let path = crate::get_segment_path(&directory.join("segments"), 0);
+                let path = crate::get_segment_path(&directory, 0);
                 flip_byte(&path, u64::from(location.position.offset) + 20);
             }
         }
@@ -414,28 +344,8 @@ fn a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork() {
 }
 
 #[test]
-fn a_rebuild_continues_after_a_damaged_header() {
-    let root = tempfile::tempdir().unwrap();
-    let [directory, blocks_directory] = ["batches", "blocks"].map(|name| root.path().join(name));
-    store_forked_log(&directory, &BlockStore::open(&blocks_directory).unwrap());
-    flip_byte(
-        &crate::get_segment_path(&blocks_directory.join("segments"), 0),
-        50,
-    );
-    let blocks = BlockStore::open(&blocks_directory).unwrap();
-    BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks).unwrap();
-    let (_, _, recovered) = BatchStore::open(&directory, 2).unwrap();
-    assert!(
-        recovered.assembled_height == 30,
-        "the rebuild ends at the damaged header"
-    );
-}
-
-/// A known limit: every batch then waits in memory until assembly has reached its block.
-#[test]
-#[should_panic(expected = "the damaged last header prevents the rebuild")]
 fn a_rebuild_uses_the_headers_below_a_damaged_last_one() {
-    let root = tempfile::tempdir().unwrap();
+    let root = StoreDirectory::new();
     let [directory, blocks_directory] = ["batches", "blocks"].map(|name| root.path().join(name));
     let blocks = BlockStore::open(&blocks_directory).unwrap();
     store_forked_log(&directory, &blocks);
@@ -443,7 +353,7 @@ fn a_rebuild_uses_the_headers_below_a_damaged_last_one() {
     fs::write(blocks_directory.join("checkpoint"), "damaged").unwrap();
     assert!(blocks.repair_checkpoint().unwrap());
     drop(blocks);
-    let path = crate::get_segment_path(&blocks_directory.join("segments"), 0);
+    let path = crate::get_segment_path(&blocks_directory, 0);
     flip_byte(&path, path.metadata().unwrap().len() - 1);
     let blocks = BlockStore::open(&blocks_directory).unwrap();
     BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks).unwrap();
@@ -452,39 +362,6 @@ fn a_rebuild_uses_the_headers_below_a_damaged_last_one() {
         recovered.assembled_height == 29,
         "the damaged last header prevents the rebuild"
     );
-}
-
-#[test]
-fn a_rebuild_passes_absent_headers_only_if_it_has_their_batches() {
-    // Blocks 10 to 12 order the batches 19 to 24.
-    for (damaged_height, assembled_height) in [(None, 30), (Some(21), 9)] {
-        let root = tempfile::tempdir().unwrap();
-        let directory = root.path().join("batches");
-        let [all_blocks, blocks] =
-            ["all", "blocks"].map(|name| BlockStore::open(&root.path().join(name)).unwrap());
-        let batches = store_forked_log(&directory, &all_blocks);
-        for height in (1..=9).chain(13..=30) {
-            let block = all_blocks.get_block(Height(height)).unwrap().unwrap();
-            blocks.put_block(&block).unwrap();
-        }
-        for (batch, location) in &batches {
-            if Some(batch.get_id().height) == damaged_height {
-                let path = crate::get_segment_path(&directory.join("segments"), 0);
-                flip_byte(&path, u64::from(location.position.offset) + 20);
-            }
-        }
-        BatchStore::rebuild_lost_index(&directory, &TestNetwork::new(2).committee, &blocks)
-            .unwrap();
-        let (_writer, reader, recovered) = BatchStore::open(&directory, 2).unwrap();
-        assert_eq!(recovered.assembled_height, assembled_height);
-        for (batch, _) in &batches {
-            let id = batch.get_id();
-            if id.height <= 2 * assembled_height {
-                let actual = reader.read_ordered(id.lane, id.height).unwrap();
-                assert_eq!(actual.as_ref(), Some(batch.get_bytes()));
-            }
-        }
-    }
 }
 
 #[test]
@@ -527,7 +404,7 @@ fn a_rebuild_indexes_no_copy_with_the_signature_of_a_retired_key() {
         (vec![&retired], None),
         (vec![&retired, &valid], Some(valid.get_bytes())),
     ] {
-        let root = tempfile::tempdir().unwrap();
+        let root = StoreDirectory::new();
         let directory = root.path().join("batches");
         let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
         for header in headers.clone() {

@@ -6,7 +6,7 @@ use vatrena_storage::{
     Damage, Location, Position, RecordLog, StorageError, read_checksummed, write_checksummed,
 };
 
-use crate::{flip_byte, get_file_bytes, get_segment_path};
+use crate::{StoreDirectory, flip_byte, get_file_bytes, get_segment_path};
 
 const RECORD_HEADER_BYTES: u32 = 16;
 const LARGE_SEGMENT_BYTES: u32 = 1 << 20;
@@ -41,12 +41,12 @@ fn get_end_offset(location: &Location) -> usize {
 
 #[test]
 fn tail_torn_at_any_offset_leaves_a_prefix_that_can_be_extended() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let payloads = create_payloads();
     let locations = write_log(directory.path(), LARGE_SEGMENT_BYTES, &payloads);
     let contents = fs::read(get_segment_path(directory.path(), 0)).unwrap();
     for length in 0..=contents.len() {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = StoreDirectory::new();
         fs::write(get_segment_path(directory.path(), 0), &contents[..length]).unwrap();
         write_log(directory.path(), LARGE_SEGMENT_BYTES, &[vec![7; 3]]);
 
@@ -59,7 +59,7 @@ fn tail_torn_at_any_offset_leaves_a_prefix_that_can_be_extended() {
 
 #[test]
 fn any_flipped_byte_loses_at_most_its_own_record() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let payloads = create_payloads();
     let locations = write_log(directory.path(), LARGE_SEGMENT_BYTES, &payloads);
     let path = get_segment_path(directory.path(), 0);
@@ -88,7 +88,7 @@ fn any_flipped_byte_loses_at_most_its_own_record() {
 
 #[test]
 fn record_embedded_in_a_damaged_payload_is_not_replayed() {
-    let (other, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (other, directory) = (StoreDirectory::new(), StoreDirectory::new());
     write_log(other.path(), LARGE_SEGMENT_BYTES, &create_payloads());
     let embedded = fs::read(get_segment_path(other.path(), 0)).unwrap();
     let locations = write_log(directory.path(), LARGE_SEGMENT_BYTES, &[embedded, vec![9]]);
@@ -101,7 +101,7 @@ fn record_embedded_in_a_damaged_payload_is_not_replayed() {
 
 #[test]
 fn unrecognizable_segment_is_kept_and_reported() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let path = get_segment_path(directory.path(), 0);
     fs::write(&path, [0; 500]).unwrap();
     let locations = write_log(directory.path(), LARGE_SEGMENT_BYTES, &[vec![1]]);
@@ -132,7 +132,7 @@ fn positions_before_the_replay_position_are_never_reused() {
         },
     ];
     for apply_fault in faults {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = StoreDirectory::new();
         write_log(directory.path(), LARGE_SEGMENT_BYTES, &create_payloads());
         let end = open_log(directory.path(), LARGE_SEGMENT_BYTES).0.get_end();
         apply_fault(&get_segment_path(directory.path(), 0));
@@ -144,7 +144,7 @@ fn positions_before_the_replay_position_are_never_reused() {
 
 #[test]
 fn failed_write_is_permanent_until_the_log_is_reopened() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let (mut log, ..) = open_log(directory.path(), 32);
     log.append_record(&[1; 40]).unwrap();
     let obstacle = get_segment_path(directory.path(), 1);
@@ -162,7 +162,7 @@ fn failed_write_is_permanent_until_the_log_is_reopened() {
 
 #[test]
 fn second_writer_is_refused() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let _log = open_log(directory.path(), 32);
     let result = RecordLog::open(directory.path(), 32, Position::START, |_, _| Ok(()));
     assert!(matches!(result, Err(StorageError::Locked { .. })));
@@ -170,7 +170,7 @@ fn second_writer_is_refused() {
 
 #[test]
 fn newer_format_version_is_refused_and_left_intact() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let mut header = [&b"VTRS"[..], &2u32.to_le_bytes(), &[7; 8]].concat();
     header.extend(crc_fast::crc32_iscsi(&header).to_le_bytes());
     fs::write(get_segment_path(directory.path(), 0), &header).unwrap();
@@ -191,7 +191,7 @@ fn newer_format_version_is_refused_and_left_intact() {
 
 #[test]
 fn checksummed_file_detects_every_flipped_byte_and_another_version() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = StoreDirectory::new();
     let path = directory.path().join("value");
     assert_eq!(read_checksummed::<u64>(&path, 1).unwrap(), None);
     write_checksummed(&path, 1, &42u64).unwrap();
@@ -219,7 +219,7 @@ proptest! {
         payloads in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..6000), 1..12),
         overwrites in prop::collection::vec((any::<prop::sample::Index>(), 0..5000usize, any::<u8>()), 0..4),
     ) {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = StoreDirectory::new();
         let locations = write_log(directory.path(), 20_000, &payloads);
         let path = get_segment_path(directory.path(), 0);
         let mut contents = fs::read(&path).unwrap();

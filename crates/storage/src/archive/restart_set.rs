@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use vatrena_types::{FinalizedBlock, decode};
 
 use crate::error::{Result, StorageError};
+use crate::segment_store::SegmentStore;
 use crate::{
-    HeightStore, LogGap, NodeDirectory, batch_store, count_missing_segments, sequence_index,
-    snapshot_store,
+    HeightStore, LogGap, Manifest, NodeDirectory, batch_store, sequence_index, snapshot_store,
 };
 
 pub(crate) struct RestartSet {
@@ -32,8 +32,13 @@ impl RestartSet {
         let base_height = gap.get_base_height().unwrap_or_default();
         // After the loss of a segment, the rebuild of a gap in the index fetches records into the segments of the
         // new log, and waits for the space that only archiving those can free.
-        let has_lost_segment = (node.list_log_directories().iter())
-            .any(|directory| count_missing_segments(directory).is_ok_and(|count| count > 0));
+        let has_lost_segment = node.list_log_directories().iter().any(|directory| {
+            SegmentStore::open_read_only(&directory.into())
+                .and_then(|store| store.list_absent_numbers())
+                .is_ok_and(|numbers| !numbers.is_empty())
+        }) || !Manifest::open(node.get_data_directory())?
+            .get_damage()
+            .is_empty();
         let height = snapshot_store::read_lowest_height(&node.get_snapshot_directory().into()).min(
             sequence_index::read_covered_height(
                 &node.get_sequence_index_directory().into(),
@@ -50,7 +55,10 @@ impl RestartSet {
         let lane_heights: Vec<_> = block.header.lanes.iter().map(|lane| lane.height).collect();
         let [batches, blocks, results] = node.list_log_directories();
         Ok([
-            batch_store::read_restart_set(&batches.into(), &lane_heights)?,
+            batch_store::read_restart_set(
+                &*SegmentStore::open_read_only(&batches.into())?,
+                &lane_heights,
+            )?,
             HeightStore::read_restart_set(&blocks, height)?,
             HeightStore::read_restart_set(&results, height)?,
         ])

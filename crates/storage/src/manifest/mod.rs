@@ -1,0 +1,259 @@
+//! The manifest: what a node stores and where, whatever files are visible at present.
+//!
+//! It is a log of numbered commits in two copies, which are written one after the other. Its state results from
+//! the commits that are intact in either copy. Writers, which may be several processes, take turns through a
+//! lock on the directory. Readers take no lock.
+
+mod copy;
+mod state;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+
+use self::copy::{ManifestCopy, encode_commit};
+pub(crate) use self::state::{
+    ArchivedCopy, Edit, ManifestState, StoreEdit, StoreState, StoredPath,
+};
+pub use self::state::{DamagedRecord, KnownDamage};
+use crate::disk::{DiskPath, OpenMode};
+use crate::error::{Result, StorageError};
+use crate::files::{DirectoryLock, remove_durably, sync_ancestors, sync_directory};
+
+const MANIFEST_DIRECTORY: &str = "manifest";
+const COPY_NAMES: [&str; 2] = ["first.log", "second.log"];
+/// Its blocks are lent to a commit on a full disk, so that `archive` can free space.
+const RESERVE_FILE: &str = "reserve";
+const RESERVE_BYTES: u64 = 64 << 10;
+/// Longer lists of edits that need not be atomic are split into several commits.
+pub(crate) const MAX_COMMIT_EDIT_COUNT: usize = 1 << 14;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The manifest of one data directory.
+#[derive(Debug)]
+pub struct Manifest {
+    directory: DiskPath,
+    /// It is never locked during IO.
+    state: RwLock<ManifestState>,
+    log: Mutex<ManifestLog>,
+}
+
+#[derive(Debug)]
+struct ManifestLog {
+    copies: [ManifestCopy; 2],
+    last_sequence: u64,
+    last_edits: Vec<Edit>,
+    /// Whether the files are known to be durable. After a crash or a failed write they may not be.
+    is_synced: bool,
+    /// Whether the state may have commits that the files lack, because both were deleted or replaced.
+    is_rewrite_due: bool,
+}
+
+impl Manifest {
+    /// Reads the manifest, and modifies no file. An absent one is empty.
+    pub fn open(data_directory: impl Into<DiskPath>) -> Result<Self> {
+        let directory = data_directory.into().join(MANIFEST_DIRECTORY);
+        let manifest = Self {
+            state: RwLock::default(),
+            log: Mutex::new(ManifestLog {
+                copies: COPY_NAMES.map(|name| ManifestCopy::new(directory.join(name))),
+                last_sequence: 0,
+                last_edits: Vec::new(),
+                is_synced: false,
+                is_rewrite_due: false,
+            }),
+            directory,
+        };
+        manifest.refresh_state()?;
+        Ok(manifest)
+    }
+
+    /// Returns the records that await their repair.
+    pub fn get_damage(&self) -> KnownDamage {
+        self.get_state().damage.clone()
+    }
+
+    /// Durably replaces the records that await their repair. The repair of an omitted one must be durable.
+    pub fn store_damage(&self, damage: &KnownDamage) -> Result<()> {
+        let stored = self.get_damage();
+        let removals = stored.keys().filter(|record| !damage.contains_key(record));
+        let mut edits = Vec::from_iter(removals.copied().map(Edit::RemoveDamage));
+        for (&record, &height) in damage {
+            if stored.get(&record) != Some(&height) {
+                edits.push(Edit::AddDamage(record, height));
+            }
+        }
+        self.commit_edits(&edits)
+    }
+
+    /// Reads both copies from the device, writes them again if one is damaged, and returns whether it was.
+    pub fn repair_copies(&self) -> Result<bool> {
+        let _lock = DirectoryLock::wait_for_exclusive(&self.directory, LOCK_TIMEOUT)?;
+        let mut log = self.log.lock();
+        log.is_synced = false;
+        self.prepare_copies(&mut log)
+    }
+
+    pub(crate) fn get_data_directory(&self) -> DiskPath {
+        self.directory.get_parent()
+    }
+
+    pub(crate) fn get_state(&self) -> RwLockReadGuard<'_, ManifestState> {
+        self.state.read()
+    }
+
+    /// Applies the commits of other writers.
+    pub(crate) fn refresh_state(&self) -> Result<()> {
+        self.read_commits(&mut self.log.lock())
+    }
+
+    /// Changes the state in memory only, for a reader that must not write.
+    pub(crate) fn apply_uncommitted(&self, edits: Vec<Edit>) {
+        let mut state = self.state.write();
+        edits.into_iter().for_each(|edit| state.apply_edit(edit));
+    }
+
+    /// Atomically applies `edits`. Afterwards the whole state is durable in both copies, even if `edits` is empty.
+    pub(crate) fn commit_edits(&self, edits: &[Edit]) -> Result<()> {
+        self.commit_with_timeout(edits, LOCK_TIMEOUT)
+    }
+
+    /// Fails with [`StorageError::Locked`] if another writer takes longer than `timeout`.
+    pub(crate) fn commit_with_timeout(&self, edits: &[Edit], timeout: Duration) -> Result<()> {
+        let _lock = DirectoryLock::wait_for_exclusive(&self.directory, timeout)?;
+        let mut log = self.log.lock();
+        let mut append_commit = || {
+            self.append_commit(&mut log, edits)
+                .inspect_err(|_| log.is_synced = false)
+        };
+        let result = match append_commit() {
+            Err(StorageError::DiskFull { .. }) => {
+                remove_durably(&self.directory.join(RESERVE_FILE)).and_then(|()| append_commit())
+            }
+            result => result,
+        };
+        // The next commit tries again.
+        _ = self.allocate_reserve();
+        result
+    }
+
+    fn append_commit(&self, log: &mut ManifestLog, edits: &[Edit]) -> Result<()> {
+        self.prepare_copies(log)?;
+        if edits.is_empty() {
+            return Ok(());
+        }
+        let record = encode_commit(log.last_sequence + 1, edits);
+        for copy in &log.copies {
+            copy.append_record(&record)?;
+        }
+        self.read_commits(log)
+    }
+
+    /// Makes both copies complete and durable. Returns whether one was not complete.
+    fn prepare_copies(&self, log: &mut ManifestLog) -> Result<bool> {
+        let known_sequence = log.last_sequence;
+        self.read_commits(log)?;
+        if !log.is_synced {
+            log.copies
+                .iter_mut()
+                .try_for_each(ManifestCopy::sync_file)?;
+            sync_ancestors(&self.directory);
+            self.read_commits(log)?;
+        }
+        // Another writer may have been killed after it replaced a copy.
+        if !log.is_synced || log.last_sequence != known_sequence {
+            sync_directory(&self.directory)?;
+        }
+        log.is_synced = true;
+        let sequence = log.last_sequence;
+        let is_usable =
+            |copy: &ManifestCopy| copy.is_intact() && copy.last_sequence + 1 >= sequence;
+        if log.is_rewrite_due || !log.copies.iter().all(is_usable) {
+            self.rewrite_copies(log)?;
+            return Ok(true);
+        }
+        // A writer has stopped between the two copies.
+        let Some(copy) = log.copies.iter().find(|copy| copy.last_sequence < sequence) else {
+            return Ok(false);
+        };
+        copy.append_record(&encode_commit(sequence, &log.last_edits))?;
+        self.read_commits(log).map(|()| true)
+    }
+
+    /// The new commits restate the state, so either new copy agrees with the other old one.
+    fn rewrite_copies(&self, log: &mut ManifestLog) -> Result<()> {
+        let edits = self.get_state().list_edits();
+        let commits = edits.chunks(MAX_COMMIT_EDIT_COUNT).chain([&[][..]]);
+        let commits = (log.last_sequence + 1..).zip(commits);
+        let records =
+            Vec::from_iter(commits.map(|(sequence, edits)| encode_commit(sequence, edits)));
+        for copy in &log.copies {
+            copy.replace_records(&records)?;
+        }
+        log.is_rewrite_due = false;
+        self.read_commits(log)
+    }
+
+    fn read_commits(&self, log: &mut ManifestLog) -> Result<()> {
+        let mut commits = BTreeMap::new();
+        let result = log
+            .copies
+            .iter_mut()
+            .try_for_each(|copy| copy.read_new_commits().map(|new| commits.extend(new)));
+        result.inspect_err(|_| log.copies.iter_mut().for_each(ManifestCopy::reset_position))?;
+        if log.last_sequence == 0 && log.has_lost_commits(&commits) {
+            return Err(StorageError::ManifestDamaged {
+                path: self.directory.to_path_buf(),
+            });
+        }
+        log.is_rewrite_due |= log
+            .copies
+            .iter()
+            .all(|copy| copy.last_sequence < log.last_sequence);
+        for (sequence, edits) in commits {
+            // If the files were deleted, another writer has numbered its commits from 1.
+            if sequence > log.last_sequence || log.is_rewrite_due {
+                self.apply_uncommitted(edits.clone());
+            }
+            if sequence > log.last_sequence {
+                (log.last_sequence, log.last_edits) = (sequence, edits);
+            }
+        }
+        Ok(())
+    }
+
+    fn allocate_reserve(&self) -> std::io::Result<()> {
+        let path = self.directory.join(RESERVE_FILE);
+        if path
+            .read_metadata()
+            .is_ok_and(|metadata| metadata.size_bytes == RESERVE_BYTES)
+        {
+            return Ok(());
+        }
+        // A file system that compresses would allocate nothing for zeros.
+        let words = (0..RESERVE_BYTES / 8).map(|_| path.get_disk().generate_random());
+        let contents = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        path.open_file(OpenMode::Truncate)?
+            .write_all_at(&contents, 0)
+    }
+}
+
+impl ManifestLog {
+    /// Returns whether both files are damaged, and `commits`, which is all that they have, may be incomplete.
+    fn has_lost_commits(&self, commits: &BTreeMap<u64, Vec<Edit>>) -> bool {
+        let scans = Vec::from_iter(self.copies.iter().filter_map(ManifestCopy::get_scan));
+        // A crash tears at most one copy.
+        if scans.iter().filter(|scan| scan.has_damaged_tail).count() == self.copies.len() {
+            return true;
+        }
+        if scans.is_empty() || self.copies.iter().any(ManifestCopy::is_intact) {
+            return false;
+        }
+        let mut neighbors = commits.keys().zip(commits.keys().skip(1));
+        commits.is_empty()
+            || neighbors.any(|(sequence, next)| sequence + 1 != *next)
+            || scans.iter().all(|scan| scan.has_damaged_start())
+            || scans.iter().all(|scan| scan.has_damaged_tail)
+    }
+}

@@ -1,0 +1,188 @@
+//! What the manifest says, and the edits that change it. There is no IO here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{Height, SignedBatchHeader};
+
+use crate::recovery::Recovery;
+use crate::{LanePosition, Location};
+
+/// A path, which need not be UTF-8.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredPath(Box<[u8]>);
+
+impl StoredPath {
+    pub fn new(path: impl AsRef<OsStr>) -> Self {
+        Self(path.as_ref().as_bytes().into())
+    }
+
+    pub fn as_path(&self) -> &Path {
+        OsStr::from_bytes(&self.0).as_ref()
+    }
+}
+
+/// Where an archive has a segment.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ArchivedCopy {
+    pub directory: StoredPath,
+    pub file_name: StoredPath,
+    /// The CRC-64/NVME of the file, unless it was imported under a name without one.
+    pub checksum: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct SegmentEntry {
+    /// `None` until the segment is sealed, and for an imported archived one.
+    pub size_bytes: Option<u64>,
+    /// Without one, the segment belongs in its store's directory.
+    pub copy: Option<ArchivedCopy>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct StoreState {
+    pub segments: BTreeMap<u32, SegmentEntry>,
+    /// The segments that may have records which the index lacks.
+    pub unindexed_numbers: BTreeSet<u32>,
+    /// The store has had every batch up to this height, so an absent one is damage.
+    pub assembled_height: Height,
+    pub quarantined_batches: BTreeMap<Location, SignedBatchHeader>,
+}
+
+/// A record of the log that awaits its repair.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum DamagedRecord {
+    Header(Height),
+    Results(Height),
+    Batch(LanePosition),
+}
+
+/// Each record with the height of its block, which is unknown if only a read has found it.
+pub type KnownDamage = BTreeMap<DamagedRecord, Option<Height>>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ManifestState {
+    /// By the name of the store's directory.
+    pub stores: BTreeMap<String, StoreState>,
+    /// By directory. An imported archive has no identity until `archive` has written to it.
+    pub archive_identities: BTreeMap<StoredPath, u64>,
+    pub damage: KnownDamage,
+    pub recoveries: BTreeMap<u32, Recovery>,
+}
+
+/// Each edit sets a value, so applying it again changes nothing. No edit removes a segment.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Edit {
+    Store(String, StoreEdit),
+    SetArchiveIdentity(StoredPath, u64),
+    AddDamage(DamagedRecord, Option<Height>),
+    RemoveDamage(DamagedRecord),
+    SetRecovery(u32, Recovery),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum StoreEdit {
+    AddSegment(u32),
+    SealSegment { number: u32, size_bytes: u64 },
+    ArchiveSegment(u32, ArchivedCopy),
+    MarkUnindexed(u32),
+    MarkIndexed(u32),
+    SetAssembledHeight(Height),
+    QuarantineBatch(Location, SignedBatchHeader),
+}
+
+impl StoreState {
+    pub fn get_copy(&self, number: u32) -> Option<&ArchivedCopy> {
+        self.segments.get(&number)?.copy.as_ref()
+    }
+
+    pub fn iter_copies(&self) -> impl DoubleEndedIterator<Item = (u32, &ArchivedCopy)> {
+        let entries = self.segments.iter();
+        entries.filter_map(|(&number, entry)| Some((number, entry.copy.as_ref()?)))
+    }
+
+    fn apply_edit(&mut self, edit: StoreEdit) {
+        match edit {
+            StoreEdit::AddSegment(number) => _ = self.segments.entry(number).or_default(),
+            StoreEdit::SealSegment { number, size_bytes } => {
+                self.segments.entry(number).or_default().size_bytes = Some(size_bytes);
+            }
+            StoreEdit::ArchiveSegment(number, copy) => {
+                self.segments.entry(number).or_default().copy = Some(copy);
+            }
+            StoreEdit::MarkUnindexed(number) => _ = self.unindexed_numbers.insert(number),
+            StoreEdit::MarkIndexed(number) => _ = self.unindexed_numbers.remove(&number),
+            StoreEdit::SetAssembledHeight(height) => self.assembled_height = height,
+            StoreEdit::QuarantineBatch(location, header) => {
+                self.quarantined_batches.insert(location, header);
+            }
+        }
+    }
+
+    fn list_edits(&self) -> Vec<StoreEdit> {
+        let mut edits = vec![StoreEdit::SetAssembledHeight(self.assembled_height)];
+        for (&number, entry) in &self.segments {
+            edits.push(match entry.size_bytes {
+                Some(size_bytes) => StoreEdit::SealSegment { number, size_bytes },
+                None => StoreEdit::AddSegment(number),
+            });
+        }
+        let copies = self.iter_copies();
+        edits.extend(copies.map(|(number, copy)| StoreEdit::ArchiveSegment(number, copy.clone())));
+        let numbers = self.unindexed_numbers.iter().copied();
+        edits.extend(numbers.map(StoreEdit::MarkUnindexed));
+        for (&location, &header) in &self.quarantined_batches {
+            edits.push(StoreEdit::QuarantineBatch(location, header));
+        }
+        edits
+    }
+}
+
+impl ManifestState {
+    pub fn apply_edit(&mut self, edit: Edit) {
+        match edit {
+            Edit::Store(name, edit) => self.stores.entry(name).or_default().apply_edit(edit),
+            Edit::SetArchiveIdentity(directory, identity) => {
+                self.archive_identities.insert(directory, identity);
+            }
+            Edit::AddDamage(record, height) => _ = self.damage.insert(record, height),
+            Edit::RemoveDamage(record) => _ = self.damage.remove(&record),
+            Edit::SetRecovery(index, recovery) => _ = self.recoveries.insert(index, recovery),
+        }
+    }
+
+    /// Returns edits that produce this state from the empty one.
+    pub fn list_edits(&self) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for (name, store) in &self.stores {
+            let store_edits = store.list_edits().into_iter();
+            edits.extend(store_edits.map(|edit| Edit::Store(name.clone(), edit)));
+        }
+        for (directory, &identity) in &self.archive_identities {
+            edits.push(Edit::SetArchiveIdentity(directory.clone(), identity));
+        }
+        for (&record, &height) in &self.damage {
+            edits.push(Edit::AddDamage(record, height));
+        }
+        for (&index, recovery) in &self.recoveries {
+            edits.push(Edit::SetRecovery(index, recovery.clone()));
+        }
+        edits
+    }
+
+    /// Iterates over the store, the number and the copy of each segment in the archive `directory`.
+    pub fn iter_copies_in(
+        &self,
+        directory: &StoredPath,
+    ) -> impl DoubleEndedIterator<Item = (&str, u32, &ArchivedCopy)> {
+        self.stores.iter().flat_map(move |(name, store)| {
+            store
+                .iter_copies()
+                .filter(move |(_, copy)| copy.directory == *directory)
+                .map(|(number, copy)| (name.as_str(), number, copy))
+        })
+    }
+}

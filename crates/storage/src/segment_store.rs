@@ -1,0 +1,178 @@
+//! The segments of one store, wherever the manifest locates them.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::disk::{DiskFile, DiskPath, OpenMode};
+use crate::error::{Result, StorageError};
+use crate::file_cache::FileCache;
+use crate::manifest::{ArchivedCopy, Edit, Manifest, StoreEdit, StoreState};
+use crate::recovery::{Cut, finish_recoveries};
+use crate::{SEGMENT_DIRECTORY, archive, create_directory, migration, sync_directory};
+
+#[derive(Debug)]
+pub(crate) struct SegmentStore {
+    /// The name of the store's directory, which identifies it in the manifest beside that.
+    pub name: String,
+    pub files: FileCache,
+    pub manifest: Manifest,
+    pub archive_workers: Arc<archive::ArchiveWorkers>,
+    /// They wait for a checkpoint, so that no append waits for the manifest.
+    deferred_edits: Mutex<Vec<StoreEdit>>,
+}
+
+impl SegmentStore {
+    /// Opens the store in `directory` without modifying any file.
+    pub fn open_read_only(directory: &DiskPath) -> Result<Arc<Self>> {
+        let store = Self::new(directory)?;
+        let edits = store.wrap_edits(migration::list_import_edits(&store)?);
+        store.manifest.apply_uncommitted(edits);
+        Ok(store)
+    }
+
+    /// Opens or creates the store in `directory`, which the caller has locked.
+    pub fn open_writable(directory: &DiskPath) -> Result<Arc<Self>> {
+        let store = Self::new(directory)?;
+        create_directory(store.files.get_directory())?;
+        // A killed process may have created these directories without syncing their names.
+        sync_directory(directory)?;
+        migration::import_store(&store)?;
+        finish_recoveries(&store.manifest)?;
+        Ok(store)
+    }
+
+    fn new(directory: &DiskPath) -> Result<Arc<Self>> {
+        let name = directory.file_name().unwrap_or_default();
+        Ok(Arc::new(Self {
+            name: name.to_string_lossy().into_owned(),
+            files: FileCache::new(&directory.join(SEGMENT_DIRECTORY), "segment"),
+            manifest: Manifest::open(directory.get_parent())?,
+            archive_workers: Arc::default(),
+            deferred_edits: Mutex::default(),
+        }))
+    }
+
+    pub fn get_store_directory(&self) -> DiskPath {
+        self.files.get_directory().get_parent()
+    }
+
+    /// Passes the store's part of the manifest to `read`, which must perform no IO.
+    pub fn read_state<T>(&self, read: impl FnOnce(&StoreState) -> T) -> T {
+        let state = self.manifest.get_state();
+        read(
+            state
+                .stores
+                .get(&self.name)
+                .unwrap_or(&StoreState::default()),
+        )
+    }
+
+    pub fn get_copy(&self, number: u32) -> Option<ArchivedCopy> {
+        self.read_state(|state| state.get_copy(number).cloned())
+    }
+
+    pub fn get_sealed_bytes(&self, number: u32) -> Option<u64> {
+        self.read_state(|state| state.segments.get(&number)?.size_bytes)
+    }
+
+    pub fn list_unindexed(&self) -> BTreeSet<u32> {
+        self.read_state(|state| state.unindexed_numbers.clone())
+    }
+
+    /// Returns what the recoveries have set aside in this store, oldest first.
+    pub fn list_cuts(&self) -> Vec<Cut> {
+        let state = self.manifest.get_state();
+        let recoveries = state.recoveries.values();
+        recoveries
+            .filter_map(|recovery| recovery.get_cut(&self.name))
+            .collect()
+    }
+
+    /// Returns the numbers of all segments in ascending order, whether or not their files exist.
+    pub fn list_numbers(&self) -> Result<Vec<u32>> {
+        // `archive` commits a segment before it removes the file, so this order misses none.
+        let mut numbers = BTreeSet::from_iter(self.files.list_numbers()?);
+        self.manifest.refresh_state()?;
+        self.read_state(|state| numbers.extend(state.segments.keys()));
+        Ok(Vec::from_iter(numbers))
+    }
+
+    /// Returns the segments that have neither a local file nor an archived copy. It accesses no archive.
+    pub fn list_absent_numbers(&self) -> Result<BTreeSet<u32>> {
+        // A segment is created before its first commit, and archived before its removal.
+        let last_listed = self.read_state(|state| state.segments.keys().next_back().copied());
+        let local_numbers = self.files.list_numbers()?;
+        let last_number = last_listed.max(local_numbers.last().copied());
+        self.manifest.refresh_state()?;
+        Ok(self.read_state(|state| {
+            let is_absent = |number: &u32| {
+                local_numbers.binary_search(number).is_err() && state.get_copy(*number).is_none()
+            };
+            let numbers = last_number.into_iter().flat_map(|last| 0..=last);
+            numbers.filter(is_absent).collect()
+        }))
+    }
+
+    /// Opens the local file of a segment, or else its archived copy. [`ErrorKind::NotFound`] means that the
+    /// segment is missing from a location that is available.
+    pub fn open_uncached(&self, number: u32, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
+        let path = self.files.get_path(number);
+        let mut copy = self.get_copy(number);
+        if copy.is_none() || !migration::is_link(&path) {
+            match path.open_file(mode) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => return result,
+            }
+            // If this fails, the segment may have been archived.
+            self.manifest.refresh_state().map_err(io::Error::other)?;
+            copy = self.get_copy(number);
+        }
+        archive::open_copy(self, &copy.ok_or(ErrorKind::NotFound)?, mode)
+    }
+
+    /// Returns a cached descriptor. A missing segment is reported as corruption.
+    pub fn open_segment(&self, number: u32) -> Result<Arc<dyn DiskFile>> {
+        let open_file = || self.open_uncached(number, OpenMode::Read);
+        self.files.open_with(number, open_file)
+    }
+
+    /// Returns the path of the segment's archived copy, or else of its local file.
+    pub fn locate_segment(&self, number: u32) -> DiskPath {
+        match self.get_copy(number) {
+            Some(copy) => archive::get_copy_path(&self.manifest, &copy),
+            None => self.files.get_path(number),
+        }
+    }
+
+    pub fn commit_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Result<()> {
+        self.manifest.commit_edits(&self.wrap_edits(edits))
+    }
+
+    /// Queues `edit` for [`Self::commit_deferred`]. After a crash, the next opening derives it again.
+    pub fn defer_edit(&self, edit: StoreEdit) {
+        self.deferred_edits.lock().push(edit);
+    }
+
+    /// Commits the deferred edits, if any, together with `extra_edit`. It does not wait for another writer.
+    pub fn commit_deferred(&self, extra_edit: Option<StoreEdit>) -> Result<()> {
+        let deferred = std::mem::take(&mut *self.deferred_edits.lock());
+        if deferred.is_empty() {
+            return Ok(());
+        }
+        let edits = self.wrap_edits(deferred.iter().cloned().chain(extra_edit));
+        match self.manifest.commit_with_timeout(&edits, Duration::ZERO) {
+            Err(StorageError::Locked { .. }) => self.deferred_edits.lock().extend(deferred),
+            result => result?,
+        }
+        Ok(())
+    }
+
+    fn wrap_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Vec<Edit> {
+        let wrap_edit = |edit| Edit::Store(self.name.clone(), edit);
+        edits.into_iter().map(wrap_edit).collect()
+    }
+}
