@@ -11,8 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
 use vatrena_client::proto::{
-    Absence, GetAccountRequest, GetSettlementRequest, encode_signatures, get_account_response,
-    get_settlement_response,
+    Absence, GetAccountRequest, GetSettlementRequest, get_account_response, get_settlement_response,
 };
 use vatrena_types::{AbsenceNonce, Assertion, Day, Height, Predicate};
 
@@ -117,20 +116,20 @@ pub(crate) async fn run_with_permit<T: Send + 'static>(
     receiver.await.ok()?
 }
 
-/// Returns the signatures of q validators on `assertion`, as [`encode_signatures`] does.
+/// Returns the encoded signatures of q validators on `assertion`.
 pub(crate) async fn collect_signatures(
     api: &ApiState,
     principal: &Principal,
     permit: AssertionPermit,
     assertion: Assertion,
-) -> Result<(Bytes, Bytes), Status> {
+) -> Result<Bytes, Status> {
     let (settlements, requester) = (api.settlements.clone(), principal.member.index);
     let height = assertion.height;
     let certify_assertion =
         async move { settlements.certify_assertion(requester, assertion).await };
     let certificate = run_with_permit(permit, certify_assertion).await;
     let certificate = certificate.ok_or_else(|| create_quorum_error(api, height))?;
-    Ok(encode_signatures(&certificate, &api.context.committee))
+    Ok(vatrena_types::encode(&certificate.signatures).into())
 }
 
 pub(crate) fn create_quorum_error(api: &ApiState, height: Height) -> Status {
@@ -240,7 +239,7 @@ async fn certify_result<T, Call: Future<Output = Result<T, Status>>>(
         }
     };
     tokio::select! {
-        signatures = certify_absence => (absence.signatures, absence.remaining_signatures) = signatures?,
+        signatures = certify_absence => absence.signatures = signatures?,
         result = wait_for_subject => return result,
     }
     Ok(result)

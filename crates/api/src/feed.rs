@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tonic::Status;
 use vatrena_client::{
     Scope,
-    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement, encode_signatures},
+    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
 };
 use vatrena_ledger::SettledBlock;
 use vatrena_types::{
@@ -194,14 +194,12 @@ async fn certify_blocks(
             .settlements
             .certify_block(principal.member.index, member, height)
             .await?;
-        let (signatures, remaining_signatures) =
-            encode_signatures(&certificate, &api.context.committee);
+        let signatures = encode(&certificate.signatures).into();
         Some(FeedRange {
             end: Some(FeedCursor::from_height(height + 1).into()),
             height: height.0,
             timestamp_ms: certificate.statement.timestamp_ms,
             signatures,
-            remaining_signatures,
         })
     });
     join_all(ranges).await.into_iter().collect()
@@ -247,10 +245,7 @@ pub(crate) async fn read_page(
     } = listing;
     let permit = reserve_page(&principal.member.feed_permits, principal.id, &mut positions).await;
     let max_entry_count = permit.get_count() * PERMIT_ENTRY_COUNT;
-    let first_height = match request.covers_results {
-        true => api.context.committee.get_first_height(),
-        false => Height(0),
-    };
+    let first_height = api.context.committee.get_first_height();
     let entry_count = (FeedCursor::iter_ended_blocks(&positions, first_height))
         .nth(MAX_FEED_RANGE_RESULTS)
         .map_or(positions.len(), |(index, _)| index);
@@ -304,14 +299,12 @@ pub(crate) async fn read_page(
             timestamp_ms,
             predicate,
         };
-        let (signatures, remaining_signatures) =
-            collect_signatures(api, principal, permit, assertion).await?;
+        let signatures = collect_signatures(api, principal, permit, assertion).await?;
         vec![FeedRange {
             end: Some(end.into()),
             height: height.0,
             timestamp_ms,
             signatures,
-            remaining_signatures,
         }]
     };
     // The call may have outlasted its credential.

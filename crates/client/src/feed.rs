@@ -17,7 +17,7 @@ use crate::{
     Client, NodeError, NodeIndex, ReadError,
     clock::get_unix_time_ms,
     context::GroupContext,
-    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement, decode_signatures},
+    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
     reads::{Answer, Purpose},
     transport::RpcClient,
 };
@@ -135,7 +135,6 @@ impl FeedReader {
             start: Some(start.into()),
             minimum_height,
             waits,
-            covers_results: true,
             ..GetFeedRequest::from_subject(subject)
         };
         let freshness = client.get_freshness(request.get_minimum_height().0);
@@ -301,7 +300,7 @@ fn verify_ranges(
                     positions_digest,
                 },
             },
-            signatures: decode_signatures(&range.signatures, &range.remaining_signatures)?,
+            signatures: decode(&range.signatures)?,
         };
         (certificate.verify_quorum(committee)).map_err(|error| {
             NodeError::create_invalid_answer(format!(

@@ -2,13 +2,11 @@
 
 use std::{marker::PhantomData, sync::Arc};
 
-use bytes::Bytes;
 use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
 use vatrena_types::{
-    AssertionCertificate, Certificate, Claim, Committee, DecodeError, FeedCursor, FeedSubject,
-    Height, PaymentId, Signature, ValidatorIndex, decode, encode,
+    Certificate, Claim, FeedCursor, FeedSubject, Height, PaymentId, ValidatorIndex,
 };
 
 tonic::include_proto!("vatrena.v1");
@@ -48,29 +46,6 @@ impl KnownCertificates {
             });
         }
     }
-}
-
-/// Returns the fields `signatures` and `remaining_signatures` of an [`Absence`] or a [`FeedRange`].
-/// Clients up to version 0.4.0 read only the first, and require exactly f + 1 signatures in it.
-pub fn encode_signatures(
-    certificate: &AssertionCertificate,
-    committee: &Committee,
-) -> (Bytes, Bytes) {
-    let (first, remaining) = (certificate.signatures).split_at(committee.get_fault_limit() + 1);
-    let remaining = (!remaining.is_empty()).then(|| encode(&remaining));
-    (encode(&first).into(), remaining.unwrap_or_default().into())
-}
-
-/// The inverse of [`encode_signatures`].
-pub(crate) fn decode_signatures(
-    first: &[u8],
-    remaining: &[u8],
-) -> Result<Vec<(ValidatorIndex, Signature)>, DecodeError> {
-    let mut signatures: Vec<_> = decode(first)?;
-    if !remaining.is_empty() {
-        signatures.append(&mut decode(remaining)?);
-    }
-    Ok(signatures)
 }
 
 /// Initial size of each stream's encode and decode buffer. With tonic's default of 8 KiB, 15,000

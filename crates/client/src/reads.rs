@@ -19,8 +19,7 @@ use crate::{
     connection::Connection,
     error::Denials,
     proto::{
-        Absence, GetAccountRequest, GetStatusRequest, GetStatusResponse, decode_signatures,
-        get_account_response,
+        Absence, GetAccountRequest, GetStatusRequest, GetStatusResponse, get_account_response,
     },
     transport::RpcClient,
 };
@@ -113,7 +112,7 @@ impl<T> Answer<T> {
                 timestamp_ms,
                 predicate,
             },
-            signatures: decode_signatures(&absence.signatures, &absence.remaining_signatures)?,
+            signatures: decode(&absence.signatures)?,
         };
         certificate.verify_quorum(committee)?;
         freshness.client.record_timestamp(timestamp_ms);

@@ -50,14 +50,7 @@ class AssertionChecker:
         genesis = self._history.genesis
         statement = encode_integer(answer.height) + encode_integer(answer.timestamp_ms) + predicate
         entries = decode_value(answer.signatures, read_signature_list)
-        first_count, expected_count = len(entries), (len(genesis.validators) + 1) // 2
-        if answer.remaining_signatures:
-            entries += decode_value(answer.remaining_signatures, read_signature_list)
         verify_signatures(entries, genesis, ASSERTION_DOMAIN, statement)
-        require_condition(
-            first_count == expected_count,
-            f"the field signatures has {first_count} entries, expected {expected_count}",
-        )
 
     def check_page(self, event: UnaryRead) -> None:
         """Require that the page has exactly the replay's entries, and that those are asserted."""

@@ -103,6 +103,13 @@ impl PaymentSigner {
             .iter()
             .fold(0, |number, &byte| number << 8 | u64::from(byte));
         let mut generator = create_generator(self.seed, Stream::Remittance, tag_number);
+        let create_text_id = |min_id_count, prefix| {
+            (self.payment_id_count >= min_id_count).then(|| {
+                format!("{prefix}{tag_number:014x}")
+                    .parse()
+                    .expect("a valid reference")
+            })
+        };
         let details = (self.payment_id_count > 0).then(|| PaymentDetails {
             member: ValidatorIndex::from_usize(payer % self.member_count),
             uetr: Some(Uetr(
@@ -110,11 +117,8 @@ impl PaymentSigner {
                     .into_uuid()
                     .into_bytes(),
             )),
-            reference: (self.payment_id_count > 1).then(|| {
-                format!("{tag_number:014x}")
-                    .parse()
-                    .expect("a valid reference")
-            }),
+            reference: create_text_id(2, ""),
+            instruction_id: create_text_id(3, "i"),
             business_date: self.business_date,
             ..PaymentDetails::default()
         });
@@ -231,7 +235,7 @@ mod tests {
             weight: 1.0,
         }];
         workload.accounts = 2_000_000;
-        for id_count in [1, 2] {
+        for id_count in [1, 2, 3] {
             workload.traffic.payment_ids = id_count;
             let signer = PaymentSigner::new(&workload, Digest::ZERO);
             let mut digests = std::collections::HashSet::<vatrena_types::IdDigest>::new();

@@ -80,7 +80,7 @@ fn validate_traffic(traffic: &Traffic) -> Result<()> {
         traffic.lookups_per_second,
         0.0..=MAX_RATE,
     )?;
-    check_range("payment_ids", traffic.payment_ids, 0..=2)?;
+    check_range("payment_ids", traffic.payment_ids, 0..=3)?;
     for entry in &traffic.payment_bytes {
         check_range("payment_bytes size", entry.size, PAYMENT_SIZE_RANGE)?;
         if traffic.payment_ids > 0 {

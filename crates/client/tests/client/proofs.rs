@@ -1,13 +1,7 @@
 //! Only a proof or a quorum yields a final answer.
 
-use vatrena_client::{
-    SubmitError,
-    proto::{RefusalCause, encode_signatures},
-};
-use vatrena_types::{
-    Assertion, Certificate, Height, Outcome, Predicate, decode,
-    testing::{TestNetwork, parse_account},
-};
+use vatrena_client::{SubmitError, proto::RefusalCause};
+use vatrena_types::{Outcome, testing::parse_account};
 
 use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
 
@@ -54,27 +48,5 @@ async fn half_of_the_committee_cannot_end_a_submission() {
             ),
             "{behavior:?}: {error}"
         );
-    }
-}
-
-#[test]
-fn first_field_has_the_signatures_that_version_0_4_0_requires() {
-    for validator_count in 1..=6 {
-        let network = TestNetwork::new(validator_count);
-        let certificate = network.certify_statement(Assertion {
-            height: Height(1),
-            timestamp_ms: 1,
-            predicate: Predicate::AccountAbsent {
-                nonce: [1; 16],
-                name: parse_account("nobody"),
-            },
-        });
-        let (first, remaining) = encode_signatures(&certificate, &network.committee);
-        let old_certificate = Certificate {
-            signatures: decode(&first).unwrap(),
-            ..certificate
-        };
-        (old_certificate.verify_signers(&network.committee, validator_count.div_ceil(2))).unwrap();
-        assert_eq!(remaining.is_empty(), validator_count % 2 == 1);
     }
 }

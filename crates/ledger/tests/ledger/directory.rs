@@ -223,14 +223,8 @@ fn the_state_of_a_member_is_bounded() {
         reference: Some("R".parse().unwrap()),
         ..PaymentDetails::default()
     };
-    let body = create_body(
-        "alice",
-        0,
-        Operation::Void {
-            reason: vatrena_types::VoidReason::NARRATIVE,
-        },
-    );
-    let with_id = Transaction::sign_with_details(body, Some(&details), &[], &SIGNING_KEY).unwrap();
+    let body = create_body("alice", 0, Operation::ReserveId);
+    let with_id = vatrena_types::testing::sign_legacy_payment(body, &details, &[], &SIGNING_KEY);
     assert!(
         network
             .ledger

@@ -10,6 +10,7 @@ mod harness;
 mod isolation;
 mod limits;
 mod link_budget;
+mod payment_ids;
 mod quotas;
 mod reads;
 mod retention;

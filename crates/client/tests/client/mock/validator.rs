@@ -206,18 +206,15 @@ impl MockValidator {
             timestamp_ms,
             predicate,
         });
-        let (signatures, remaining_signatures) = if self.get_behavior() == Behavior::ClaimAbsence {
+        if self.get_behavior() == Behavior::ClaimAbsence {
             // It has the signatures of the largest minority.
             certificate.signatures.pop();
-            (encode(&certificate.signatures).into(), Bytes::new())
-        } else {
-            encode_signatures(&certificate, &ledger.network.committee)
-        };
+        }
+        let signatures = encode(&certificate.signatures).into();
         Absence {
             height,
             timestamp_ms,
             signatures,
-            remaining_signatures,
         }
     }
 
@@ -417,7 +414,6 @@ impl Ledger for MockValidator {
             height: proof.height,
             timestamp_ms: proof.timestamp_ms,
             signatures: proof.signatures,
-            remaining_signatures: proof.remaining_signatures,
         };
         Ok(Response::new(GetFeedResponse {
             entries,
