@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 use vatrena_load_control::Attempts;
-use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
+use vatrena_types::{BusinessDateError, Outcome, Transaction, TransactionError, ValidatorIndex};
 
 use crate::{
     Client, Committed, NodeError, NodeIndex, ReadError, Settled, SubmitError,
@@ -477,6 +477,16 @@ impl Submission {
                 self.accept_settlement(Box::new(settled));
             }
             Ok(Answer::Absent { timestamp_ms }) => {
+                // An earlier copy may have settled, and its claims have expired since.
+                let rules = self.get_context().get_genesis().get_rules();
+                if let Err(error @ BusinessDateError::TooOld { .. }) =
+                    rules.check_business_date(self.get_transaction(), timestamp_ms)
+                {
+                    return Err(self.create_unknown_error(
+                        self.last_error.0,
+                        NodeError::Inconclusive(error.to_string()),
+                    ));
+                }
                 self.absence_timestamp_ms = timestamp_ms;
                 let is_expired = timestamp_ms > self.get_transaction().get_body().expires_at_ms;
                 if is_expired || !self.needs_final_outcome {

@@ -177,3 +177,29 @@ async fn expired_repetition_with_an_added_id_is_not_reported_as_expired() {
         "{result:?}"
     );
 }
+
+#[tokio::test]
+async fn an_absence_is_no_answer_once_the_horizon_has_passed_the_business_date() {
+    let mock = start_network(&[Behavior::Report(Outcome::Expired); 3]).await;
+    mock.ledger
+        .lock()
+        .append_transaction(0, mock.network.sign_payment(ACCOUNT_NAME, 1, "bob", 1));
+    mock.ledger.lock().clock_lead_ms = Day(1).get_start_ms();
+    for (age_days, is_final) in [(WINDOW_DAYS - 1, true), (WINDOW_DAYS, false)] {
+        let expired = sign_payment(&mock, ["X", ""], age_days).sign_cancellation(
+            1,
+            [1; 16],
+            &derive_key(ACCOUNT_NAME),
+        );
+        match submit_payment(&mock, expired.unwrap()).await {
+            Err(SubmitError::NoEffect {
+                is_expired: true, ..
+            }) if is_final => {}
+            Err(SubmitError::Unknown {
+                last_error: NodeError::Inconclusive(_),
+                ..
+            }) if !is_final => {}
+            result => panic!("age {age_days}: {result:?}"),
+        }
+    }
+}

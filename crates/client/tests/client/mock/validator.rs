@@ -199,7 +199,7 @@ impl MockValidator {
         let timestamp_ms = match self.get_behavior() {
             Behavior::ClaimAbsence => u64::MAX,
             Behavior::CutOff => ledger.get_timestamp_ms(height),
-            _ => get_unix_time_ms(),
+            _ => get_unix_time_ms() + ledger.clock_lead_ms,
         };
         let mut certificate = ledger.network.certify_statement(Assertion {
             height: Height(height),
@@ -324,6 +324,17 @@ impl Ledger for MockValidator {
             Some(mut settlement) => {
                 self.corrupt_bytes(&mut settlement.proof);
                 get_settlement_response::Result::Settlement(settlement)
+            }
+            None if request.answers_transaction
+                && find_id_settlement(
+                    &ledger,
+                    &request.parse_claim().unwrap(),
+                    None,
+                    Behavior::Honest,
+                )
+                .is_some() =>
+            {
+                return Err(Status::not_found("the transaction has no own receipt"));
             }
             None => {
                 let predicate = Predicate::ClaimUnused {
