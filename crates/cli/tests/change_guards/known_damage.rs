@@ -298,8 +298,8 @@ fn damaged_header_is_not_fetched_without_spare_disk_space() {
 }
 
 /// Damages a batch of the stopped `NODE`, and starts it until it reports the damage.
-fn start_with_damaged_batch(cluster: &mut Cluster) {
-    overwrite_range(&cluster.get_path(BATCH_SEGMENT), 300_000, DAMAGE_BYTES);
+fn start_with_damaged_batch(path: &std::path::Path, cluster: &mut Cluster) {
+    overwrite_range(path, 300_000, DAMAGE_BYTES);
     start_with_full_pass(cluster);
     cluster.wait_for_report(NODE, "the damaged batch", |report| {
         report.scan.damage[&DataKind::Batch].unrepaired_count > 0
@@ -325,7 +325,10 @@ fn known_damage_is_fetched_while_its_archive_is_unmounted() {
     for name in cluster.list_validators() {
         cluster.stop_node(&name, Signal::TERM);
     }
-    start_with_damaged_batch(&mut cluster);
+    start_with_damaged_batch(
+        &cluster.list_archived_segments("mount/archive")[0],
+        &mut cluster,
+    );
     cluster.stop_node(NODE, Signal::TERM);
     fs::rename(cluster.get_path("mount"), cluster.get_path("unmounted")).unwrap();
     fs::create_dir(cluster.get_path("mount")).unwrap();
@@ -354,7 +357,7 @@ fn repair_is_durable_when_its_record_leaves_the_saved_damage() {
         for name in cluster.list_validators() {
             cluster.stop_node(&name, Signal::TERM);
         }
-        start_with_damaged_batch(&mut cluster);
+        start_with_damaged_batch(&cluster.get_path(BATCH_SEGMENT), &mut cluster);
         let has_saved_damage = |cluster: &Cluster| !open_manifest(cluster).get_damage().is_empty();
         harness::wait_until("the damage is saved", || has_saved_damage(&cluster));
         cluster.start_node("validator-1");

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use vatrena_runtime::spawn_thread;
-use vatrena_storage::SegmentMonitor;
+use vatrena_storage::{SEGMENT_DIRECTORY, SegmentMonitor, SegmentReport};
 
 use super::finding::Party;
 
@@ -29,15 +29,14 @@ pub(super) struct ArchiveCheck(Arc<Mutex<CheckResult>>);
 
 impl ArchiveCheck {
     pub fn start_thread(store_directories: [PathBuf; 3]) -> Result<Self> {
-        let monitors = store_directories.iter().map(SegmentMonitor::open);
-        let mut monitors = monitors.collect::<Result<Vec<_>, _>>()?;
+        let mut monitors = [const { None }; 3];
         let result = Arc::<Mutex<CheckResult>>::default();
         let weak_result = Arc::downgrade(&result);
         spawn_thread("archive-check", move || {
             while let Some(result) = weak_result.upgrade() {
                 let mut failures = BTreeMap::new();
                 for (monitor, directory) in monitors.iter_mut().zip(&store_directories) {
-                    match monitor.check_segments() {
+                    match check_store(monitor, directory) {
                         Ok(report) => failures.extend(report.unavailable_archives),
                         Err(error) => _ = failures.insert(directory.clone(), error.to_string()),
                     }
@@ -71,4 +70,14 @@ impl ArchiveCheck {
             .map(describe_failure)
             .collect()
     }
+}
+
+fn check_store(monitor: &mut Option<SegmentMonitor>, directory: &Path) -> Result<SegmentReport> {
+    let monitor = match monitor {
+        Some(monitor) => monitor,
+        // The store of results is created only after a state transfer.
+        None if !directory.join(SEGMENT_DIRECTORY).exists() => return Ok(SegmentReport::default()),
+        None => monitor.insert(SegmentMonitor::open(directory)?),
+    };
+    Ok(monitor.check_segments()?)
 }
