@@ -47,6 +47,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and
 - [Certificates of results, and where execution resumes](result-certificates.md)
 - [Small receipts, and who sends the certificate](receipts.md)
 - [Payment ids](payment-ids.md)
+- [The ledger decides a payment's identity](ids-in-the-ledger.md)
 - [Payment ids on an old ledger](old-ledger.md), and [a model's review](old-ledger-review.md)
 - [Payment files: paying nobody twice without local state](payment-files.md)
 - [Edits that paid a row again](payment-edits.md)

@@ -11,9 +11,9 @@
 At first a retired sequence stayed unknown, since a node could not tell it from one that a version up to 0.4.0 had dropped. Now lookups and merges keep those versions' entries too, and each run records whether it has all sequences.
 The flag is a byte of the last page that was zero, so the format version stays. A run without it is complete if no merge has dropped an entry.
 
-**Still open.** What a version up to 0.4.0 has already dropped returns only when `sequence-index/` is deleted and rebuilt. Until then, that node reports no retired sequence as absent.
-A rebuild at the upgrade would run on all nodes at once, need their archives, and pause every payment with an id.
-The expected failure is `retired_sequence_is_absent_after_an_earlier_version_has_dropped_entries`.
+What a version up to 0.4.0 had already dropped stayed unknown in 0.5.0. A rebuild at the upgrade would run on all nodes at once, and pause every payment with an id.
+Since 0.6.0 the incomplete run stays in service while the node reads its sequences from the log, and one merge adds them.
+`retired_sequence_is_absent_after_an_earlier_version_has_dropped_entries` was the expected failure, and now passes.
 
 **Tests.** `test_forgotten_sequence_has_a_final_outcome`, `paid_sequence_below_a_retired_gap_is_never_absent`, `retired_sequence_is_absent_on_a_network_that_forgets_ids`,
 and `sequences_of_an_earlier_version_are_kept_and_complete_unless_it_has_dropped_entries`.
