@@ -6,17 +6,17 @@
 //! the manual.
 
 mod clock;
-mod counters;
+pub mod counters;
 pub mod generate;
 mod histogram;
 mod history;
 pub mod host;
-mod identity;
+pub mod identity;
 pub mod load;
 pub mod old_ids;
 pub mod plan;
 pub mod plot;
-mod random;
+pub mod random;
 pub mod report;
 pub mod result;
 mod schedule;

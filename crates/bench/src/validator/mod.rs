@@ -13,7 +13,7 @@ use vatrena_node::config::read_genesis;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
 use vatrena_node::{Hooks, run_node};
 
-use self::byzantine::Adversary;
+pub use self::byzantine::Adversary;
 use self::shaping::Shaper;
 use crate::counters::Counters;
 use crate::plan::{Plan, RunDirectory};

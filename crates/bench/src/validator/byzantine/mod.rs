@@ -117,6 +117,11 @@ impl Adversary {
                     .collect();
                 (behavior, members)
             });
+        self.set_behavior(assignment);
+    }
+
+    /// Makes the validator lie together with the members of `assignment`, or else be honest.
+    pub fn set_behavior(&self, assignment: Option<(Behavior, ValidatorSet)>) {
         let mut coalition = self.coalition.write();
         if coalition
             .as_ref()

@@ -1,0 +1,218 @@
+//! What an operator or an auditor can find out about the nodes: their status, their logs and their files.
+
+use std::{num::NonZeroUsize, time::Duration};
+
+use anyhow::{Context as _, Result, ensure};
+use tokio::{
+    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    net::TcpStream,
+};
+use vatrena_bench::identity::format_account_id;
+use vatrena_client::{Client, ClientGroup, ClientOptions, LogContent};
+use vatrena_execution::audit::audit_log;
+use vatrena_node::{
+    control::Phase,
+    operator::{FindingCode, StatusReport},
+};
+use vatrena_simulated_kernel::{Crash, get_elapsed_time};
+use vatrena_types::{FeedCursor, FeedSubject, Genesis, Height, MemberStatus};
+
+use crate::{
+    checker::{Block, Log},
+    cluster::Cluster,
+    network::{
+        ACCOUNT_COUNT, OPERATOR_PORT, connect_group, create_runtime, get_node_directory,
+        get_node_host, run_on_host,
+    },
+};
+
+/// Exceeds the halt of 66 s that can follow long stalls of a quorum.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node makes its indexes durable about once a second, and an audit reads only those.
+const CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
+
+async fn fetch_status(member: usize) -> Result<StatusReport> {
+    let mut stream =
+        TcpStream::connect((get_node_host(member).get_address(), OPERATOR_PORT)).await?;
+    stream
+        .write_all(b"GET /status HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        .await?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await?;
+    let (_, body) = response
+        .split_once("\r\n\r\n")
+        .context("the response has no body")?;
+    Ok(serde_json::from_str(body)?)
+}
+
+/// Fails unless `member` is correct again, and has certified the block at `height`.
+async fn check_recovery(cluster: &Cluster, member: usize, height: Height) -> Result<()> {
+    use FindingCode::{DamagedData, DataLost, IncompleteLog, IndexRebuild, StateTransfer};
+    let status = tokio::time::timeout(STATUS_TIMEOUT, fetch_status(member)).await??;
+    let findings = Vec::from_iter(status.findings.iter().map(|finding| finding.code));
+    let phase = status.control.as_ref().map(|control| control.phase);
+    let expected_phase =
+        (cluster.get_member_status(member) == MemberStatus::Active).then_some(Phase::Voting);
+    let is_log_incomplete = status
+        .control
+        .as_ref()
+        .is_some_and(|control| control.storage_faults.is_log_incomplete);
+    ensure!(
+        status.epoch == cluster.genesis.get_epoch()
+            && status.certified_height >= height
+            && phase == expected_phase
+            && !is_log_incomplete
+            && !findings.iter().any(|code| matches!(
+                code,
+                DamagedData | DataLost | IncompleteLog | IndexRebuild | StateTransfer
+            )),
+        "epoch {}, certified height {} of {height}, phase {phase:?}, is_log_incomplete {is_log_incomplete}, findings {findings:?}",
+        status.epoch,
+        status.certified_height
+    );
+    Ok(())
+}
+
+/// Waits until a client has a new receipt, and every honest node has recovered and has that block.
+pub fn wait_for_recovery(cluster: &mut Cluster) -> Result<()> {
+    let (runtime, deadline) = (create_runtime(), get_elapsed_time() + RECOVERY_TIMEOUT);
+    let height = cluster.history.lock().settled_height + 1;
+    loop {
+        cluster.run_for(POLL_INTERVAL);
+        let result = runtime.block_on(async {
+            for member in cluster.list_honest_members() {
+                check_recovery(cluster, member, height)
+                    .await
+                    .with_context(|| format!("node {member}"))?;
+            }
+            ensure!(
+                cluster.history.lock().settled_height >= height,
+                "no payment settles"
+            );
+            Ok(())
+        });
+        if result.is_ok() || get_elapsed_time() > deadline {
+            return result.with_context(|| format!("no recovery within {RECOVERY_TIMEOUT:?}"));
+        }
+    }
+}
+
+/// Returns a client that reads only from the node of `member`.
+fn connect_node(genesis: &Genesis, member: usize) -> Client {
+    let validator = &genesis.validators[member];
+    let credential = connect_group(genesis)
+        .get_credential()
+        .cloned()
+        .expect("the group has a credential");
+    ClientGroup::with_nodes(
+        genesis,
+        &[(validator.get_transport_key(), &validator.api_address)],
+    )
+    .with_credential(credential)
+    .create_client(ClientOptions::default())
+}
+
+async fn read_log(client: &Client, last_height: u64) -> Result<Log> {
+    let (mut reader, mut blocks) = (client.read_log(Height(1), LogContent::Outcomes), Vec::new());
+    while reader.get_next_height() <= last_height {
+        let block = reader.read_block().await?;
+        let transactions = block.iter_transactions().cloned();
+        blocks.push(Block {
+            hash: block.header.get_hash(),
+            entries: transactions.zip(block.outcomes.clone()).collect(),
+        });
+    }
+    Ok(Log(blocks))
+}
+
+/// Checks that the node of `member` alone serves `log`, and a feed and lookups that agree with it.
+async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
+    let client = connect_node(&cluster.genesis, member);
+    ensure!(
+        read_log(&client, log.0.len() as u64).await.context("log")? == *log,
+        "its log differs"
+    );
+
+    let account = format_account_id(rand::random_range(0..ACCOUNT_COUNT));
+    let mut reader = client.read_feed(
+        FeedSubject::Account(account),
+        FeedCursor::from_height(Height(1)),
+    );
+    let mut feed = Vec::new();
+    while reader.get_cursor().height.0 <= log.0.len() as u64 {
+        feed.extend(
+            reader
+                .read_page()
+                .await
+                .context("feed")?
+                .iter_settled_payments()
+                .cloned(),
+        );
+    }
+    log.check_feed(account, &feed)?;
+
+    for receipt in feed.iter().step_by(3) {
+        let claim = receipt.transaction.get_claim();
+        let settled = client
+            .get_settlement_by_claim(claim.clone())
+            .await
+            .context("lookup")?;
+        ensure!(
+            settled.is_some_and(|settled| settled.receipt.transaction == receipt.transaction),
+            "its lookup of {claim} differs from the log"
+        );
+    }
+    Ok(())
+}
+
+/// Checks the history against what each honest node serves. Returns the height of the checked log.
+pub async fn check_served_data(cluster: &Cluster) -> Result<Height> {
+    let client = connect_group(&cluster.genesis).create_client(ClientOptions::default());
+    let settled_height = cluster.history.lock().settled_height;
+    let reads = (0..ACCOUNT_COUNT).map(|index| client.get_account(format_account_id(index)));
+    for proof in futures_util::future::try_join_all(reads).await? {
+        cluster
+            .history
+            .lock()
+            .balances
+            .push((proof.context("an account is absent")?, settled_height));
+    }
+    let height = client.get_head_height().await?;
+    let log = read_log(&client, height).await?;
+    log.check_history(&cluster.history.lock())?;
+    for member in cluster.list_honest_members() {
+        check_node(cluster, member, &log)
+            .await
+            .with_context(|| format!("node {member}"))?;
+    }
+    Ok(Height(height))
+}
+
+/// Stops the nodes, and replays the files of each honest one against the certified results and state roots.
+pub fn audit_nodes(cluster: &mut Cluster, height: Height) -> Result<()> {
+    cluster.run_for(CHECKPOINT_DELAY);
+    for member in 0..cluster.nodes.len() {
+        cluster.crash_node(member, Crash::Kill, Duration::ZERO);
+    }
+    for member in cluster.list_honest_members() {
+        let genesis = cluster.genesis.clone();
+        let summary = run_on_host(get_node_host(member), move |root| {
+            audit_log(
+                &genesis,
+                &get_node_directory(&root),
+                NonZeroUsize::MIN,
+                |_| {},
+            )
+        });
+        let audited_height = summary
+            .with_context(|| format!("the audit of node {member} has failed"))?
+            .height;
+        ensure!(
+            audited_height >= height,
+            "the audit of node {member} ends at height {audited_height}, expected {height}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! Records the votes that honest validators send, and finds those that contradict each other.
+
+use std::{collections::BTreeMap, time::Instant};
+
+use anyhow::{Result, ensure};
+use vatrena_consensus::{FastVote, Message};
+use vatrena_network::{FilterOutput, Frame, FrameFilter, Priority};
+use vatrena_node::Hooks;
+use vatrena_replica::control_plane::{ControlChannel, ControlFrame};
+use vatrena_types::{BlockRef, CommitVote, Committee, Signature, ValidatorIndex, Vote};
+
+use crate::{history::SharedHistory, network::MAX_MEMBER_COUNT};
+
+/// By voter, view and round. Only its signature shows the epoch of a vote.
+#[derive(Default)]
+pub struct Votes(BTreeMap<(ValidatorIndex, u64, u64), Vec<(BlockRef, Signature)>>);
+
+impl Votes {
+    /// Fails if a validator has voted for two blocks in one round of one epoch.
+    pub fn check_consistency(&self, committee: &Committee) -> Result<()> {
+        ensure!(!self.0.is_empty(), "no vote was recorded");
+        for (&(voter, ..), votes) in &self.0 {
+            if votes.iter().all(|(block, _)| *block == votes[0].0) {
+                continue;
+            }
+            let mut blocks_by_epoch = BTreeMap::new();
+            for (block, signature) in votes {
+                // A committee also verifies the signatures of the epochs before its own.
+                let verifiers = committee.iter_epochs().filter(|epoch| {
+                    epoch.verify_signature(voter, &Vote(*block), signature)
+                        || epoch.verify_signature(voter, &FastVote(*block), signature)
+                        || epoch.verify_signature(voter, &CommitVote(*block), signature)
+                });
+                let epoch = verifiers.map(Committee::get_epoch).min();
+                let first_block = *blocks_by_epoch.entry(epoch).or_insert(block);
+                ensure!(
+                    first_block == block,
+                    "validator {voter} has voted for {first_block:?} and {block:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+pub struct VoteRecorder {
+    voter: ValidatorIndex,
+    history: SharedHistory,
+}
+
+impl VoteRecorder {
+    pub fn create_hooks(member: usize, history: &SharedHistory) -> Hooks {
+        let mut hooks = Hooks::default();
+        hooks.control.frame_filter = Some(Box::new(Self {
+            voter: ValidatorIndex::from_usize(member),
+            history: history.clone(),
+        }));
+        hooks
+    }
+}
+
+fn decode_vote(frame: &Frame) -> Option<(BlockRef, Signature)> {
+    let envelope = ControlFrame::decode(frame.to_bytes())
+        .filter(|envelope| envelope.channel == ControlChannel::Consensus)?;
+    match Message::decode_bounded(&envelope.payload, MAX_MEMBER_COUNT)
+        .expect("the sender is honest")
+    {
+        Message::Echo {
+            proposal,
+            fast_vote,
+            ..
+        } => Some((proposal.block, fast_vote?)),
+        Message::Vote { block, signature } | Message::CommitVote { block, signature } => {
+            Some((block, signature))
+        }
+        _ => None,
+    }
+}
+
+impl FrameFilter for VoteRecorder {
+    fn filter_outbound(
+        &mut self,
+        _: Instant,
+        peer: usize,
+        priority: Priority,
+        frame: Frame,
+        output: &mut FilterOutput,
+    ) {
+        if let Some(vote @ (block, _)) = decode_vote(&frame) {
+            let mut history = self.history.lock();
+            let votes = history
+                .votes
+                .0
+                .entry((self.voter, block.view, block.round))
+                .or_default();
+            if !votes.contains(&vote) {
+                votes.push(vote);
+            }
+        }
+        output.send_frame(peer, priority, frame);
+    }
+}
