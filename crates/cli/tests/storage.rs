@@ -366,8 +366,14 @@ fn start_with_blocked_scan(segment_directory: &str) -> Cluster {
     cluster.archive_segments(DAMAGED, "archive");
     cluster.stop_node(DAMAGED, Signal::TERM);
     // The scan blocks when it opens this FIFO, as on a hard mount whose server is down.
-    let path = &cluster.list_files(segment_directory)[0];
-    fs::remove_file(path).unwrap();
+    let copy_path = cluster.list_archived_segments("archive").remove(0);
+    fs::remove_file(&copy_path).unwrap();
+    let path = match segment_directory {
+        "archive" => copy_path,
+        _ => cluster
+            .get_path(segment_directory)
+            .join("0000000000.segment"),
+    };
     rustix::fs::mkfifoat(CWD, path, Mode::RUSR | Mode::WUSR).unwrap();
     fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
     cluster.start_node(DAMAGED);

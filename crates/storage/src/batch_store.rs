@@ -23,7 +23,7 @@ use self::quarantine::apply_cuts;
 pub(crate) use self::quarantine::quarantine_batches;
 pub use self::reindex::BatchReindexer;
 pub use self::search::BatchSearch;
-use crate::archive::RestartSet;
+use crate::archive::{RestartSet, SegmentMonitor};
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
@@ -558,6 +558,10 @@ impl BatchReader {
                 .is_quarantined(*location, signed.header.lane, signed.header.height)
         });
         batches
+    }
+
+    pub fn create_monitor(&self) -> SegmentMonitor {
+        SegmentMonitor::new(self.shared.records.segments.clone())
     }
 
     pub fn get_manifest(&self) -> &Manifest {

@@ -10,7 +10,7 @@ use vatrena_types::{FinalizedBlock, Height, HeightSet, decode, encode};
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::height_store::HeightStore;
-use crate::{DirectReader, LogGap};
+use crate::{DirectReader, LogGap, SegmentMonitor};
 
 /// The highest blocks that stay decoded in memory: 6.4 s of blocks, 1.3 MB with 64 validators.
 const CACHED_BLOCK_COUNT: usize = 256;
@@ -163,6 +163,10 @@ impl BlockStore {
         heights
             .retain(|&height| height > deferred_height || self.0.store.is_repair_required(height));
         heights
+    }
+
+    pub fn create_monitor(&self) -> SegmentMonitor {
+        self.0.store.create_monitor()
     }
 
     /// See [`HeightStore::find_segment`].

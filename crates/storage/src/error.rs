@@ -67,7 +67,7 @@ pub enum StorageError {
         oldest_release: String,
     },
     #[error(
-        "both copies of the manifest in {path} are damaged; restore one, or move that directory away, and the node fetches its archived segments from peers"
+        "both copies of the manifest in {path} are damaged; move them away and, if the node has an archive, copy its backup from there to first.log"
     )]
     ManifestDamaged { path: PathBuf },
     /// The directory lacks the identity that the manifest expects.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatrena_types::{Height, HeightSet};
 
-use crate::archive::RestartSet;
+use crate::archive::{RestartSet, SegmentMonitor};
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{
@@ -133,7 +133,7 @@ impl HeightStore {
         }
         if self.log.is_some() && (has_new_entries || !edits.is_empty()) {
             self.sync_log(0)?;
-            self.reader.segments.commit_edits(edits)?;
+            self.reader.segments.try_commit(edits)?;
         }
         Ok(())
     }
@@ -213,6 +213,10 @@ impl HeightStore {
         is_before_highest
             .then_some(())
             .ok_or_else(|| damage.to_error())
+    }
+
+    pub fn create_monitor(&self) -> SegmentMonitor {
+        SegmentMonitor::new(self.reader.segments.clone())
     }
 
     /// Closes the cached descriptors that may keep the space of an archived segment allocated.

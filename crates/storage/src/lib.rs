@@ -24,6 +24,8 @@
 //!
 //! `docs/storage.md` describes the files and their recovery.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod archive;
 mod batch_store;
 mod block_store;

@@ -160,15 +160,21 @@ impl SegmentStore {
     /// Commits the deferred edits, if any, together with `extra_edit`. It does not wait for another writer.
     pub fn commit_deferred(&self, extra_edit: Option<StoreEdit>) -> Result<()> {
         let deferred = std::mem::take(&mut *self.deferred_edits.lock());
-        if deferred.is_empty() {
-            return Ok(());
-        }
-        let edits = self.wrap_edits(deferred.iter().cloned().chain(extra_edit));
-        match self.manifest.commit_with_timeout(&edits, Duration::ZERO) {
-            Err(StorageError::Locked { .. }) => self.deferred_edits.lock().extend(deferred),
-            result => result?,
+        if !deferred.is_empty() && !self.try_commit(deferred.iter().cloned().chain(extra_edit))? {
+            self.deferred_edits.lock().extend(deferred);
         }
         Ok(())
+    }
+
+    /// Returns false, and commits nothing, while another writer has the lock. A paused `archive` may keep it for ever.
+    pub fn try_commit(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Result<bool> {
+        match self
+            .manifest
+            .commit_with_timeout(&self.wrap_edits(edits), Duration::ZERO)
+        {
+            Err(StorageError::Locked { .. }) => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     fn wrap_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Vec<Edit> {

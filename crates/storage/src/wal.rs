@@ -83,6 +83,7 @@ impl Wal {
     }
 
     /// Returns when the log in `directory` was last written or opened with [`Self::open`].
+    #[expect(clippy::disallowed_methods, reason = "a disk has no clock")]
     pub fn read_modification_time(directory: &Path) -> Result<SystemTime> {
         let path = directory.join(FILE_NAME);
         (path.metadata().and_then(|metadata| metadata.modified())).with_path("inspect", &path)

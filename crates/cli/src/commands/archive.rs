@@ -57,6 +57,9 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let failures = archive
         .move_readable_segments(progress.wrap_iter(segments.iter()))
         .with_context(describe_requirement)?;
+    let backup_path = archive
+        .back_up_manifest()
+        .with_context(describe_requirement)?;
     let is_archived = |segment: &&SealedSegment| {
         failures
             .iter()
@@ -73,6 +76,10 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         segments.len(),
         HumanBytes(segments.iter().map(|segment| segment.size_bytes).sum()),
         arguments.to.display()
+    ))?;
+    print_line(format_args!(
+        "saved the manifest as {}",
+        backup_path.display()
     ))?;
     if required_count > 0 {
         print_line(format_args!(

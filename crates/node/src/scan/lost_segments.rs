@@ -29,16 +29,23 @@ struct MissingSegments {
     due_at: Instant,
 }
 
-pub(super) fn run_checks(context: &ScanContext) -> Result<()> {
-    let [batches, headers, results] = context.directory.list_log_directories().map(|directory| {
-        SegmentMonitor::open(directory).map(|monitor| MissingSegments {
-            monitor,
-            numbers: BTreeSet::new(),
-            has_new_numbers: false,
-            due_at: Instant::now(),
-        })
+pub(super) fn run_checks(context: &ScanContext) {
+    let monitors = [
+        context.log.get_batch_reader().create_monitor(),
+        context.log.get_block_store().create_monitor(),
+        context
+            .settlements
+            .get_stores()
+            .0
+            .get_height_store()
+            .create_monitor(),
+    ];
+    let [mut batches, mut headers, mut results] = monitors.map(|monitor| MissingSegments {
+        monitor,
+        numbers: BTreeSet::new(),
+        has_new_numbers: false,
+        due_at: Instant::now(),
     });
-    let (mut batches, mut headers, mut results) = (batches?, headers?, results?);
     // The pass at start-up covers these.
     results.take_new_loss();
     while !context.supervisor.is_stopping() {
@@ -56,7 +63,6 @@ pub(super) fn run_checks(context: &ScanContext) -> Result<()> {
         }
         std::thread::sleep(STOP_CHECK_INTERVAL);
     }
-    Ok(())
 }
 
 impl MissingSegments {

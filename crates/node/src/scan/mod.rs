@@ -165,7 +165,10 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
     })?;
     spawn_thread(
         "scan-segments",
-        Box::new(|context, _| Ok(lost_segments::run_checks(context)?)),
+        Box::new(|context, _| {
+            lost_segments::run_checks(context);
+            Ok(())
+        }),
     )?;
     // The API starts after this function, and so never reports readiness without the saved damage.
     let saved_damage = log::load_damage(&context);

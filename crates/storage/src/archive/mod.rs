@@ -187,6 +187,12 @@ impl Archive {
         remove_durably(path).map(|()| target)
     }
 
+    /// Replaces the archive's backup of the node's manifest, and returns its path.
+    pub fn back_up_manifest(&self) -> Result<DiskPath> {
+        self.check_identity()?;
+        self.manifest.write_backup(&self.directory)
+    }
+
     fn check_identity(&self) -> Result<()> {
         match read_identity(&self.directory)? == Some(self.identity) {
             true => Ok(()),

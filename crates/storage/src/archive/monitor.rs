@@ -34,13 +34,18 @@ pub struct SegmentMonitor {
 }
 
 impl SegmentMonitor {
+    /// Reads the manifest. The `create_monitor` of an open store shares it instead.
     pub fn open(store_directory: impl Into<DiskPath>) -> Result<Self> {
-        Ok(Self {
-            store: SegmentStore::open_read_only(&store_directory.into())?,
+        SegmentStore::open_read_only(&store_directory.into()).map(Self::new)
+    }
+
+    pub(crate) fn new(store: Arc<SegmentStore>) -> Self {
+        Self {
+            store,
             next_number: 0,
             failures: BTreeMap::new(),
             next_failed_number: 0,
-        })
+        }
     }
 
     /// Checks that every local segment exists. Of the archived ones it probes the newest of each archive, and
@@ -66,9 +71,10 @@ impl SegmentMonitor {
     fn probe_copies(&mut self) {
         let mut numbers = take_sample(self.failures.keys().copied(), &mut self.next_failed_number);
         self.store.read_state(|state| {
-            let copies = state.iter_copies();
-            let newest =
-                BTreeMap::from_iter(copies.map(|(number, copy)| (&copy.directory, number)));
+            let mut newest = BTreeMap::new();
+            for (number, copy) in state.iter_copies() {
+                newest.insert(&copy.directory, number);
+            }
             numbers.extend(newest.into_values());
             let archived_numbers = state.iter_copies().map(|(number, _)| number);
             numbers.extend(take_sample(archived_numbers, &mut self.next_number));
@@ -122,6 +128,7 @@ impl LocalSegmentMeter {
     }
 
     /// Returns their size in bytes, or `None` if no segment was added or archived since the last call.
+    #[expect(clippy::disallowed_methods, reason = "a disk has no clock")]
     pub fn measure_after_change(&mut self) -> io::Result<Option<u64>> {
         let modified_at = self.directory.metadata()?.modified()?;
         if self.modified_at == Some(modified_at) {

@@ -56,7 +56,7 @@ impl<'a> BatchReindexer<'a> {
             }
         }
         if !indexed_numbers.is_empty() && reader.is_index_durable(&lane_heights) {
-            segments.commit_edits(indexed_numbers.into_iter().map(StoreEdit::MarkIndexed))?;
+            segments.try_commit(indexed_numbers.into_iter().map(StoreEdit::MarkIndexed))?;
         }
         Ok(unassembled)
     }

@@ -88,6 +88,11 @@ impl ManifestCopy {
         });
         if !is_same_file {
             self.reset_position();
+        } else if self
+            .get_scan()
+            .is_some_and(|scan| [scan.end_offset, scan.file_bytes] == [metadata.size_bytes; 2])
+        {
+            return Ok(Vec::new());
         }
         let mut commits = Vec::new();
         let start_offset = self.get_scan().map_or(0, |scan| scan.end_offset);

@@ -29,6 +29,8 @@ const RESERVE_BYTES: u64 = 64 << 10;
 /// Longer lists of edits that need not be atomic are split into several commits.
 pub(crate) const MAX_COMMIT_EDIT_COUNT: usize = 1 << 14;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
+/// For the work that a running node repeats later.
+const BACKGROUND_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The manifest of one data directory.
 #[derive(Debug)]
@@ -84,12 +86,16 @@ impl Manifest {
                 edits.push(Edit::AddDamage(record, height));
             }
         }
-        self.commit_edits(&edits)
+        self.commit_with_timeout(&edits, BACKGROUND_LOCK_TIMEOUT)
     }
 
     /// Reads both copies from the device, writes them again if one is damaged, and returns whether it was.
     pub fn repair_copies(&self) -> Result<bool> {
-        let _lock = DirectoryLock::wait_for_exclusive(&self.directory, LOCK_TIMEOUT)?;
+        let _lock =
+            match DirectoryLock::wait_for_exclusive(&self.directory, BACKGROUND_LOCK_TIMEOUT) {
+                Err(StorageError::Locked { .. }) => return Ok(false),
+                result => result?,
+            };
         let mut log = self.log.lock();
         log.is_synced = false;
         self.prepare_copies(&mut log)
@@ -183,16 +189,35 @@ impl Manifest {
 
     /// The new commits restate the state, so either new copy agrees with the other old one.
     fn rewrite_copies(&self, log: &mut ManifestLog) -> Result<()> {
-        let edits = self.get_state().list_edits();
-        let commits = edits.chunks(MAX_COMMIT_EDIT_COUNT).chain([&[][..]]);
-        let commits = (log.last_sequence + 1..).zip(commits);
-        let records =
-            Vec::from_iter(commits.map(|(sequence, edits)| encode_commit(sequence, edits)));
+        let records = self.encode_state(log.last_sequence + 1);
         for copy in &log.copies {
             copy.replace_records(&records)?;
         }
         log.is_rewrite_due = false;
         self.read_commits(log)
+    }
+
+    fn encode_state(&self, first_sequence: u64) -> Vec<Vec<u8>> {
+        let edits = self.get_state().list_edits();
+        let commits = (first_sequence..).zip(edits.chunks(MAX_COMMIT_EDIT_COUNT).chain([&[][..]]));
+        commits
+            .map(|(sequence, edits)| encode_commit(sequence, edits))
+            .collect()
+    }
+
+    /// Writes a file into `directory` that can replace a lost manifest, and returns its path.
+    pub(crate) fn write_backup(&self, directory: &DiskPath) -> Result<DiskPath> {
+        let stored_id = self.get_state().backup_id;
+        let id = stored_id.unwrap_or_else(|| directory.get_disk().generate_random());
+        self.commit_edits(
+            stored_id
+                .is_none()
+                .then_some(Edit::SetBackupId(id))
+                .as_slice(),
+        )?;
+        let path = directory.join(format!("manifest-{id:016x}.log"));
+        ManifestCopy::new(path.clone()).replace_records(&self.encode_state(1))?;
+        Ok(path)
     }
 
     fn read_commits(&self, log: &mut ManifestLog) -> Result<()> {

@@ -206,3 +206,35 @@ fn an_imported_archive_gets_an_identity_only_if_it_has_every_copy() {
     open_archive(&disk).unwrap();
     assert!(Node::open(&disk).unwrap().has_blocks(&create_chain(0)));
 }
+
+#[test]
+fn the_backup_in_an_archive_replaces_a_lost_manifest() {
+    let chain = create_chain(0);
+    let disk = create_disk(&chain[..6]);
+    archive_segments(&disk).unwrap();
+    let archive = Archive::open(disk.get_path("/data"), disk.get_path("/mount/archive")).unwrap();
+    let backup = archive
+        .back_up_manifest()
+        .unwrap()
+        .read_file(u64::MAX)
+        .unwrap();
+    Node::open(&disk)
+        .unwrap()
+        .store_blocks(&chain[6..])
+        .unwrap();
+    disk.remove_tree(COPY_PATHS[1]).unwrap();
+    write_atomically(disk.get_path(COPY_PATHS[0]), &backup).unwrap();
+    assert!(Node::open(&disk).unwrap().has_blocks(&chain));
+}
+
+#[test]
+fn a_paused_writer_of_the_manifest_delays_no_block() {
+    let (chain, disk) = (create_chain(0), create_disk(&[]));
+    let mut node = Node::open(&disk).unwrap();
+    let lock =
+        vatrena_storage::DirectoryLock::acquire_exclusive(disk.get_path("/data/manifest")).unwrap();
+    node.store_blocks(&chain).unwrap();
+    drop((node, lock));
+    disk.lose_power();
+    assert!(Node::open(&disk).unwrap().has_blocks(&chain));
+}
