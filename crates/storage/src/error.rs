@@ -67,7 +67,7 @@ pub enum StorageError {
         oldest_release: String,
     },
     #[error(
-        "both copies of the manifest in {path} are damaged; move them away and, if the node has an archive, copy its backup from there to first.log"
+        "both copies of the manifest in {path} are damaged; move that directory away and, if the node has an archive, run `vatrena archive`, which restores the entries of the archived segments"
     )]
     ManifestDamaged { path: PathBuf },
     /// The directory lacks the identity that the manifest expects.

@@ -14,7 +14,7 @@ use crate::files::{read_checksummed, remove_durably, sync_directory};
 use crate::manifest::{
     ArchivedCopy, Edit, KnownDamage, MAX_COMMIT_EDIT_COUNT, Manifest, StoreEdit, StoredPath,
 };
-use crate::node_directory::{BATCHES_DIRECTORY, BLOCKS_DIRECTORY, RESULTS_DIRECTORY};
+use crate::node_directory::LOG_DIRECTORIES;
 use crate::segment_store::SegmentStore;
 use crate::{DirectoryLock, has_segments};
 
@@ -100,7 +100,7 @@ pub(crate) fn import_store(store: &SegmentStore) -> Result<()> {
 /// which could not follow the manifest.
 pub(crate) fn import_stopped_node(data_directory: &DiskPath) -> Result<Manifest> {
     let manifest = Manifest::open(data_directory)?;
-    for name in [BLOCKS_DIRECTORY, BATCHES_DIRECTORY, RESULTS_DIRECTORY] {
+    for name in LOG_DIRECTORIES {
         let directory = data_directory.join(name);
         let is_imported = manifest.get_state().stores.contains_key(name);
         if !is_imported && has_segments(&directory)? {

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 pub(crate) const BATCHES_DIRECTORY: &str = "batches";
 pub(crate) const BLOCKS_DIRECTORY: &str = "blocks";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
+pub(crate) const LOG_DIRECTORIES: [&str; 3] =
+    [BATCHES_DIRECTORY, BLOCKS_DIRECTORY, RESULTS_DIRECTORY];
 pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 pub(crate) const SEQUENCE_INDEX_DIRECTORY: &str = "sequence-index";
 pub(crate) const FEED_INDEX_DIRECTORY: &str = "feed-index";
@@ -81,11 +83,7 @@ impl NodeDirectory {
 
     /// Returns the stores whose sealed segments can be archived: batches, headers and results.
     pub fn list_log_directories(&self) -> [PathBuf; 3] {
-        [
-            self.get_batches_directory(),
-            self.get_blocks_directory(),
-            self.get_results_directory(),
-        ]
+        LOG_DIRECTORIES.map(|name| self.get_data_directory().join(name))
     }
 
     pub fn get_snapshot_directory(&self) -> PathBuf {

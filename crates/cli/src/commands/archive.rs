@@ -54,12 +54,11 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         required_count,
     } = plan_archive(&node_directory, arguments.keep)?;
     let progress = create_progress_bar(segments.len() as u64, "segments");
-    let failures = archive
-        .move_readable_segments(progress.wrap_iter(segments.iter()))
-        .with_context(describe_requirement)?;
-    let backup_path = archive
-        .back_up_manifest()
-        .with_context(describe_requirement)?;
+    let failures = archive.move_readable_segments(progress.wrap_iter(segments.iter()));
+    // A run that has failed may have moved some segments too.
+    let backup_result = archive.back_up_manifest();
+    let failures = failures.with_context(describe_requirement)?;
+    backup_result.with_context(describe_requirement)?;
     let is_archived = |segment: &&SealedSegment| {
         failures
             .iter()
@@ -76,10 +75,6 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         segments.len(),
         HumanBytes(segments.iter().map(|segment| segment.size_bytes).sum()),
         arguments.to.display()
-    ))?;
-    print_line(format_args!(
-        "saved the manifest as {}",
-        backup_path.display()
     ))?;
     if required_count > 0 {
         print_line(format_args!(

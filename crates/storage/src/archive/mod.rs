@@ -3,6 +3,7 @@
 //! A segment is copied, read back, committed to the manifest, and only then removed from the node's disk. A reader
 //! that misses the local file consults the manifest, so the node can keep running.
 
+mod backup;
 mod file;
 mod identity;
 mod monitor;
@@ -14,6 +15,7 @@ use std::io;
 
 use crc_fast::{CrcAlgorithm, Digest};
 
+use self::backup::{establish_backup_name, restore_entries};
 pub(crate) use self::file::{ArchiveFailure, get_copy_path, open_copy};
 use self::identity::{create_identity, read_identity};
 pub use self::monitor::{LocalSegmentMeter, SegmentMonitor, SegmentReport};
@@ -84,6 +86,11 @@ impl Archive {
         // A killed run may have created the directory or its identity without syncing the name.
         sync_directory(&directory)?;
         sync_ancestors(&directory);
+        let backup_name = establish_backup_name(&manifest.get_data_directory())?;
+        restore_entries(
+            &manifest,
+            &Manifest::read_backup(directory.join(backup_name))?,
+        )?;
         let key = StoredPath::new(&*directory);
         let identities = manifest.get_state().archive_identities.clone();
         let mut edits = Vec::new();
@@ -187,10 +194,11 @@ impl Archive {
         remove_durably(path).map(|()| target)
     }
 
-    /// Replaces the archive's backup of the node's manifest, and returns its path.
-    pub fn back_up_manifest(&self) -> Result<DiskPath> {
+    /// Replaces the archive's backup of the node's manifest. Every opening restores from it what the manifest lacks.
+    pub fn back_up_manifest(&self) -> Result<()> {
+        let name = establish_backup_name(&self.manifest.get_data_directory())?;
         self.check_identity()?;
-        self.manifest.write_backup(&self.directory)
+        self.manifest.write_backup(self.directory.join(name))
     }
 
     fn check_identity(&self) -> Result<()> {

@@ -205,19 +205,18 @@ impl Manifest {
             .collect()
     }
 
-    /// Writes a file into `directory` that can replace a lost manifest, and returns its path.
-    pub(crate) fn write_backup(&self, directory: &DiskPath) -> Result<DiskPath> {
-        let stored_id = self.get_state().backup_id;
-        let id = stored_id.unwrap_or_else(|| directory.get_disk().generate_random());
-        self.commit_edits(
-            stored_id
-                .is_none()
-                .then_some(Edit::SetBackupId(id))
-                .as_slice(),
-        )?;
-        let path = directory.join(format!("manifest-{id:016x}.log"));
-        ManifestCopy::new(path.clone()).replace_records(&self.encode_state(1))?;
-        Ok(path)
+    pub(crate) fn write_backup(&self, path: DiskPath) -> Result<()> {
+        self.refresh_state()?;
+        ManifestCopy::new(path).replace_records(&self.encode_state(1))
+    }
+
+    /// Returns the intact part of a backup, which may be absent.
+    pub(crate) fn read_backup(path: DiskPath) -> Result<ManifestState> {
+        let mut state = ManifestState::default();
+        for (_, edits) in ManifestCopy::new(path).read_new_commits()? {
+            edits.into_iter().for_each(|edit| state.apply_edit(edit));
+        }
+        Ok(state)
     }
 
     fn read_commits(&self, log: &mut ManifestLog) -> Result<()> {

@@ -69,8 +69,6 @@ pub(crate) struct ManifestState {
     pub stores: BTreeMap<String, StoreState>,
     /// By directory. An imported archive has no identity until `archive` has written to it.
     pub archive_identities: BTreeMap<StoredPath, u64>,
-    /// Tells the backups of the nodes that share an archive apart. It is chosen for the first one.
-    pub backup_id: Option<u64>,
     pub damage: KnownDamage,
     pub recoveries: BTreeMap<u32, Recovery>,
 }
@@ -83,7 +81,6 @@ pub(crate) enum Edit {
     AddDamage(DamagedRecord, Option<Height>),
     RemoveDamage(DamagedRecord),
     SetRecovery(u32, Recovery),
-    SetBackupId(u64),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -151,7 +148,6 @@ impl ManifestState {
             Edit::SetArchiveIdentity(directory, identity) => {
                 self.archive_identities.insert(directory, identity);
             }
-            Edit::SetBackupId(id) => self.backup_id = Some(id),
             Edit::AddDamage(record, height) => _ = self.damage.insert(record, height),
             Edit::RemoveDamage(record) => _ = self.damage.remove(&record),
             Edit::SetRecovery(index, recovery) => _ = self.recoveries.insert(index, recovery),
@@ -160,7 +156,7 @@ impl ManifestState {
 
     /// Returns edits that produce this state from the empty one.
     pub fn list_edits(&self) -> Vec<Edit> {
-        let mut edits = Vec::from_iter(self.backup_id.map(Edit::SetBackupId));
+        let mut edits = Vec::new();
         for (name, store) in &self.stores {
             let store_edits = store.list_edits().into_iter();
             edits.extend(store_edits.map(|edit| Edit::Store(name.clone(), edit)));

@@ -208,23 +208,25 @@ fn an_imported_archive_gets_an_identity_only_if_it_has_every_copy() {
 }
 
 #[test]
-fn the_backup_in_an_archive_replaces_a_lost_manifest() {
-    let chain = create_chain(0);
-    let disk = create_disk(&chain[..6]);
-    archive_segments(&disk).unwrap();
-    let archive = Archive::open(disk.get_path("/data"), disk.get_path("/mount/archive")).unwrap();
-    let backup = archive
-        .back_up_manifest()
-        .unwrap()
-        .read_file(u64::MAX)
-        .unwrap();
-    Node::open(&disk)
-        .unwrap()
-        .store_blocks(&chain[6..])
-        .unwrap();
-    disk.remove_tree(COPY_PATHS[1]).unwrap();
-    write_atomically(disk.get_path(COPY_PATHS[0]), &backup).unwrap();
-    assert!(Node::open(&disk).unwrap().has_blocks(&chain));
+fn a_lost_or_old_manifest_regains_the_archived_segments_from_its_backup() {
+    for is_old in [false, true] {
+        let chain = create_chain(0);
+        let disk = create_disk(&chain);
+        let old_contents = disk.get_path(COPY_PATHS[0]).read_file(u64::MAX).unwrap();
+        let open_archive =
+            || Archive::open(disk.get_path("/data"), disk.get_path("/mount/archive")).unwrap();
+        archive_segments(&disk).unwrap();
+        open_archive().back_up_manifest().unwrap();
+        disk.remove_tree("/data/manifest").unwrap();
+        if is_old {
+            create_directory(disk.get_path("/data/manifest")).unwrap();
+            write_atomically(disk.get_path(COPY_PATHS[0]), &old_contents).unwrap();
+        }
+        let node = Node::open(&disk).unwrap();
+        assert!(!node.has_blocks(&chain));
+        open_archive();
+        assert!(node.has_blocks(&chain));
+    }
 }
 
 #[test]
