@@ -31,6 +31,18 @@ assert_output() {
   fi
 }
 
+activate_protocol() {
+  for _ in {1..100}; do
+    [[ $("$new" change list) != *'3 of 3 validators are ready'* ]] || break
+    sleep 0.2
+  done
+  assert_output 'activate protocol version 2' "$new" change propose --protocol-version 2 --output change.toml
+  for member in bank-b bank-c; do
+    assert_output approves "$new" change approve change.toml --config "$member/client.toml" --output "$member.approval"
+  done
+  assert_output 'the change is in force' "$new" change submit change.toml bank-b.approval bank-c.approval
+}
+
 trap 'stop_nodes || true; rm -r "$directory"' EXIT
 for index in 0 1 2; do
   "$old" member init --dir "${members[index]}" --name "${members[index]}" --host 127.0.0.1 --base-port $((base_port + 4 * index)) \
@@ -58,9 +70,15 @@ start_nodes "$new"
 assert_output "$chain_id" "$new" genesis show genesis.toml
 assert_output settled "$new" verify --genesis genesis.toml old.receipt
 assert_output 'first attempt' "$new" "${first_payment[@]}"
+# A payment with an id is refused until the activation, and the refusal names that step.
+id_payment=(pay --from alice --to bob --amount 5 --reference after-upgrade)
+refusal=$("$new" "${id_payment[@]}" 2>&1) && refusal='exit code 0'
+assert_output '--protocol-version 2' echo "$refusal"
+# Another member activates, so that the client of bank-a must learn of it by itself.
+VATRENA_CONFIG=bank-b/client.toml activate_protocol
+assert_output settled "$new" "${id_payment[@]}"
 # The rerun is reported as paid, or is withheld. The balance below shows that it pays nothing.
 "$new" pay-file payments.csv --batch-id first >/dev/null 2>&1 || true
-assert_output settled "$new" pay --from alice --to bob --amount 5 --reference after-upgrade
 assert_output settled "$new" account rotate-key alice
 assert_output settled "$new" redeem alice --amount 100
 assert_output 'bob: 37.50 EUR' "$new" balance bob

@@ -183,6 +183,7 @@ impl Screener {
             }
             Operation::ApproveChange
             | Operation::ApproveExtendedChange
+            | Operation::ApproveVersionedChange
             | Operation::SetFrozen { .. }
             | Operation::RotateKey { .. } => (
                 &mut self.administration_limiters[member],

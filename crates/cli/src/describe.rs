@@ -65,8 +65,11 @@ pub fn describe_operation(genesis: &Genesis, body: &TransactionBody) -> String {
         Operation::Redeem { account, amount } => {
             format!("redeems {} from {account}", format_money(amount))
         }
-        Operation::ApproveChange | Operation::ApproveExtendedChange => {
-            "approves a change".to_owned()
+        Operation::ApproveChange
+        | Operation::ApproveExtendedChange
+        | Operation::ApproveVersionedChange => "approves a change".to_owned(),
+        Operation::DeclareReadiness { version } => {
+            format!("declares its validator ready for protocol version {version}")
         }
         Operation::ApproveDirectory => "approves a directory".to_owned(),
         Operation::Void { reason } => format!("voids its ids ({})", reason.as_str()),
@@ -90,12 +93,15 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
             ),
             Err(_) => format!("{} approves a malformed directory", body.payer),
         },
-        (Operation::ApproveChange | Operation::ApproveExtendedChange, bytes) => {
-            match decode::<Change>(bytes) {
-                Ok(change) => format!("{} approves change {}", body.payer, change.compute_digest()),
-                Err(_) => format!("{} approves a malformed change", body.payer),
-            }
-        }
+        (
+            Operation::ApproveChange
+            | Operation::ApproveExtendedChange
+            | Operation::ApproveVersionedChange,
+            bytes,
+        ) => match decode::<Change>(bytes) {
+            Ok(change) => format!("{} approves change {}", body.payer, change.compute_digest()),
+            Err(_) => format!("{} approves a malformed change", body.payer),
+        },
         (_, []) => describe_operation(genesis, body),
         // Debug formatting escapes terminal control sequences.
         (_, bytes) => format!(
@@ -145,11 +151,16 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
             let directory = decode::<Directory>(transaction.get_remittance()).ok();
             json!({ "operation": "approve_directory", "directory": directory })
         }
-        Operation::ApproveChange | Operation::ApproveExtendedChange => {
+        Operation::ApproveChange
+        | Operation::ApproveExtendedChange
+        | Operation::ApproveVersionedChange => {
             let change = decode::<Change>(transaction.get_remittance()).ok();
             json!({ "operation": "approve_change", "change": change })
         }
         Operation::Void { reason } => json!({ "operation": "void", "reason": reason.as_str() }),
+        Operation::DeclareReadiness { version } => {
+            json!({ "operation": "declare_readiness", "protocol_version": version })
+        }
         Operation::ReserveId => json!({ "operation": "reserve_id" }),
         Operation::RevokeCredential { serial } => {
             json!({ "operation": "revoke_credential", "serial": serial })
@@ -181,7 +192,8 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
     object["remittance"] = json!(match body.operation {
         Operation::ApproveDirectory
         | Operation::ApproveChange
-        | Operation::ApproveExtendedChange => "".into(),
+        | Operation::ApproveExtendedChange
+        | Operation::ApproveVersionedChange => "".into(),
         _ => String::from_utf8_lossy(transaction.get_remittance()),
     });
     object

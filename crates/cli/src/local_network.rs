@@ -226,9 +226,16 @@ fn reopen_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         );
     }
     if let Some(requested) = options.id_retention_days {
+        // The command that created the network keeps working after a change of the window.
+        let mut current = genesis.clone();
+        vatrena_node::epochs::apply_stored_changes(&locate_validator(directory, 0), &mut current)?;
         ensure!(
-            genesis.parameters.id_retention_days == IdRetention(Some(requested)),
-            "its id_retention_days is not {requested}"
+            [
+                genesis.parameters.id_retention_days.0,
+                current.get_rules().id_window_days
+            ]
+            .contains(&Some(requested)),
+            "its id_retention_days is not {requested}; see `vatrena change propose --set`"
         );
     }
     if let Some(requested) = options.delta_ms {

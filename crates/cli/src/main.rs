@@ -9,6 +9,7 @@ mod describe;
 mod descriptor;
 mod known_changes;
 mod link_rate;
+mod local_activation;
 mod local_network;
 mod node_user;
 mod output;

@@ -48,8 +48,8 @@ impl Supervisor {
         })
     }
 
-    /// Waits until every validator accepts transactions and has finalized a new block.
-    pub async fn wait_until_ready(&mut self, network: &LocalNetwork) -> Result<()> {
+    /// Waits until every validator accepts transactions and has finalized a new block. Returns a client of them.
+    pub async fn wait_until_ready(&mut self, network: &LocalNetwork) -> Result<Client> {
         let config = ClientConfig::read_file(&network.get_client_config_path())?;
         let mut genesis = network.genesis.clone();
         for directory in network.iter_node_directories() {
@@ -61,9 +61,10 @@ impl Supervisor {
             .filter(|&index| usize::from(index) < network.genesis.validators.len())
             .map(|index| wait_for_progress(&client, index));
         tokio::select! {
-            _ = join_all(waits) => Ok(()),
+            _ = join_all(waits) => {}
             Some(description) = self.wait_for_exit() => bail!("{description}"),
         }
+        Ok(client)
     }
 
     /// Waits for a validator to exit, and describes that. Returns `None` if none is running.

@@ -46,6 +46,7 @@ impl KnownEpoch {
         let latest = self.get_latest();
         let mut genesis = latest.genesis.clone();
         genesis.apply_changes(changes)?;
+        genesis.check_protocol()?;
         Ok(genesis.get_epoch() > latest.genesis.get_epoch()
             && latest.next.set(Box::new(Self::new(genesis))).is_ok())
     }
@@ -66,8 +67,14 @@ pub(crate) async fn follow_changes(
             .get_changes(GetChangesRequest { after_epoch })
             .await?;
         let changes = response.get_ref().changes.iter().map(|bytes| decode(bytes));
-        (context.apply_changes(&changes.collect::<Result<Vec<_>, _>>()?))
-            .map_err(|error| NodeError::create_invalid_answer(error.to_string()))?;
+        (context.apply_changes(&changes.collect::<Result<Vec<_>, _>>()?)).map_err(|error| {
+            match error {
+                ChangeError::UnsupportedProtocol { .. } => {
+                    NodeError::UnsupportedProtocol(error.to_string())
+                }
+                error => NodeError::create_invalid_answer(error),
+            }
+        })?;
         if context.get_genesis().get_epoch() == after_epoch {
             let reason =
                 format!("no change after epoch {after_epoch}, although it states a later one");

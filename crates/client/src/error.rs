@@ -41,6 +41,9 @@ pub enum NodeError {
     /// A quorum of validators, or of the listed followers, has denied access. It holds the reason that the last one gave.
     #[error("access denied: {0}")]
     AccessDenied(String),
+    /// A certified change has activated a protocol version that this library lacks, so no node can help.
+    #[error("{0}")]
+    UnsupportedProtocol(String),
     /// The answer decides nothing, through no fault of the node. For example, it concerns an id that
     /// the network may have forgotten.
     #[error("{0}")]
@@ -68,6 +71,7 @@ impl Denials {
     }
 
     /// Returns [`NodeError::AccessDenied`] if `error` is a denial and completes a quorum of them.
+    /// [`NodeError::UnsupportedProtocol`] is proven, so it is returned at once.
     pub fn record_error(
         &mut self,
         group: &ClientGroup,
@@ -76,6 +80,7 @@ impl Denials {
     ) -> Option<NodeError> {
         use tonic::Code::{PermissionDenied, Unauthenticated};
         let reason = match error {
+            NodeError::UnsupportedProtocol(_) => return Some(error.clone()),
             NodeError::Call {
                 code: Unauthenticated | PermissionDenied,
                 message,

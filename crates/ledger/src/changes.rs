@@ -8,7 +8,7 @@ use vatrena_types::{
 };
 
 use crate::operations::{OperationResult, check_condition};
-use crate::{AccountState, Ledger, members};
+use crate::{AccountState, Ledger, members, readiness};
 
 /// The state that is in no account. A snapshot is taken only while no change is approved.
 #[derive(Debug, Clone, Default)]
@@ -99,6 +99,7 @@ impl Ledger {
                 .expect("the approved change has reserved or substituted the name");
         }
         members::clear_approvals(self);
+        readiness::discard_retired_declarations(self, &change, &genesis);
         if let Some(directory) = self.get_directory().cloned() {
             members::adopt_directory(self, &directory);
         }
@@ -138,6 +139,7 @@ pub(crate) fn approve_change(
                 .is_some_and(|(_, holder)| next.is_foreign_account(name, holder.role))
     });
     check_condition(has_only_needed_substitutes, Outcome::InvalidChange)?;
+    readiness::check_activation(ledger, &change, &next)?;
     // Only now do the accounts show a majority, by which a download recognizes this state.
     members::store_approval(ledger, member, change.compute_digest());
     ledger.network.approved = Some(Arc::new((change, next)));

@@ -195,6 +195,14 @@ impl Ledger {
         used_ids: &mut UsedIds,
         certified_outcome: Option<Outcome>,
     ) -> Execution {
+        if let Operation::DeclareReadiness { version } = transaction.get_body().operation {
+            let outcome =
+                crate::readiness::declare_readiness(self, transaction.get_body(), version);
+            return Execution {
+                outcome,
+                consumer: None,
+            };
+        }
         let authorization = match certified_outcome {
             Some(Outcome::IdUsed) => Err(Outcome::IdUsed),
             _ => self.authorize_transaction(transaction, timestamp_ms, used_ids),

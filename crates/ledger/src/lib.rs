@@ -15,6 +15,7 @@ mod checkpoint;
 mod ledger;
 mod members;
 mod operations;
+mod readiness;
 mod results;
 mod salts;
 mod second_key;

@@ -217,9 +217,17 @@ pub(crate) fn revoke_credential(
     Ok(())
 }
 
+pub(crate) fn find_account_index(ledger: &Ledger, member: ValidatorIndex) -> Option<AccountIndex> {
+    ledger
+        .members
+        .account_indexes
+        .get(usize::from(member))
+        .copied()
+}
+
 pub(crate) fn find_record(ledger: &Ledger, member: ValidatorIndex) -> Option<&MemberRecord> {
-    let index = ledger.members.account_indexes.get(usize::from(member))?;
-    ledger.get_account(*index).status.get_member_record()
+    let index = find_account_index(ledger, member)?;
+    ledger.get_account(index).status.get_member_record()
 }
 
 fn edit_record(ledger: &mut Ledger, member: ValidatorIndex) -> &mut MemberRecord {
@@ -230,7 +238,9 @@ fn edit_record(ledger: &mut Ledger, member: ValidatorIndex) -> &mut MemberRecord
         *status = AccountStatus::Member(Arc::default());
     }
     match status {
-        AccountStatus::Member(record) => Arc::make_mut(record),
+        AccountStatus::Member(record) | AccountStatus::DeclaredMember { record, .. } => {
+            Arc::make_mut(record)
+        }
         _ => unreachable!("the record was created"),
     }
 }

@@ -1,8 +1,8 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
 use vatrena_types::{
-    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey, Role,
-    Transaction, ValidatorIndex,
+    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentHeader, ProtocolVersion,
+    PublicKey, Role, Transaction, ValidatorIndex,
 };
 
 use crate::{AccountIndex, AccountState, Ledger, changes, members, salts, settlement_accounts};
@@ -35,6 +35,7 @@ pub(crate) fn apply_operation(
             currency,
             amount,
         } => {
+            check_test_rule(ledger, transaction)?;
             let (payee, _) = ledger.find_account(&payee).ok_or(Outcome::UnknownAccount)?;
             check_customer_currency(ledger.get_account(signer), currency)?;
             let payee_member = check_customer_currency(ledger.get_account(payee), currency)?;
@@ -114,7 +115,11 @@ pub(crate) fn apply_operation(
             }
             Ok(())
         }
-        Operation::ApproveChange | Operation::ApproveExtendedChange => {
+        // The ledger executes it before authorization.
+        Operation::DeclareReadiness { .. } => Err(Outcome::NotPermitted),
+        Operation::ApproveChange
+        | Operation::ApproveExtendedChange
+        | Operation::ApproveVersionedChange => {
             let member = get_signing_member(ledger, signer)?;
             changes::approve_change(ledger, member, transaction)
         }
@@ -136,6 +141,14 @@ pub(crate) fn apply_operation(
             Ok(())
         }
     }
+}
+
+/// The one rule by which [`ProtocolVersion::TEST`] differs from its predecessor.
+#[inline]
+fn check_test_rule(ledger: &Ledger, transaction: &Transaction) -> OperationResult {
+    let is_rejected = ledger.get_rules().protocol_version == ProtocolVersion::TEST
+        && transaction.get_remittance() == ProtocolVersion::TEST_REMITTANCE;
+    check_condition(!is_rejected, Outcome::NotPermitted)
 }
 
 fn get_signing_member(ledger: &Ledger, signer: AccountIndex) -> OperationResult<ValidatorIndex> {

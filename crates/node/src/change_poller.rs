@@ -24,7 +24,7 @@ use vatrena_runtime::{
     Supervisor, WatchReader,
     watch::{ConnectedValidatorCount, FinalizedHeight},
 };
-use vatrena_types::{Genesis, SecretKey, Validator, ValidatorIndex, decode, encode};
+use vatrena_types::{ChangeError, Genesis, SecretKey, Validator, ValidatorIndex, decode, encode};
 
 use crate::{
     config::NodeDirectory,
@@ -183,6 +183,9 @@ pub(crate) async fn fetch_changes(
         .await?;
     let changes = response.get_ref().changes.iter().map(|bytes| decode(bytes));
     let mut next = genesis.clone();
-    next.apply_changes(&changes.collect::<Result<Vec<_>, _>>()?)?;
-    Ok(next)
+    match next.apply_changes(&changes.collect::<Result<Vec<_>, _>>()?) {
+        // The node stores the changes up to the activation, and then stops.
+        Ok(()) | Err(ChangeError::UnsupportedProtocol { .. }) => Ok(next),
+        Err(error) => Err(error.into()),
+    }
 }

@@ -72,6 +72,10 @@ pub struct NodeConfig {
     pub min_delta_ms: Option<u64>,
     /// Raises the network's `max_clock_skew_ms` in the same way.
     pub min_clock_skew_ms: Option<u64>,
+    /// Makes the node act like a release with one more protocol version, to rehearse an upgrade. It is off
+    /// because no release can follow that version; see `journal/protocol-versions.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub test_protocol: bool,
     /// The keys of the followers that may read from this node.
     pub followers: Vec<PublicKey>,
     /// Required for a follower, that is, a node whose key is not in the genesis file.
@@ -105,6 +109,7 @@ impl Default for NodeConfig {
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
             min_delta_ms: None,
             min_clock_skew_ms: None,
+            test_protocol: false,
             followers: Vec::new(),
             upstreams: Vec::new(),
         }

@@ -20,7 +20,7 @@ use vatrena_types::{
 
 use crate::{
     chain::StoredHeaders,
-    config::{NodeDirectory, read_genesis},
+    config::{NodeConfig, NodeDirectory, read_genesis},
     fork::record_fork,
     identity::has_finished_handover,
 };
@@ -51,6 +51,21 @@ pub fn apply_stored_changes(directory: &NodeDirectory, genesis: &mut Genesis) ->
         (genesis.apply_changes(&read_changes(&path)?))
             .with_context(|| format!("cannot use {}", path.display()))?;
     }
+    Ok(genesis.check_protocol()?)
+}
+
+/// Fails if the node cannot run the epoch of `genesis`.
+pub(crate) fn check_protocol(config: &NodeConfig, genesis: &Genesis) -> Result<()> {
+    genesis.check_protocol()?;
+    let version = genesis.get_rules().protocol_version;
+    let epochs = genesis
+        .iter_epochs()
+        .take_while(|epoch| epoch.get_rules().protocol_version == version);
+    ensure!(
+        version.is_supported(config.test_protocol),
+        "epoch {} requires protocol {version}, which is the test version; set test_protocol = true in node.toml",
+        epochs.last().map_or(0, Genesis::get_epoch)
+    );
     Ok(())
 }
 

@@ -20,6 +20,7 @@ pub mod log_confirmation;
 mod lost_disk;
 mod node;
 pub mod operator;
+pub mod protocol;
 mod readiness;
 pub mod scan;
 pub mod setup;

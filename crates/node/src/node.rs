@@ -25,7 +25,7 @@ use crate::{
     change_poller::fetch_later_epoch,
     config::{NodeConfig, NodeDirectory},
     epochs::{
-        MissingChange, Restart, check_boundary_blocks, check_stored_lane_count,
+        MissingChange, Restart, check_boundary_blocks, check_protocol, check_stored_lane_count,
         ensure_changes_recorded, read_known_genesis, store_boundary_blocks, store_changes,
     },
     first_start::consume_unused_key_record,
@@ -61,7 +61,9 @@ impl Node {
     pub fn start_threads(directory: &Path, hooks: Hooks) -> Result<Self> {
         let directory = NodeDirectory(directory.to_owned());
         let config = NodeConfig::read_file(&directory.get_config_path())?;
-        Self::start_in_epoch(&directory, config, read_known_genesis(&directory)?, hooks)
+        let genesis = read_known_genesis(&directory)?;
+        check_protocol(&config, &genesis)?;
+        Self::start_in_epoch(&directory, config, genesis, hooks)
     }
 
     fn start_in_epoch(
@@ -255,6 +257,7 @@ fn start_node(
     loop {
         let mut genesis = (next_epoch.take()).map_or_else(|| read_known_genesis(directory), Ok)?;
         genesis.apply_changes(&fetched_changes)?;
+        check_protocol(config, &genesis)?;
         let start_in_epoch =
             || Node::start_in_epoch(directory, config.clone(), genesis.clone(), create_hooks());
         let error = match start_with_archive(runtime, signals, start_in_epoch) {

@@ -20,6 +20,7 @@ use crate::{
     config::NodeConfig,
     identity::Identity,
     operator::{FindingCode, MemberReport, ProbeResult, StatusCollector, StatusReport},
+    protocol::ProtocolReport,
 };
 
 /// Limits how often clients can cause a diagnosis.
@@ -44,6 +45,7 @@ impl ReadinessReader {
             .filter(|&member| {
                 identity.genesis.get_member_status(member) == MemberStatus::Suspended
             });
+        let protocol = ProtocolReport::new(config, &identity.genesis);
         Self {
             collector: OnceLock::new(),
             voters: identity.committee.get_voters().iter().collect(),
@@ -52,6 +54,9 @@ impl ReadinessReader {
             is_unmarked,
             constant_fields: Readiness {
                 lacks_key: identity.lacks_key,
+                release: protocol.release,
+                protocol_version: protocol.version.0.into(),
+                ready_protocol_version: protocol.ready_version.0.into(),
                 min_delta_ms: config.min_delta_ms.unwrap_or(0),
                 min_clock_skew_ms: config.min_clock_skew_ms.unwrap_or(0),
                 ..Readiness::default()

@@ -108,6 +108,9 @@ pub struct Status {
     /// Whether a batch or a header of a missing segment is not yet fetched again.
     pub has_lost_records: AtomicBool,
 
+    // Readiness thread.
+    pub protocol: Mutex<crate::protocol::ProtocolReport>,
+
     // Transfer thread.
     pub transfer: Mutex<Option<crate::transfer::TransferReport>>,
 

@@ -26,6 +26,7 @@ use crate::{
     identity::Identity,
     lost_disk::track_lost_disk,
     operator::{self, OperatorContext},
+    protocol::ReadinessDeclarer,
     readiness::ReadinessReader,
     scan::{self, ScanContext},
     status::Status,
@@ -302,6 +303,7 @@ pub(crate) fn start_subsystems(
         .transpose()?;
     let scan_directory = directory.clone();
     let handover = identity.awaits_handover.then(|| restart.clone());
+    let declarer = ReadinessDeclarer::new(identity, own_lane.clone(), status.clone());
     let start_execution = move || {
         let settlements =
             vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
@@ -319,6 +321,7 @@ pub(crate) fn start_subsystems(
             status: scan_status,
             is_pass_requested: false.into(),
         })?;
+        declarer.start_thread(&api_context.supervisor, settlements.clone())?;
         drop(offer_listener);
         vatrena_api::start_threads(&api_context, settlements.clone(), hooks.api_filter)?;
         Ok(settlements)

@@ -5,8 +5,8 @@ use std::{fmt, io, str::FromStr, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, MemberRecord, PublicKey, ValidatorIndex, crypto::implement_serde_as_text, encode,
-    encoding::to_io_error, merkle,
+    Digest, MemberRecord, PublicKey, ReadinessDeclaration, ValidatorIndex,
+    crypto::implement_serde_as_text, encode, encoding::to_io_error, merkle,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -249,6 +249,11 @@ pub enum AccountStatus {
     Issuer {
         second_key: Arc<PublicKey>,
     },
+    /// Like [`Self::Member`], once the member's validator has declared a readiness.
+    DeclaredMember {
+        record: Arc<MemberRecord>,
+        readiness: ReadinessDeclaration,
+    },
 }
 
 impl AccountStatus {
@@ -275,8 +280,16 @@ impl AccountStatus {
 
     pub fn get_member_record(&self) -> Option<&MemberRecord> {
         match self {
-            Self::Member(record) => Some(record),
+            Self::Member(record) | Self::DeclaredMember { record, .. } => Some(record),
             Self::Active | Self::Frozen | Self::Salted { .. } | Self::Issuer { .. } => None,
+        }
+    }
+
+    /// Returns the last declaration of a member's validator, or the default if there is none.
+    pub fn get_readiness(&self) -> ReadinessDeclaration {
+        match self {
+            Self::DeclaredMember { readiness, .. } => *readiness,
+            _ => ReadinessDeclaration::default(),
         }
     }
 

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Committee, DecodeError, Digest, Signature, Signer, Statement, StatementScope, Transaction,
-    TransactionError, ValidatorIndex,
+    Committee, DecodeError, Digest, ProtocolVersion, Signature, Signer, Statement, StatementScope,
+    Transaction, TransactionError, ValidatorIndex,
     merkle::{self, MerkleTree},
 };
 
@@ -29,6 +29,11 @@ pub enum BatchError {
     },
     #[error("batch body does not match the count, size or Merkle root in its header")]
     BodyMismatch,
+    #[error("the batch requires protocol version {required}, but version {active} is in force")]
+    InactiveProtocol {
+        required: ProtocolVersion,
+        active: ProtocolVersion,
+    },
 }
 
 /// Identifies one batch, even in a forked lane.
@@ -238,6 +243,27 @@ impl Batch {
 
     pub fn get_transactions(&self) -> &[Transaction] {
         &self.transactions
+    }
+
+    /// Returns the first protocol version in which the batch is valid.
+    pub fn get_required_protocol(&self) -> ProtocolVersion {
+        let versions = self
+            .transactions
+            .iter()
+            .map(Transaction::get_required_protocol);
+        versions.max().unwrap_or_default()
+    }
+
+    /// Fails if the epoch that orders this batch, as far as `committee` knows, has not activated its version.
+    pub fn check_protocol(&self, committee: &Committee) -> Result<(), BatchError> {
+        let required = self.get_required_protocol();
+        let active = committee
+            .select_epoch(self.get_header().get_scope())
+            .get_protocol_version();
+        match required <= active {
+            true => Ok(()),
+            false => Err(BatchError::InactiveProtocol { required, active }),
+        }
     }
 
     /// Returns the heap memory that the batch occupies.

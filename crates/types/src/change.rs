@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlockHeader, CurrencyCode, Day, Digest, Parameters, ProtocolVersion, PublicKey,
-    ResultCertificate, decode, encode,
+    AccountId, BlockHeader, ChangeError, CurrencyCode, Day, Digest, Genesis, Operation, Parameters,
+    ProtocolVersion, PublicKey, ResultCertificate, ValidatorIndex, decode, encode,
 };
 
 /// An encoded change fits the transaction that approves it.
@@ -138,7 +138,7 @@ pub enum ChangeAction {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(tag = "name", rename_all = "snake_case", deny_unknown_fields)]
 pub enum VersionedAction {
-    /// Activates the successor of the present version. `min_ready_count` validators of the next
+    /// Activates a later version than the present one. `min_ready_count` validators of the next
     /// committee, and at least its quorum, must have declared their readiness for it.
     SetProtocolVersion {
         version: ProtocolVersion,
@@ -150,7 +150,7 @@ pub enum VersionedAction {
     /// `None` is unlimited.
     SetIdWindow { days: Option<u16> },
     /// Any other bytes. A change with this action is invalid in every version of this release.
-    #[serde(skip)]
+    #[serde(skip_deserializing)]
     Unknown {
         #[borsh(skip)]
         bytes: Vec<u8>,
@@ -202,12 +202,45 @@ impl Change {
     /// Returns the only operation that can approve this change.
     ///
     /// A stored log may have an approval with any remittance, which its version has rejected, but no
-    /// operation that its version cannot decode. So each release that adds an action adds an operation.
-    pub fn select_operation(&self) -> crate::Operation {
-        match self.protects_names() {
-            true => crate::Operation::ApproveExtendedChange,
-            false => crate::Operation::ApproveChange,
+    /// operation that its version cannot decode. So each tag that was added to
+    /// [`ChangeAction`] came with an operation. A new [`VersionedAction`] needs none, since any bytes decode.
+    pub fn select_operation(&self) -> Operation {
+        if self.iter_versioned_actions().next().is_some() {
+            Operation::ApproveVersionedChange
+        } else if self.protects_names() {
+            Operation::ApproveExtendedChange
+        } else {
+            Operation::ApproveChange
         }
+    }
+
+    /// Fails if the change, which leads to `next`, activates a version that too few validators of `next`
+    /// have declared. The declaration of a key that the change replaces does not count.
+    pub fn check_readiness(
+        &self,
+        next: &Genesis,
+        get_declared_version: impl Fn(ValidatorIndex) -> ProtocolVersion,
+    ) -> Result<(), ChangeError> {
+        let Some((version, min_ready_count)) = self.get_activation() else {
+            return Ok(());
+        };
+        let replaces_key = |name| {
+            self.actions.iter().any(|action| matches!(action, ChangeAction::SetValidatorKey { member, .. } if *member == name))
+        };
+        let (ready, unready): (Vec<_>, Vec<_>) =
+            next.iter_active_members().partition(|&(member, entry)| {
+                get_declared_version(member) == version && !replaces_key(entry.name)
+            });
+        if ready.len() >= min_ready_count {
+            return Ok(());
+        }
+        let names = Vec::from_iter(unready.iter().map(|(_, entry)| entry.name.as_str()));
+        Err(ChangeError::NotReady {
+            version,
+            ready_count: ready.len(),
+            min_ready_count,
+            unready_names: names.join(", "),
+        })
     }
 
     pub fn iter_versioned_actions(&self) -> impl Iterator<Item = &VersionedAction> {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    CertifiedChange, Digest, Height, PublicKey, SecretKey, Signature, SignatureCheck,
-    ValidatorIndex, ValidatorSet, encode, find_invalid_signatures, verify_signatures,
+    CertifiedChange, Digest, Height, ProtocolVersion, PublicKey, SecretKey, Signature,
+    SignatureCheck, ValidatorIndex, ValidatorSet, encode, find_invalid_signatures,
+    verify_signatures,
 };
 
 pub const MAX_VALIDATORS: usize = 256;
@@ -41,6 +42,7 @@ pub trait Statement: BorshSerialize {
 #[derive(Debug, Clone)]
 pub struct Committee {
     chain_id: Digest,
+    protocol_version: ProtocolVersion,
     /// The change that began this epoch, and the committee that certified it.
     origin: Option<(Arc<CertifiedChange>, Arc<Self>)>,
     /// One entry per member that the network has ever had. Only an active member has a key.
@@ -66,7 +68,9 @@ impl Committee {
         change: Arc<CertifiedChange>,
         keys: Vec<Option<PublicKey>>,
     ) -> Self {
+        let activation = change.change.get_activation();
         Self {
+            protocol_version: activation.map_or(self.protocol_version, |(version, _)| version),
             origin: Some((change, self.clone())),
             #[cfg(feature = "simulation")]
             simulates_signatures: self.simulates_signatures,
@@ -97,6 +101,7 @@ impl Committee {
             .sort_by_cached_key(|index| Digest::hash_value("vatrena/1/leader", &(chain_id, index)));
         Self {
             chain_id,
+            protocol_version: ProtocolVersion::LATEST,
             origin: None,
             keys,
             leader_schedule,
@@ -123,6 +128,18 @@ impl Committee {
 
     pub fn get_chain_id(&self) -> Digest {
         self.chain_id
+    }
+
+    #[must_use]
+    pub(crate) fn with_protocol_version(self, protocol_version: ProtocolVersion) -> Self {
+        Self {
+            protocol_version,
+            ..self
+        }
+    }
+
+    pub fn get_protocol_version(&self) -> ProtocolVersion {
+        self.protocol_version
     }
 
     pub fn get_epoch(&self) -> u64 {

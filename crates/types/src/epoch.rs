@@ -47,7 +47,7 @@ pub enum ChangeError {
     },
     #[error(
         "the change activates protocol version {actual}, but the network is at version {current}; \
-         a change can only activate the next version"
+         expected one later version"
     )]
     WrongProtocolVersion {
         actual: ProtocolVersion,
@@ -71,16 +71,26 @@ pub enum ChangeError {
         "the last legacy date can only follow the activation of protocol version 2, in one change"
     )]
     UnexpectedLegacyDate,
+    #[error(
+        "{ready_count} validators are ready for protocol version {version}, but the change needs \
+         {min_ready_count}; these are not: {unready_names}"
+    )]
+    NotReady {
+        version: ProtocolVersion,
+        ready_count: usize,
+        min_ready_count: usize,
+        unready_names: String,
+    },
     #[error("the change has an action that the network's protocol version does not define")]
     UnknownAction,
     #[error(
         "epoch {epoch} requires protocol {required}, but this release supports only versions up to \
-         {supported}; install a newer release"
+         {}; install a newer release",
+        ProtocolVersion::LATEST
     )]
     UnsupportedProtocol {
         epoch: u64,
         required: ProtocolVersion,
-        supported: ProtocolVersion,
     },
     #[error("the resulting network is invalid: {0}")]
     InvalidResult(Box<GenesisError>),
@@ -169,6 +179,16 @@ impl Genesis {
         self.epoch
             .rules
             .unwrap_or_else(|| Rules::from_genesis(self))
+    }
+
+    /// Fails if this release lacks the rules of this epoch. It can then use nothing but the changes, of
+    /// which [`Self::apply_changes`] accepts no further one.
+    pub fn check_protocol(&self) -> Result<(), ChangeError> {
+        let (epoch, required) = (self.get_epoch(), self.get_rules().protocol_version);
+        match required.is_supported(true) {
+            true => Ok(()),
+            false => Err(ChangeError::UnsupportedProtocol { epoch, required }),
+        }
     }
 
     pub fn get_member_status(&self, member: ValidatorIndex) -> MemberStatus {
@@ -432,7 +452,7 @@ impl Genesis {
     }
 
     /// Verifies `changes`, oldest first, and advances through those that are new. After an error, the
-    /// changes before the invalid one have been applied.
+    /// changes before the invalid one have been applied. The last epoch may fail [`Self::check_protocol`].
     pub fn apply_changes(&mut self, changes: &[Arc<CertifiedChange>]) -> Result<(), ChangeError> {
         let known_changes = self.list_changes(0);
         for certified in changes {
@@ -464,6 +484,7 @@ impl Genesis {
             boundary,
             certificate,
         } = &**certified;
+        self.check_protocol()?;
         let (epoch, results) = (change.epoch, &certificate.statement);
         let committee = (self.epoch.get_committee().cloned())
             .unwrap_or_else(|| Arc::new(self.build_committee()));
@@ -478,16 +499,6 @@ impl Genesis {
         self.check_envelope(change)?;
         (certificate.verify_quorum(&committee))
             .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
-        let supported = ProtocolVersion::LATEST;
-        if let Some((required, _)) = change.get_activation()
-            && required > supported
-        {
-            return Err(ChangeError::UnsupportedProtocol {
-                epoch,
-                required,
-                supported,
-            });
-        }
         // This checks every key, so a single peer must not be able to cause it.
         let mut next = self.preview_change(change)?;
         next.apply_boundary(self, change, boundary);
@@ -510,7 +521,8 @@ impl Genesis {
         };
         let changes = tables.change.iter().map(decode_table);
         let changes: Vec<_> = (changes.collect::<Result<_, _>>()).map_err(ChangeError::from)?;
-        Ok(self.apply_changes(&changes)?)
+        self.apply_changes(&changes)?;
+        Ok(self.check_protocol()?)
     }
 
     pub(crate) fn format_change_tables(&self) -> String {

@@ -107,6 +107,8 @@ define_outcomes! {
     InvalidChange = (17, "invalid_change"),
     /// A `Void` has claimed its ids, all of which were unused.
     Voided = (18, "voided"),
+    /// The change activates a protocol version for which fewer than `min_ready_count` validators are ready.
+    NotReady = (19, "not_ready"),
     /// An earlier transaction, possibly the same one, consumed the sequence.
     SequenceUsed = (128, "sequence_used"),
     /// The payer's account does not exist.
@@ -128,6 +130,10 @@ define_outcomes! {
     DateOutOfRange = (136, "date_out_of_range"),
     /// The transaction has ids, and its version is not that of the protocol version in force.
     InactiveVersion = (137, "inactive_version"),
+    /// A `DeclareReadiness` has replaced its validator's declaration. It is the only such code with an effect.
+    ReadinessRecorded = (138, "readiness_recorded"),
+    /// The sequence of a `DeclareReadiness` is not the successor of the recorded serial number.
+    WrongSerial = (139, "wrong_serial"),
 }
 
 impl Outcome {

@@ -60,7 +60,7 @@ pub enum GenesisError {
     TransportKey(u32),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
-    #[error("the genesis file has an invalid [[change]]: {0}")]
+    #[error("the genesis file has an unusable [[change]]: {0}")]
     Change(#[from] ChangeError),
 }
 
@@ -399,6 +399,7 @@ impl Genesis {
                 .map(|validator| validator.key)
                 .collect(),
         )
+        .with_protocol_version(self.get_rules().protocol_version)
     }
 
     pub fn count_volume_holders(&self) -> usize {

@@ -45,18 +45,20 @@ impl Rules {
         }
     }
 
-    /// Fails if `transaction` has ids, and a version that has no effect under these rules.
+    /// Fails if `transaction` needs a later protocol version, or has ids in a version that no longer has an effect.
     #[inline]
     pub fn check_version(self, transaction: &Transaction) -> Result<(), TransactionError> {
-        match (self.has_payment_ids(), transaction.is_version_6()) {
-            (false, true) => Err(TransactionError::InactiveVersion(
-                "payment ids need protocol version 2, which the members have not activated yet \
-                 (vatrena change propose --protocol-version 2)",
-            )),
-            (true, false) if transaction.has_ids() => Err(TransactionError::InactiveVersion(
+        if self.protocol_version < transaction.get_required_protocol() {
+            Err(TransactionError::InactiveVersion(
+                "payment ids and skipped sequences need protocol version 2, which the members have not \
+                 activated yet (vatrena change propose --protocol-version 2)",
+            ))
+        } else if self.has_payment_ids() && !transaction.is_version_6() && transaction.has_ids() {
+            Err(TransactionError::InactiveVersion(
                 "payment ids need transaction version 6; upgrade the client to 0.6.0 or later",
-            )),
-            _ => Ok(()),
+            ))
+        } else {
+            Ok(())
         }
     }
 

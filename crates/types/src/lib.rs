@@ -36,6 +36,7 @@ mod parallel_hash;
 mod payment;
 mod payment_answer;
 mod payment_ids;
+mod readiness;
 mod receipt;
 mod reserved_names;
 mod rules;
@@ -96,6 +97,7 @@ pub use legacy_ids::IdRetention;
 pub use payment::{Claim, IdDigest, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr};
 pub use payment_answer::PaymentAnswer;
 pub use payment_ids::{IdField, IdMask};
+pub use readiness::ReadinessDeclaration;
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,

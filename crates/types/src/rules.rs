@@ -5,7 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHeader, Change, ChangeError, Day, Genesis, Height, VersionedAction};
+use crate::{
+    BlockHeader, Change, ChangeError, Day, Genesis, Height, Operation, Transaction, VersionedAction,
+};
 
 /// Under version 1, a payment could have tomorrow's business date, and need not record all its ids.
 const MAX_ACTIVATION_DELAY_DAYS: u16 = 2;
@@ -35,10 +37,27 @@ impl ProtocolVersion {
     pub const PAYMENT_IDS: Self = Self(2);
     /// The highest version that this release implements.
     pub const LATEST: Self = Self::PAYMENT_IDS;
+    /// Stands for a future version in a rehearsal of an upgrade. It has the rules of [`Self::LATEST`],
+    /// except that it rejects a payment whose remittance is [`Self::TEST_REMITTANCE`]. No version follows it.
+    pub const TEST: Self = Self(u16::MAX);
+    pub const TEST_REMITTANCE: &[u8] = b"rejected by the test protocol";
 
+    /// Returns whether a node of this release can run this version.
+    pub fn is_supported(self, allows_test: bool) -> bool {
+        self <= Self::LATEST || (self == Self::TEST && allows_test)
+    }
+
+    /// Returns the version that a node of this release is ready for while this one is in force: the next
+    /// one that it supports, or else this one.
     #[must_use]
-    pub const fn get_successor(self) -> Self {
-        Self(self.0.saturating_add(1))
+    pub fn select_ready_version(self, allows_test: bool) -> Self {
+        if self < Self::LATEST {
+            Self(self.0 + 1)
+        } else if allows_test {
+            Self::TEST
+        } else {
+            self
+        }
     }
 }
 
@@ -103,15 +122,16 @@ impl Rules {
         for action in change.iter_versioned_actions() {
             match *action {
                 VersionedAction::SetProtocolVersion { version, .. } => {
-                    let expected = self.protocol_version.get_successor();
-                    if version != expected || next.protocol_version == expected {
+                    if version <= self.protocol_version
+                        || next.protocol_version != self.protocol_version
+                    {
                         return Err(ChangeError::WrongProtocolVersion {
                             actual: version,
                             current: next.protocol_version,
                         });
                     }
                     next.protocol_version = version;
-                    if version == ProtocolVersion::PAYMENT_IDS {
+                    if !self.has_payment_ids() {
                         // Version 1 remembers an id for this long.
                         next.id_window_days = self.id_window_days.map(|days| 2 * days + 2);
                     }
@@ -153,6 +173,38 @@ impl Rules {
             self.min_id_horizon = compute_first_horizon(day, change.get_last_legacy_date());
             self.activation_height = Some(boundary.height + 1);
         }
+    }
+}
+
+impl Transaction {
+    /// Returns the first protocol version in which a batch may contain this transaction. It follows from
+    /// the version byte and the operation's tag, so no release has to store bytes that it cannot decode.
+    #[inline]
+    pub fn get_required_protocol(&self) -> ProtocolVersion {
+        use Operation::*;
+        let by_layout = match self.get_bytes()[0] {
+            ..=5 => ProtocolVersion::INITIAL,
+            _ => ProtocolVersion::PAYMENT_IDS,
+        };
+        // No wildcard, so that each new operation must be classified.
+        by_layout.max(match self.get_body().operation {
+            Pay { .. }
+            | OpenAccount { .. }
+            | SetFrozen { .. }
+            | RotateKey { .. }
+            | SetCreditLimit { .. }
+            | Issue { .. }
+            | Redeem { .. }
+            | ApproveDirectory
+            | ReserveId
+            | RevokeCredential { .. }
+            | SetSecondKey { .. }
+            | ApproveChange
+            | ApproveExtendedChange
+            | ApproveVersionedChange
+            | DeclareReadiness { .. } => ProtocolVersion::INITIAL,
+            Void { .. } => ProtocolVersion::PAYMENT_IDS,
+        })
     }
 }
 

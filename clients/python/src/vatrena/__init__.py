@@ -15,6 +15,7 @@ from .errors import (
     QuotaExceededError,
     UnavailableError,
     UnknownAccountError,
+    UnsupportedProtocolError,
     VatrenaError,
     VerificationError,
 )
@@ -99,6 +100,7 @@ __all__ = [
     "TransactionBody",
     "UnavailableError",
     "UnknownAccountError",
+    "UnsupportedProtocolError",
     "VatrenaError",
     "VerificationError",
     "encode_receipt_file",

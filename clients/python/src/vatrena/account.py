@@ -59,6 +59,14 @@ class SecondKey:
 
 
 @dataclass(frozen=True)
+class DeclaredMember(MemberRecord):
+    """The status of a member whose validator has declared the protocol version it is ready for."""
+
+    declaration_serial: U32
+    ready_protocol_version: U16
+
+
+@dataclass(frozen=True)
 class Account:
     """The state of an account. Amounts are in minor units."""
 
@@ -67,7 +75,7 @@ class Account:
     key: Bytes32
     balance: I64
     credit_limit: U64
-    status: Active | Frozen | MemberRecord | Salted | SecondKey
+    status: Active | Frozen | MemberRecord | Salted | SecondKey | DeclaredMember
     sequences_digest: Bytes32
 
     @property

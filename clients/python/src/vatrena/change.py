@@ -4,10 +4,12 @@ import enum
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from datetime import date, timedelta
 from typing import TypeVar
 
 from ._borsh import (
     U8,
+    U16,
     U32,
     U64,
     AccountName,
@@ -20,10 +22,15 @@ from ._borsh import (
 from .block import BlockHeader, EndOfEpoch
 from .certificate import ResultCertificate, verify_certificate
 from .crypto import hash_message
-from .errors import VerificationError
-from .genesis import Currency, Genesis, Validator
+from .errors import UnsupportedProtocolError, VerificationError
+from .genesis import PAYMENT_IDS_PROTOCOL, Currency, Genesis, Validator
 
 _T = TypeVar("_T")
+_LATEST_PROTOCOL = PAYMENT_IDS_PROTOCOL
+# Stands for a future version in a rehearsal of an upgrade. It changes no rule of a client.
+_TEST_PROTOCOL = 65_535
+_FIRST_DAY = date(1970, 1, 1)
+_MAX_ACTIVATION_DELAY = timedelta(days=2)
 
 
 class MemberStatus(enum.IntEnum):
@@ -115,6 +122,35 @@ class ProtectNames:
     """Names of new members, of new issuers and of settlement accounts. Each gets a substitute."""
 
 
+@dataclass(frozen=True)
+class SetProtocolVersion:
+    version: U16
+    min_ready_count: U16
+
+
+@dataclass(frozen=True)
+class SetLastLegacyDate:
+    day: U16
+    """Counted from 1970-01-01."""
+
+
+@dataclass(frozen=True)
+class SetIdWindow:
+    days: U16 | None
+
+
+@dataclass(frozen=True)
+class _VersionedPayload:
+    action: SetProtocolVersion | SetLastLegacyDate | SetIdWindow
+
+
+@dataclass(frozen=True)
+class Versioned:
+    """An action with its length, so that the changes of later releases decode too."""
+
+    payload: tuple[U8, ...]
+
+
 # The order of the members defines the encoded tags.
 ChangeAction = (
     AddMember
@@ -127,6 +163,7 @@ ChangeAction = (
     | SetQuota
     | AddCurrency
     | ProtectNames
+    | Versioned
 )
 
 
@@ -197,6 +234,7 @@ def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
         change_proof=encode_value(certified),
         transport_keys=genesis.transport_keys or (None,) * len(genesis.validators),
     )
+    successor = _apply_rules(successor, genesis, certified)
     for action in change.actions:
         successor = _apply_action(successor, action)
     for action in change.actions:
@@ -205,6 +243,39 @@ def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
                 substitute = _derive_substitute(results.block_hash, name)
                 successor = _substitute_name(successor, genesis, name, substitute)
     return successor
+
+
+def _apply_rules(successor: Genesis, previous: Genesis, certified: CertifiedChange) -> Genesis:
+    """Set the protocol version, the id window and the horizon that `certified` leads to."""
+    version, window_days = previous.protocol_version, previous.id_window_days
+    had_payment_ids, legacy_days = version >= PAYMENT_IDS_PROTOCOL, []
+    for entry in certified.change.actions:
+        if not isinstance(entry, Versioned):
+            continue
+        match decode_value(_VersionedPayload, bytes(entry.payload)).action:
+            case SetProtocolVersion(version):
+                if not had_payment_ids and window_days is not None:
+                    window_days = 2 * window_days + 2
+            case SetLastLegacyDate(legacy_day):
+                legacy_days.append(legacy_day)
+            case SetIdWindow(days):
+                window_days = days
+    if _LATEST_PROTOCOL < version != _TEST_PROTOCOL:
+        raise UnsupportedProtocolError(
+            f"epoch {successor.epoch} requires protocol {version}, but this release supports only "
+            f"versions up to {_LATEST_PROTOCOL}; install a newer release"
+        )
+    day = _FIRST_DAY + timedelta(milliseconds=certified.boundary.timestamp_ms)
+    horizon = previous.min_id_horizon
+    if had_payment_ids:
+        horizon = previous.compute_id_horizon(day)
+    elif version >= PAYMENT_IDS_PROTOCOL:
+        horizon = day + _MAX_ACTIVATION_DELAY
+        if legacy_days:
+            horizon = min(horizon, max(day, _FIRST_DAY + timedelta(days=max(legacy_days) + 1)))
+    return replace(
+        successor, protocol_version=version, id_window_days=window_days, min_id_horizon=horizon
+    )
 
 
 def _derive_substitute(boundary_hash: bytes, name: str) -> str:
@@ -256,6 +327,9 @@ def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
             return replace(genesis, currencies=(*genesis.currencies, currency))
         case ProtectNames():
             return replace(genesis, protects_names=True)
+        case Versioned():
+            # `_apply_rules` has applied it.
+            return genesis
         case SetAccountKey() | SetQuota():
             # A client reads accounts from the ledger, and only nodes apply quotas.
             return genesis

@@ -19,6 +19,10 @@ class VerificationError(VatrenaError):
     """A signature, a certificate or a proof is not valid for this network."""
 
 
+class UnsupportedProtocolError(VatrenaError):
+    """A certified change has activated a protocol version that this package lacks."""
+
+
 class UnavailableError(VatrenaError):
     """No validator returned a verifiable answer to a read before the timeout."""
 

@@ -5,6 +5,7 @@ import os
 import re
 import tomllib
 from dataclasses import dataclass, field
+from datetime import date, timedelta
 from decimal import Decimal
 from typing import Any, Self
 
@@ -15,6 +16,8 @@ from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize
 from .errors import FormatError
 
 _VERSIONS = (1, 2, 3, 4, 5)
+PAYMENT_IDS_PROTOCOL = 2
+"""The protocol version in which one transaction claims all ids of a payment."""
 _MAX_AMOUNT = 2**63 - 1
 # The values of version 1's `commit_rule`, in tag order. Only the chain id depends on it.
 _COMMIT_RULES = ("adaptive", "wide", "narrow", "alter_bft")
@@ -91,7 +94,7 @@ class Genesis(_LeadingFields):
     """`None` in version 1. The members may have replaced it; see `Client.get_directory`."""
     api_addresses: tuple[str, ...]
     id_retention_days: int | None = None
-    """If present, ids are forgotten after this many days, and older payments are refused."""
+    """The value of epoch 0. `id_window_days` has the one in force."""
     transport_keys: tuple[bytes | None, ...] = ()
     """By validator; see `get_transport_key`."""
     epoch: int = 0
@@ -106,11 +109,16 @@ class Genesis(_LeadingFields):
     """Each name that a change has substituted, with its substitute; see `resolve_name`."""
     protects_names: bool = False
     """Whether a change up to this epoch has had the action `ProtectNames`."""
+    protocol_version: int = 1
+    id_window_days: int | None = None
+    """The id window of this epoch; see `compute_id_horizon`. `None` is unlimited."""
+    min_id_horizon: date = date(1970, 1, 1)
+    """The horizon at the start of the epoch."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
         with convert_file_errors(path) as file_path:
-            text = file_path.read_text(encoding="utf-8")
+            text = file_path.read_text(encoding="utf-8-sig")
         return cls.parse_toml(text)
 
     @classmethod
@@ -152,6 +160,8 @@ class Genesis(_LeadingFields):
             parameters=Parameters(**parameters),
             commit_rule=commit_rule,
             id_retention_days=id_retention_days,
+            id_window_days=id_retention_days,
+            protocol_version=PAYMENT_IDS_PROTOCOL if table["version"] >= 5 else 1,
             initial_directory=Directory(profiles) if table["version"] > 1 else None,
             currencies=tuple(
                 Currency(**entry | {"issuer_key": bytes.fromhex(entry["issuer_key"])})
@@ -188,6 +198,12 @@ class Genesis(_LeadingFields):
             + b"".join(encode_value(key, Bytes32 | None) for key in self.transport_keys)
             + (b"" if self.id_retention_days is None else encode_value(self.id_retention_days, U16))
         )
+
+    def compute_id_horizon(self, day: date) -> date:
+        """Return the earliest business date that a block of this epoch on `day` accepts."""
+        if self.id_window_days is None:
+            return self.min_id_horizon
+        return max(self.min_id_horizon, day - timedelta(days=self.id_window_days))
 
     def get_transport_key(self, index: int) -> bytes:
         """Return the key that authenticates connections to validator `index`."""

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use vatrena_node::signals::StopSignals;
-use vatrena_types::MAX_VALIDATORS;
+use vatrena_types::{Day, MAX_VALIDATORS};
 
+use crate::local_activation::{activate_latest_version, find_last_business_date};
 use crate::local_network::{LocalNetwork, NetworkOptions};
 use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
 use crate::supervisor::Supervisor;
@@ -38,9 +39,12 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         id_retention_days: arguments.id_retention_days,
     };
     let network = LocalNetwork::open_directory(&arguments.dir, options)?;
+    let last_business_date = (!network.genesis.get_rules().has_payment_ids())
+        .then(|| find_last_business_date(&network))
+        .flatten();
     let mut supervisor = Supervisor::start_validators(&network)?;
     let result = tokio::select! {
-        result = supervise_network(&network, &mut supervisor) => result,
+        result = supervise_network(&network, &mut supervisor, last_business_date) => result,
         () = signals.wait_for_signal() => Ok(Exit::Success),
     };
     supervisor.stop_validators().await;
@@ -48,8 +52,18 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
 }
 
 /// Runs until start-up fails or every validator has exited. One validator's exit is only reported.
-async fn supervise_network(network: &LocalNetwork, supervisor: &mut Supervisor) -> Result<Exit> {
-    supervisor.wait_until_ready(network).await?;
+async fn supervise_network(
+    network: &LocalNetwork,
+    supervisor: &mut Supervisor,
+    last_business_date: Option<Day>,
+) -> Result<Exit> {
+    let client = supervisor.wait_until_ready(network).await?;
+    match activate_latest_version(&client, network, last_business_date).await {
+        Ok(true) => drop(supervisor.wait_until_ready(network).await?),
+        Ok(false) => {}
+        Err(error) => print_diagnostic(format_args!("warning: {error:#}")),
+    }
+    drop(client);
     warn_on_error(print_line(format_args!(
         "ready: {} validators are finalizing blocks; try\n  \
          vatrena pay --config {} --from alice --to bob --amount 12.50",

@@ -94,7 +94,9 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
             "currency {code}: {decimals} decimals, issued by {issuer}"
         ))?;
     }
-    if let IdRetention(Some(day_count)) = genesis.parameters.id_retention_days {
+    let rules = genesis.get_rules();
+    print_line(format_args!("protocol version {}", rules.protocol_version))?;
+    if let Some(day_count) = rules.id_window_days {
         print_line(format_args!("ids are forgotten after {day_count} days"))?;
     } else {
         print_line(

@@ -179,6 +179,7 @@ fn print_summary(report: &StatusReport) -> Result<()> {
         "{own_name} of {:?} is {phase}",
         report.network_name
     ))?;
+    print_line(&report.protocol)?;
     if let Some(leader_name) = report.get_leader_name() {
         print_line(format_args!("view {}, led by {leader_name}", report.view))?;
     }

@@ -31,6 +31,7 @@ pub fn verify_receipt_file(genesis: &Genesis, path: &Path) -> Result<String> {
         let content = vatrena_storage::read_bounded(path, MAX_RECEIPT_BYTES)?;
         let (receipt, changes) = Receipt::decode_file_with_changes(&content)?;
         genesis.apply_changes(&changes)?;
+        genesis.check_protocol()?;
         receipt.verify_receipt(&genesis.build_committee())?;
         Ok(receipt)
     };

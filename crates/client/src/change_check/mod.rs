@@ -5,6 +5,7 @@
 //! The exception is the check of disk space, which the submitter can therefore skip. It can also skip
 //! that of unreadable blocks, since no report shows that damage is beyond repair.
 
+mod activation;
 mod proposal;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -14,6 +15,8 @@ use vatrena_types::{
     AccountId, ChangeAction, MemberStatus, ParameterName, Parameters, Validator, ValidatorIndex,
 };
 
+pub use self::activation::read_ready_versions;
+use self::activation::{check_declarations, exclude_outdated_nodes};
 pub use self::proposal::{Proposal, describe_exposure};
 use crate::{
     Client, Credential,
@@ -66,6 +69,7 @@ pub async fn check_change(
     options: CheckOptions,
 ) -> Result<()> {
     proposal.check_safety()?;
+    check_declarations(client, proposal).await?;
     let Proposal { current, next, .. } = proposal;
     let credential = client.get_group().get_credential();
     let validators = ValidatorIndex::enumerate(&current.validators)
@@ -158,7 +162,9 @@ fn check_next_quorum(proposal: &Proposal, statuses: &Statuses) -> Result<()> {
     } = proposal;
     let quorum = next.iter_active_members().count() / 2 + 1;
     let unchanged = current.iter_unchanged_members(next, change);
-    check_quorum("next", quorum, unchanged, Some(&next.parameters), statuses)
+    let mut statuses = statuses.clone();
+    exclude_outdated_nodes(proposal, &mut statuses);
+    check_quorum("next", quorum, unchanged, Some(&next.parameters), &statuses)
 }
 
 /// Returns whether the change suspends, removes or replaces the node of an active or suspended member.

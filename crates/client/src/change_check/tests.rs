@@ -263,3 +263,19 @@ fn kept_endpoint_counts_only_if_its_node_answers() {
     let result = check_statuses(&proposal, fixture.statuses, false);
     assert_refused(result, "no client could learn it");
 }
+
+#[test]
+fn node_without_the_activated_version_does_not_count_toward_the_next_quorum() {
+    let mut fixture = Fixture::new(3);
+    let version = vatrena_types::ProtocolVersion::PAYMENT_IDS;
+    let action = vatrena_types::VersionedAction::SetProtocolVersion {
+        version,
+        min_ready_count: 2,
+    };
+    let proposal = propose_change(&fixture.network.genesis, 1, &[action.into()]);
+    fixture.get_readiness(0).ready_protocol_version = 2;
+    let result = check_statuses(&proposal, fixture.statuses.clone(), false);
+    assert_refused(result, "member-1 reports no support for protocol version 2");
+    fixture.get_readiness(1).ready_protocol_version = 2;
+    check_statuses(&proposal, fixture.statuses, false).unwrap();
+}

@@ -10,6 +10,7 @@ use vatrena_types::{
 use crate::{SIGNING_KEY, create_body};
 
 mod names;
+mod readiness;
 
 /// Five members, so a change needs three approvals.
 struct Network {

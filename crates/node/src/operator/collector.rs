@@ -212,6 +212,7 @@ impl StatusCollector {
             snapshot_height: Height(status.snapshot_height.get()),
             has_lost_records: status.has_lost_records.load(Ordering::Relaxed),
             transfer: *status.transfer.lock(),
+            protocol: status.protocol.lock().clone(),
             missing_heights: context.log.get_missing_heights(),
             assembled_transaction_count: status.assembled_transaction_count.get(),
             assembled_bytes: status.assembled_bytes.get(),

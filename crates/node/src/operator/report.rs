@@ -34,6 +34,8 @@ pub struct StatusReport {
     /// The number of changes that the node knows.
     #[serde(default)]
     pub epoch: u64,
+    #[serde(default)]
+    pub protocol: crate::protocol::ProtocolReport,
     /// `None` on a follower.
     pub own_index: Option<ValidatorIndex>,
     /// The member that runs this node, also if the node does not vote.

@@ -8,9 +8,11 @@ use vatrena_types::{Batch, BatchHeader, Committee, SignatureCheck, Statement, ve
 use super::VerificationJob;
 
 /// Returns, for each job, its batch if the body matches the header and the lane's owner signed it.
+/// A batch of an inactive protocol version is malformed, as it is for a release that cannot decode it.
 pub fn authenticate_batches(committee: &Committee, jobs: &[VerificationJob]) -> Vec<Option<Batch>> {
     let decode_batch = |job: &VerificationJob| {
         let batch = Batch::decode(job.bytes.clone())
+            .and_then(|batch| batch.check_protocol(committee).map(|()| batch))
             .inspect_err(
                 |error| tracing::warn!(batch = ?job.id, %error, "received a malformed batch"),
             )
@@ -80,7 +82,10 @@ fn verify_groups<'a>(
 
 #[cfg(test)]
 mod tests {
-    use vatrena_types::{Digest, PeerIndex, Transaction, testing::TestNetwork};
+    use vatrena_types::{
+        Digest, Height, PeerIndex, ProtocolVersion, Transaction, VersionedAction,
+        testing::{TestNetwork, derive_key},
+    };
 
     use super::*;
     use crate::bulk_plane::{BatchToken, TransactionCheck};
@@ -102,6 +107,38 @@ mod tests {
             stores_early: true,
             is_catch_up: false,
         }
+    }
+
+    #[test]
+    fn batch_of_a_later_protocol_version_is_authentic_only_after_the_activation() {
+        let mut network = TestNetwork::new(4);
+        let payment = network.sign_payment("alice", 9, "bob", 1);
+        let later_payment = Transaction::sign_with_skipped_sequences(
+            *payment.get_body(),
+            None,
+            3,
+            [0; 16],
+            &[],
+            &derive_key("alice"),
+        );
+        let pool = [
+            create_job(&network, vec![payment.clone()], |_| ()),
+            create_job(&network, vec![payment, later_payment.unwrap()], |_| ()),
+        ];
+        let authenticate_pool = |network: &TestNetwork| {
+            Vec::from_iter(
+                authenticate_batches(&network.committee, &pool)
+                    .iter()
+                    .map(Option::is_some),
+            )
+        };
+        assert_eq!(authenticate_pool(&network), [true, false]);
+        let activation = VersionedAction::SetProtocolVersion {
+            version: ProtocolVersion::PAYMENT_IDS,
+            min_ready_count: 4,
+        };
+        network.apply_change(vec![activation.into()], Height(1), 0);
+        assert_eq!(authenticate_pool(&network), [true, true]);
     }
 
     #[test]

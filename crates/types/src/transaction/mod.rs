@@ -141,6 +141,11 @@ pub enum Operation {
     /// Signed by a customer. It claims its ids and moves nothing, so no later payment with one of them
     /// executes. The remittance can explain `reason`.
     Void { reason: VoidReason },
+    /// Like [`Self::ApproveChange`], for a change with a [`VersionedAction`](crate::VersionedAction).
+    ApproveVersionedChange,
+    /// Signed by a validator's voting key, with its member as the payer; see
+    /// [`ReadinessDeclaration`](crate::ReadinessDeclaration).
+    DeclareReadiness { version: crate::ProtocolVersion },
 }
 
 /// Why a payment is void: four uppercase ASCII letters or digits, such as the status reason `AC03` of ISO 20022.
@@ -189,6 +194,8 @@ impl Operation {
             Self::ApproveDirectory
             | Self::ApproveChange
             | Self::ApproveExtendedChange
+            | Self::ApproveVersionedChange
+            | Self::DeclareReadiness { .. }
             | Self::ReserveId
             | Self::Void { .. }
             | Self::RevokeCredential { .. }

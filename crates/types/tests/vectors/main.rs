@@ -6,6 +6,7 @@
 mod assertions;
 mod nonces;
 mod payment_ids;
+mod rules;
 mod version_2;
 
 use std::sync::Arc;

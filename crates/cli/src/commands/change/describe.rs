@@ -1,7 +1,10 @@
 //! What a change does, in the words that a member reads before it signs.
 
+use std::collections::BTreeSet;
+
 use vatrena_types::{
-    AccountId, Change, ChangeAction, Genesis, MemberStatus, ValidatorIndex, VersionedAction,
+    AccountId, Change, ChangeAction, Day, Genesis, MemberStatus, ProtocolVersion, ValidatorIndex,
+    VersionedAction,
 };
 
 use super::Proposal;
@@ -31,7 +34,14 @@ pub(super) fn describe_change(proposal: &Proposal) -> String {
 pub(super) fn describe_actions(change: &Change, genesis: &Genesis) -> String {
     let lines =
         (change.actions.iter()).map(|action| format!("  - {}", describe_action(action, genesis)));
-    lines.collect::<Vec<_>>().join("\n")
+    let delays_dates = change.get_activation().is_some()
+        && !genesis.get_rules().has_payment_ids()
+        && change.get_last_legacy_date().is_none();
+    let consequence = delays_dates.then(|| {
+        "  - refuse every business date up to the day after the activation, since an earlier release \
+         may have paid it".to_owned()
+    });
+    lines.chain(consequence).collect::<Vec<_>>().join("\n")
 }
 
 fn describe_addresses([control, bulk, api]: &[String; 3]) -> String {
@@ -141,7 +151,51 @@ pub(super) fn describe_committee(genesis: &Genesis) -> String {
             );
         }
     }
+    text + "\n" + &describe_rules(genesis)
+}
+
+pub fn describe_rules(genesis: &Genesis) -> String {
+    let rules = genesis.get_rules();
+    let window = rules
+        .id_window_days
+        .map_or("unlimited".to_owned(), |days| days.to_string());
+    let mut text = format!(
+        "protocol version {}, id_retention_days {window}",
+        rules.protocol_version
+    );
+    if rules.min_id_horizon > Day::MIN {
+        text += &format!(
+            "; business dates before {} are refused",
+            rules.min_id_horizon
+        );
+    }
     text
+}
+
+/// Returns one line per later version that a validator is ready for. `versions` has an entry per member.
+pub(super) fn describe_readiness(genesis: &Genesis, versions: &[ProtocolVersion]) -> Vec<String> {
+    let members = Vec::from_iter(genesis.iter_active_members());
+    let mut later_versions = BTreeSet::from_iter(
+        members
+            .iter()
+            .map(|&(member, _)| versions[usize::from(member)]),
+    );
+    later_versions.remove(&genesis.get_rules().protocol_version);
+    let describe_version = |version| {
+        let unready = members
+            .iter()
+            .filter(|&&(member, _)| versions[usize::from(member)] != version);
+        let names = Vec::from_iter(unready.map(|(_, validator)| validator.name.as_str()));
+        let (ready_count, validator_count) = (members.len() - names.len(), members.len());
+        let text = format!(
+            "{ready_count} of {validator_count} validators are ready for protocol version {version}"
+        );
+        match names.is_empty() {
+            true => text,
+            false => format!("{text}; these are not: {}", names.join(", ")),
+        }
+    };
+    later_versions.into_iter().map(describe_version).collect()
 }
 
 fn describe_versioned_action(action: &VersionedAction) -> String {

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatrena_client::change_check::{Proposal, describe_exposure};
+use vatrena_client::change_check::{Proposal, describe_exposure, read_ready_versions};
 use vatrena_keys::SigningKey;
 use vatrena_types::{AccountId, Change, Genesis, Transaction, TransactionBody, decode, encode};
 
-use self::describe::{describe_actions, describe_change, describe_committee};
+pub use self::describe::describe_rules;
+use self::describe::{describe_actions, describe_change, describe_committee, describe_readiness};
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::client_state::derive_first_sequence;
 use crate::known_changes::read_current_genesis;
@@ -32,7 +33,7 @@ pub enum Command {
     Approve(ApproveArguments),
     /// Send a majority's approvals, and wait until the change is in force
     Submit(submit::Arguments),
-    /// Print the verified changes, and the present committee
+    /// Print the verified changes, the present committee and its readiness for an upgrade
     List(ConnectionArguments),
     /// Write the genesis file with every verified change, for a new member or a long-absent client
     Export {
@@ -92,6 +93,7 @@ fn read_proposal(path: &Path, genesis: &Genesis) -> Result<Proposal> {
             .collect::<Result<_>>()?;
         let mut genesis = genesis.clone();
         genesis.apply_changes(&history)?;
+        genesis.check_protocol()?;
         let mut epochs = genesis.iter_epochs();
         let current = epochs.find(|epoch| epoch.get_epoch() + 1 == file.change.epoch);
         Ok(Proposal::new(
@@ -143,6 +145,7 @@ pub async fn run_command(command: Command) -> Result<Exit> {
         Command::List(connection) => {
             let session = open_current_session(&connection).await?;
             print_changes(&session.genesis)?;
+            print_readiness(&session).await?;
         }
         Command::Export { output, connection } => {
             let session = open_current_session(&connection).await?;
@@ -196,22 +199,31 @@ fn approve_change(arguments: ApproveArguments) -> Result<()> {
         }
     };
     print_line(describe_change(&proposal))?;
-    let body = TransactionBody {
-        chain_id: proposal.change.chain_id,
-        key: key.get_public_key(),
-        payer: member,
-        sequence: derive_first_sequence(rand::random()),
-        expires_at_ms: proposal.change.expires_at_ms,
-        operation: proposal.change.select_operation(),
-    };
-    let remittance = encode(&proposal.change);
-    let approval = Transaction::sign_with_nonce(body, None, rand::random(), &remittance, &key)?;
+    let approval = sign_approval(&proposal.change, member, &key)?;
     let text = format!("{APPROVAL_PREFIX}{}\n", hex::encode(approval.get_bytes()));
     write_file(&arguments.output, text.as_bytes())?;
     print_line(format_args!(
         "{member} approves this change; send {} to the member that submits it",
         arguments.output.display()
     ))
+}
+
+pub fn sign_approval(change: &Change, member: AccountId, key: &SigningKey) -> Result<Transaction> {
+    let body = TransactionBody {
+        chain_id: change.chain_id,
+        key: key.get_public_key(),
+        payer: member,
+        sequence: derive_first_sequence(rand::random()),
+        expires_at_ms: change.expires_at_ms,
+        operation: change.select_operation(),
+    };
+    Ok(Transaction::sign_with_nonce(
+        body,
+        None,
+        rand::random(),
+        &encode(change),
+        key,
+    )?)
 }
 
 /// Reads an approval, and verifies its signature and that it is for `change`.
@@ -252,4 +264,15 @@ fn print_changes(genesis: &Genesis) -> Result<()> {
         ))?;
     }
     Ok(())
+}
+
+/// Prints nothing if the credential may not read the members' accounts.
+async fn print_readiness(session: &Session) -> Result<()> {
+    let genesis: &Genesis = &session.genesis;
+    match read_ready_versions(session.get_reader(), genesis).await {
+        Err(error) if error.is_access_denied() => Ok(()),
+        versions => describe_readiness(genesis, &versions?)
+            .iter()
+            .try_for_each(print_line),
+    }
 }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, de::IntoDeserializer};
 use vatrena_node::setup::PortBlock;
 use vatrena_types::{
-    Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, MemberStatus, ParameterName,
-    PublicKey,
+    Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, Day, Genesis, MemberStatus,
+    ParameterName, ProtocolVersion, PublicKey, VersionedAction, compute_default_ready_count,
 };
 
 use super::{Proposal, describe_change, open_current_session, write_proposal};
@@ -44,9 +44,18 @@ pub struct Arguments {
     /// Replace the lost key of a member's or an issuer's account
     #[arg(long, value_name = "ACCOUNT=KEY", value_parser = parse_pair::<AccountId, PublicKey>)]
     account_key: Vec<(AccountId, PublicKey)>,
-    /// Set a protocol parameter, such as delta_ms=200
+    /// Set a protocol parameter, such as delta_ms=200, id_retention_days=30 or id_retention_days=unlimited
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_parameter)]
-    set: Vec<(ParameterName, u64)>,
+    set: Vec<ChangeAction>,
+    /// Activate a protocol version, once the validators run a release that has it
+    #[arg(long, value_name = "VERSION")]
+    protocol_version: Option<u16>,
+    /// How many validators must be ready for that version; at least a quorum [default: about seven eighths, such as 57 of 64]
+    #[arg(long, value_name = "COUNT", requires = "protocol_version")]
+    min_ready_count: Option<u16>,
+    /// With version 2: no member has sent a payment with a later business date than this [default: the day after the activation]
+    #[arg(long, value_name = "YYYY-MM-DD", requires = "protocol_version")]
+    last_legacy_date: Option<Day>,
     /// Set the volume that a member and its customers may add to the log
     #[arg(long, value_name = "MEMBER=MIB_S", value_parser = parse_pair::<AccountId, u32>)]
     quota: Vec<(AccountId, u32)>,
@@ -78,11 +87,17 @@ fn parse_pair<N: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) ->
     ))
 }
 
-fn parse_parameter(text: &str) -> Result<(ParameterName, u64)> {
+fn parse_parameter(text: &str) -> Result<ChangeAction> {
+    if let Some(value) = text.strip_prefix("id_retention_days=") {
+        let days = (value != "unlimited").then(|| value.parse()).transpose();
+        let days = days.context("expected a number of days, or unlimited")?;
+        return Ok(VersionedAction::SetIdWindow { days }.into());
+    }
     let (name, value): (String, u64) = parse_pair(text)?;
     let name: Result<_, serde::de::value::Error> =
         ParameterName::deserialize(name.into_deserializer());
-    Ok((name?, value))
+    let name = name.map_err(|error| anyhow!("{error}, `id_retention_days`"))?;
+    Ok(ChangeAction::SetParameter { name, value })
 }
 
 fn parse_addresses(text: &str) -> Result<(AccountId, [String; 3])> {
@@ -141,9 +156,7 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
     for &(account, key) in &arguments.account_key {
         actions.push(ChangeAction::SetAccountKey { account, key });
     }
-    for &(name, value) in &arguments.set {
-        actions.push(ChangeAction::SetParameter { name, value });
-    }
+    actions.extend(arguments.set.iter().cloned());
     for &(member, mib_s) in &arguments.quota {
         actions.push(ChangeAction::SetQuota { member, mib_s });
     }
@@ -163,6 +176,52 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
         actions.extend((members.iter()).map(|&member| ChangeAction::SetStatus { member, status }));
     }
     Ok(actions)
+}
+
+/// The activation comes first, since other actions may need its version.
+fn prepend_activation(change: &mut Change, genesis: &Genesis, arguments: &Arguments) -> Result<()> {
+    let Some(version) = arguments.protocol_version.map(ProtocolVersion) else {
+        return Ok(());
+    };
+    let current_version = genesis.get_rules().protocol_version;
+    ensure!(
+        version > current_version,
+        "protocol version {current_version} is already in force"
+    );
+    ensure!(
+        version.is_supported(true),
+        "--protocol-version is {version}, but this release has only versions up to {}",
+        ProtocolVersion::LATEST
+    );
+    let next_version = current_version.select_ready_version(true);
+    ensure!(
+        version == next_version,
+        "activate protocol version {next_version} first"
+    );
+    let mut membership = change.clone();
+    membership
+        .actions
+        .retain(|action| !matches!(action, ChangeAction::Versioned(_)));
+    let validator_count = match membership.actions.is_empty() {
+        true => genesis.iter_active_members().count(),
+        false => genesis
+            .preview_change(&membership)?
+            .iter_active_members()
+            .count(),
+    };
+    let default_count = compute_default_ready_count(validator_count) as u16;
+    let min_ready_count = arguments.min_ready_count.unwrap_or(default_count);
+    let activation = VersionedAction::SetProtocolVersion {
+        version,
+        min_ready_count,
+    };
+    let date = arguments
+        .last_legacy_date
+        .map(|date| VersionedAction::SetLastLegacyDate { date });
+    change
+        .actions
+        .splice(..0, [activation].into_iter().chain(date).map(Into::into));
+    Ok(())
 }
 
 /// Returns the account at `name`, or `None` if there is none or the credential cannot read it.
@@ -212,7 +271,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     let actions = list_actions(&arguments)?;
     let protects_names = arguments.protect_names || !arguments.substitute_name.is_empty();
     ensure!(
-        !actions.is_empty() || protects_names,
+        !actions.is_empty() || protects_names || arguments.protocol_version.is_some(),
         "the proposal changes nothing; see `vatrena change propose --help`"
     );
     let session = open_current_session(&arguments.connection).await?;
@@ -223,6 +282,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
         expires_at_ms: session.get_reader().get_ledger_time_ms() + arguments.valid_days * DAY_MS,
         actions,
     };
+    prepend_activation(&mut change, &genesis, &arguments)?;
     if protects_names || change.iter_new_accounts().next().is_some() {
         let names = arguments.substitute_name.iter().copied().collect();
         let action = create_protection(&session, &change, names).await?;
@@ -232,6 +292,9 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     proposal.check_exposure()?;
     write_proposal(&proposal, &arguments.output)?;
     print_line(describe_change(&proposal))?;
+    if arguments.protocol_version.is_some() {
+        super::print_readiness(&session).await?;
+    }
     print_line(format_args!(
         "send {} to the members; each runs `vatrena change approve`",
         arguments.output.display()

@@ -193,7 +193,7 @@ function renderFigures(report) {
   const standing = report.membership?.standing ?? "active";
   const phase = report.control?.phase.replace("_", " ") ?? (standing === "active" ? "following" : standing);
   setContent("identity", getOwnName(report));
-  setContent("network", `${report.network_name} · epoch ${report.epoch} · ${phase} · chain ${report.chain_id.slice(0, 16)}`);
+  setContent("network", `${report.network_name} · release ${report.protocol.release} · protocol ${report.protocol.version} · epoch ${report.epoch} · ${phase} · chain ${report.chain_id.slice(0, 16)}`);
   setContent("height", formatCount(report.finalized.height));
   setContent("height-detail", `Settled to ${formatCount(report.certified_height)}`);
   setContent("finality", report.has_finalized ? `${(report.finality_age_ms / 1000).toFixed(1)} s ago` : "None since start");

@@ -1,6 +1,8 @@
 //! Changes of a running network, following `docs/epochs.md`.
 
+#[path = "../harness/mod.rs"]
 mod harness;
+mod upgrades;
 
 use std::collections::BTreeMap;
 use std::fs;
