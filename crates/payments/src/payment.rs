@@ -239,7 +239,7 @@ impl Payment {
             && iter_content_attributes(own).eq(iter_content_attributes(other))
     }
 
-    /// Returns whether this payment and `transaction` name neither two sources nor two CSV dates.
+    /// Returns whether `transaction` has this payment's source and CSV date, as far as this payment has them.
     pub(crate) fn has_compatible_source(&self, transaction: &Transaction) -> bool {
         [SOURCE_ATTRIBUTE, CSV_DATE_ATTRIBUTE]
             .into_iter()
@@ -247,9 +247,7 @@ impl Payment {
                 let other = transaction
                     .get_details()
                     .and_then(|details| get_attribute(details, name));
-                get_attribute(&self.details, name)
-                    .zip(other)
-                    .is_none_or(|(own, other)| own == other)
+                get_attribute(&self.details, name).is_none_or(|own| Some(own) == other)
             })
     }
 

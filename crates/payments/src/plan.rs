@@ -12,7 +12,7 @@ use vatrena_types::{
 
 use crate::payment::find_stated_date;
 use crate::row::describe_holder;
-use crate::{PlannedRow, legacy};
+use crate::{PlannedRow, Rejection, RowStatus, Status, legacy};
 
 /// What the sender states about a file.
 #[derive(Debug, Clone, Default)]
@@ -165,6 +165,7 @@ impl Plan {
         use ReasonCode::{
             CreditorBankNotRegistered, DebtorBankNotRegistered, IncorrectBankIdentifier,
         };
+        let has_earlier_status = |row: &PlannedRow| matches!(row.status, RowStatus::Decided { status, .. } if status != Status::Rejected(Rejection::Duplicate));
         let has_only_agent_errors = |row: &PlannedRow| {
             row.refusals.iter().all(|refusal| {
                 matches!(
@@ -176,7 +177,7 @@ impl Plan {
         let mut problems = Problems::default();
         self.add_refusals(&mut problems, |row| {
             !self.is_csv()
-                || row.status.get_height().is_some()
+                || has_earlier_status(row)
                 || has_bound_rows && has_only_agent_errors(row)
         });
         problems.into_result()

@@ -145,7 +145,8 @@ impl Payment {
     }
 
     /// Returns the status of a payment whose business date is before the horizon, by the `receipts` of
-    /// lookups of its ids. Such a payment gets no new receipt.
+    /// lookups of its ids. Its own receipt no longer proves a rejection: its ids may have expired, and paid it
+    /// under a later date.
     pub fn compute_past_status(
         &self,
         receipts: &[SettlementReceipt],

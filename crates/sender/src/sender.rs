@@ -162,7 +162,8 @@ impl Sender {
             let Some(settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await? else {
                 continue;
             };
-            if let Ok(decision) = self.decide_payment(payment, &settled, None) {
+            if !is_before_horizon && let Ok(decision) = self.decide_payment(payment, &settled, None)
+            {
                 return Ok(Some(decision));
             }
             receipts.extend(settled.holders.into_iter().chain([settled.receipt]));

@@ -199,7 +199,8 @@ impl Network {
     }
 
     pub fn apply_change(&mut self, actions: Vec<VersionedAction>) {
-        self.height += 1;
+        // An epoch has at least one block before its boundary.
+        self.height += 2;
         let actions = actions.into_iter().map(ChangeAction::Versioned).collect();
         self.committee
             .apply_change(actions, Height(self.height), self.get_time_ms());

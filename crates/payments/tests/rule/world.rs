@@ -259,11 +259,15 @@ impl World {
             .is_some_and(|date| date < self.network.get_horizon())
     }
 
+    fn is_usable_own_receipt(&self, payment: &Payment, receipt: &SettlementReceipt) -> bool {
+        payment.has_same_identity(&receipt.transaction) && !self.is_before_horizon(payment)
+    }
+
     pub fn create_correct_answer(&self, payment: &Payment) -> Option<Answer> {
         let receipts = self.network.list_receipts(payment, true);
         let own = receipts
             .iter()
-            .find(|receipt| payment.has_same_identity(&receipt.transaction))
+            .find(|receipt| self.is_usable_own_receipt(payment, receipt))
             .cloned();
         (own.is_some() || self.is_before_horizon(payment)).then_some(Answer { own, receipts })
     }
@@ -274,7 +278,7 @@ impl World {
         let mut receipts = self.network.list_receipts(payment, false);
         let own_receipts = receipts
             .iter()
-            .filter(|receipt| payment.has_same_identity(&receipt.transaction));
+            .filter(|receipt| self.is_usable_own_receipt(payment, receipt));
         let own_receipts = Vec::from_iter(
             own_receipts
                 .cloned()
