@@ -103,12 +103,6 @@ fn a_fault_refuses_its_transaction_or_its_message() {
             1,
         ),
         (
-            insert("<IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt>"),
-            "DT01",
-            "after today",
-            1,
-        ),
-        (
             insert("<SttlmTmReq><FrTm>23:00:00</FrTm></SttlmTmReq>"),
             "NARR",
             "SttlmTmReq/FrTm",
@@ -196,37 +190,7 @@ fn a_fault_refuses_its_transaction_or_its_message() {
             "nothing identifies",
             1,
         ),
-        (
-            replace("1200.00<", "1,200<"),
-            "AM12",
-            "is not like 1234.50",
-            2,
-        ),
-        (
-            replace("1200.00<", "1200.01<"),
-            "AM10",
-            "CtrlSum is \"1207.05\"",
-            2,
-        ),
-        (
-            replace("<NbOfTxs>2", "<NbOfTxs>3"),
-            "AM18",
-            "but there are 2",
-            2,
-        ),
         (replace("CLRG", "COVE"), "NARR", "SttlmMtd", 2),
-        (
-            insert_in_header("<TtlIntrBkSttlmAmt Ccy=\"USD\">1207.05</TtlIntrBkSttlmAmt>"),
-            "AM10",
-            "currency",
-            2,
-        ),
-        (
-            insert_in_header("<IntrBkSttlmDt>2027-01-09+01:00</IntrBkSttlmDt>"),
-            "DT01",
-            "after today",
-            2,
-        ),
         (
             insert_in_header("<XpryDtTm>2027-01-01T00:00:00Z</XpryDtTm>"),
             "NARR",
@@ -252,6 +216,37 @@ fn a_fault_outside_the_transactions_refuses_the_file() {
         (
             wrap("<PmtRtr><GrpHdr><MsgId>R</MsgId></GrpHdr></PmtRtr>"),
             "\"PmtRtr/GrpHdr/MsgId\" is neither",
+        ),
+        (edit_sample("1200.00<", "1,200<"), "an amount is invalid"),
+        (
+            edit_sample("1200.00<", "1200.01<"),
+            "CtrlSum is \"1207.05\"",
+        ),
+        (edit_sample("<NbOfTxs>2", "<NbOfTxs>3"), "but there are 2"),
+        (
+            edit_sample(
+                "</GrpHdr>",
+                "<TtlIntrBkSttlmAmt Ccy=\"USD\">1207.05</TtlIntrBkSttlmAmt></GrpHdr>",
+            ),
+            "currency",
+        ),
+        (
+            edit_sample(
+                "</GrpHdr>",
+                "<IntrBkSttlmDt>2027-01-09+01:00</IntrBkSttlmDt></GrpHdr>",
+            ),
+            "after today",
+        ),
+        (
+            edit_sample(
+                "<ChrgBr>",
+                "<IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt><ChrgBr>",
+            ),
+            "after today",
+        ),
+        (
+            edit_sample("<TxId>TX-1", "<InstrId>1</InstrId><TxId>TX-1"),
+            "id_fields",
         ),
         (wrap("<Hold/>"), "\"Hold\" is neither"),
         (
@@ -353,9 +348,10 @@ fn agents_resolve_to_one_member_on_each_side() {
             .unwrap();
         let mut refusals = Vec::new();
         let creditor = agents.resolve_members(&directory, &mut refusals).creditor;
-        creditor
-            .map(|(name, _)| name.to_string())
-            .ok_or_else(|| refusals[0].code)
+        refusals.first().map_or_else(
+            || Ok(creditor.unwrap().0.to_string()),
+            |refusal| Err(refusal.code),
+        )
     };
     let name_instructed_agent = |bic| {
         edit_sample(

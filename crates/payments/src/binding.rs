@@ -22,6 +22,9 @@ use crate::{Payment, Plan, PlannedRow, legacy};
 /// The hexadecimal digits of a digest in a derived reference.
 const DIGEST_DIGITS: usize = 32;
 
+/// What precedes the digest of a title in the text of a binding.
+pub(crate) const TITLE_PREFIX: &str = " title-";
+
 /// The binding that must precede the rows of a file.
 #[derive(Debug)]
 pub struct Binding {
@@ -29,6 +32,8 @@ pub struct Binding {
     reference: Reference,
     /// The remittance of the `Void`: the digest of the rows, or the kind of column that identifies them.
     subject: String,
+    /// The digest of the title of a batch with undated rows, which may be all that names its period.
+    title: Option<String>,
     /// The transaction that holds the binding at each member.
     holder_ids: HashMap<ValidatorIndex, Digest>,
 }
@@ -72,6 +77,7 @@ impl Binding {
             Some(_) => Some("sequence"),
             None => payment.has_ids().then_some("id"),
         });
+        let has_periods = plan.rows.iter().all(|row| has_own_period(&row.payment));
         let subject = match column_name {
             Some(name) => format!("rows with their own {name}"),
             None => describe_rows(&plan.rows),
@@ -85,7 +91,7 @@ impl Binding {
                 derive_reference("batch", batch_id.as_bytes()),
                 BindingKind::Batch(batch_id),
             ),
-            (None, Some(_)) if plan.rows.iter().all(|row| has_own_period(&row.payment)) => {
+            (None, Some(_)) if has_periods => {
                 return Ok(None);
             }
             (None, Some(_)) => {
@@ -99,7 +105,15 @@ impl Binding {
                  if it was sent before, give it the same batch id or ids as then"
             ),
         };
+        let is_title_relevant = match kind {
+            BindingKind::Rows(_) => true,
+            BindingKind::Batch(_) => !plan.options.ignores_title,
+            BindingKind::File => false,
+        };
+        let [title_digest, _] = plan.annotation_digests;
+        let title = title_digest.filter(|_| is_title_relevant && !has_periods);
         Ok(Some(Self {
+            title: title.map(|digest| digest.to_string()),
             kind,
             reference,
             subject,
@@ -117,7 +131,10 @@ impl Binding {
             ..PaymentDetails::default()
         };
         Payment {
-            remittance: self.subject.as_str().into(),
+            remittance: match &self.title {
+                Some(title) => format!("{}{TITLE_PREFIX}{title}", self.subject).into(),
+                None => self.subject.as_str().into(),
+            },
             details: details.into(),
             ..Payment::default()
         }
@@ -144,11 +161,18 @@ impl Binding {
                  nothing was sent"
             ),
         };
-        if !find_subject(&holder.transaction)
-            .is_some_and(|subject| self.adopt_subject(subject, rows))
-        {
+        let text = find_subject(&holder.transaction).unwrap_or_default();
+        let (subject, title) = text
+            .split_once(TITLE_PREFIX)
+            .map_or((text, None), |(subject, title)| (subject, Some(title)));
+        let has_other_title = self
+            .title
+            .as_deref()
+            .zip(title)
+            .is_some_and(|(own, other)| own != other);
+        if has_other_title || !self.adopt_subject(subject, rows) {
             bail!(
-                "{name} was already used for a file with other rows, on {}; nothing was sent\n\
+                "{name} was already used for a file with other rows or another title, on {}; nothing was sent\n\
                  rerun that file to finish it and to see its outcomes, or see `vatrena statement`; \
                  a new batch id is only for payments that were not in it",
                 Day::from_timestamp_ms(holder.proof.header.timestamp_ms),

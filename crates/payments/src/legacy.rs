@@ -12,13 +12,12 @@ use vatrena_types::{
     SettlementReceipt, Transaction, encode,
 };
 
+use crate::binding::TITLE_PREFIX;
 use crate::payment::{SOURCE_ATTRIBUTE, find_stated_date, get_attribute};
 use crate::{Accounts, Payment, Plan};
 
 /// No release before 0.3.0 can use a network with this genesis version or a later one.
 const FIRST_VERSION_WITH_ALL_IDS: u32 = 3;
-/// What precedes the digest of a title in a source, and in the subject of a batch id.
-const TITLE_PREFIX: &str = " title-";
 /// The remittance with which releases 0.3.0 to 0.5.0 consumed the first sequence of a file's name.
 const NAME_RESERVATION_REMITTANCE: &[u8] = b"a file that version 0.1.0 must not pay";
 /// Where release 0.1.0 started the sequences of a file.

@@ -251,6 +251,11 @@ impl Payment {
             })
     }
 
+    pub(crate) fn has_batch_source(&self) -> bool {
+        get_attribute(&self.details, SOURCE_ATTRIBUTE)
+            .is_some_and(|source| source.starts_with("batch-"))
+    }
+
     pub(crate) fn add_source(&mut self, source: String) {
         self.details.attributes.reserve_exact(1);
         self.details

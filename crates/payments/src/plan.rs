@@ -20,6 +20,8 @@ pub struct FileOptions {
     pub batch_id: Option<String>,
     /// The business date of the rows that have none.
     pub business_date: Option<Day>,
+    /// Whether a batch whose rows have ids may change its title between runs.
+    pub ignores_title: bool,
     /// Whether no release before 0.6.0 has paid a row of the file.
     pub is_unpaid_before_upgrade: bool,
 }

@@ -212,7 +212,8 @@ impl PlannedRow {
 impl Decision {
     /// Explains the status and its remedy to the sender.
     pub fn describe_cause(&self, genesis: &Genesis) -> String {
-        const REMEDY: &str = "if this one is another payment, replace each of its ids";
+        const REMEDY: &str =
+            "if this one is another payment, give it new ids, or a new batch id if it has none";
         let holder = self.receipt.as_ref().map_or_else(String::new, |receipt| {
             format!(": {}", describe_holder(receipt, genesis))
         });
@@ -228,17 +229,17 @@ impl Decision {
                 format!("already used by another payment, so this one needs new ids{holder}")
             }
             Status::Withheld(Withholding::SimilarPayment) => format!(
-                "already used by a payment that may be this one, with another date, file, id or detail{holder}; {REMEDY}"
+                "withheld: already used by a payment that may be this one, with another date, file, id or detail{holder}; {REMEDY}"
             ),
             Status::Withheld(Withholding::MissingHolder) => format!(
-                "already used by a duplicate, or by a payment that is forgotten or that this client cannot read, \
+                "withheld: already used by a duplicate, or by a payment that is forgotten or that this client cannot read, \
                  which may be this one; see the payer's statement, and {REMEDY}"
             ),
             Status::Withheld(Withholding::LegacyClaim) => format!(
-                "already used by a version before 0.6.0, which may have paid it under another id{holder}; {REMEDY}"
+                "withheld: already used by a version before 0.6.0, which may have paid it under another id{holder}; {REMEDY}"
             ),
             Status::Withheld(Withholding::BeforeHorizon(horizon)) => format!(
-                "its business date is before {horizon}, the first date that the network pays, and it may have been \
+                "withheld: its business date is before {horizon}, the first date that the network pays, and it may have been \
                  paid{holder}; if the payer's statement lacks it, send it with new ids and a date from {horizon} on"
             ),
         }

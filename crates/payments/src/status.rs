@@ -221,14 +221,16 @@ impl Payment {
             && (holder_ids.iter().any(is_uuid) || self.has_same_period(holder, context))
     }
 
-    /// Returns whether `holder` has this payment's business date or, if both have none, its source.
+    /// Returns whether `holder` has this payment's business date. An undated payment, and one of a named
+    /// batch, also needs its source.
     fn has_same_period(&self, holder: &SettlementReceipt, context: StatusContext) -> bool {
         let (date, transaction) = (self.details.business_date, &holder.transaction);
         if !transaction.is_version_6() {
             return legacy::has_same_period(self, holder, context.genesis_version);
         }
         date == transaction.get_business_date()
-            && (date.is_some() || self.has_compatible_source(transaction))
+            && (date.is_some() && !self.has_batch_source()
+                || self.has_compatible_source(transaction))
     }
 
     pub(crate) fn has_uuid(&self) -> bool {

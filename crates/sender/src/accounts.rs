@@ -154,16 +154,23 @@ impl<'a, Keys: KeySource> AccountReader<'a, Keys> {
         self.accounts.payers.insert(name, payer);
     }
 
-    /// Returns the member of the credential, or else the first for whose customer there is a key.
+    /// Returns the member of the credential, or else the first for whose customer there is a key. Returns
+    /// `None` if the client can also pay from the settlement account of another member.
     pub fn find_own_member(&self) -> Option<ValidatorIndex> {
-        match self.client.get_group().get_grant() {
-            Some(grant) => self.get_genesis().find_member(&grant.member),
+        let genesis = self.get_genesis();
+        let member = match self.client.get_group().get_grant() {
+            Some(grant) => genesis.find_member(&grant.member),
             None => self
                 .keys
                 .keys()
                 .filter_map(|&name| Some(self.accounts.find_payer(name)?.member))
                 .min(),
-        }
+        };
+        let mut settling_members = self
+            .own_accounts
+            .iter()
+            .filter_map(|&name| genesis.find_settling_member(name));
+        member.filter(|&member| settling_members.all(|other| other == member))
     }
 
     /// Returns the first settlement account whose key is here and whose member's ids are readable.

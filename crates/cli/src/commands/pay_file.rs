@@ -11,7 +11,7 @@ use vatrena_payment_file::{Decimal, DecimalSeparator, MAX_FILE_BYTES, PaymentFil
 use vatrena_payments::{FileOptions, PlannedRow, RowStatus};
 use vatrena_sender::{PreparedFile, SendError};
 use vatrena_storage::read_bounded;
-use vatrena_types::Reference;
+use vatrena_types::{IdField, Reference};
 
 use crate::client_config::IdFieldName;
 use crate::output::{
@@ -135,10 +135,17 @@ async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<Prepar
     let head_result = session.follow_changes().await;
     // A malformed file is reported even while the network is unreachable.
     let file = PaymentFile::parse(bytes, &create_read_options(session, arguments))?;
+    if let Some((stated, configured)) = arguments.id_fields.as_ref().zip(session.id_fields.as_ref())
+    {
+        let (stated, configured) = (convert_id_fields(stated), convert_id_fields(configured));
+        let mut transfers = file.messages.iter().flat_map(|message| &message.transfers);
+        transfers.try_for_each(|ids| ids.check_shared_field(&stated, &configured))?;
+    }
     head_result?;
     let options = FileOptions {
         batch_id: arguments.batch_id.clone(),
         business_date: arguments.date.business_date,
+        ignores_title: arguments.ignore_title,
         is_unpaid_before_upgrade: arguments.unpaid_before_upgrade,
     };
     session
@@ -147,10 +154,14 @@ async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<Prepar
         .await
 }
 
+fn convert_id_fields(names: &[IdFieldName]) -> Vec<IdField> {
+    names.iter().map(|&name| name.into()).collect()
+}
+
 fn create_read_options(session: &Session, arguments: &Arguments) -> ReadOptions {
     let id_fields = arguments.id_fields.as_ref().or(session.id_fields.as_ref());
     ReadOptions {
-        id_fields: id_fields.map(|names| names.iter().map(|&name| name.into()).collect()),
+        id_fields: id_fields.map(|names| convert_id_fields(names)),
         encoding: arguments.encoding,
         decimal_separator: arguments.decimal_separator,
         ignored_columns: arguments.ignore_column.clone(),

@@ -108,6 +108,29 @@ impl TransferIds {
         details
     }
 
+    /// Fails if the transaction has ids under both lists of fields, and none under both at once.
+    pub fn check_shared_field(&self, first: &[IdField], second: &[IdField]) -> Result<()> {
+        let list_present = |fields: &[IdField]| {
+            Vec::from_iter(
+                fields
+                    .iter()
+                    .copied()
+                    .filter(|&field| self.get_text(field).is_some()),
+            )
+        };
+        let (first, second) = (list_present(first), list_present(second));
+        match first.first().zip(second.first()) {
+            Some((&own, &other)) if !first.iter().any(|field| second.contains(field)) => bail!(
+                "--id-fields identifies a transaction by its {} and the configuration by its {}, so a run with \
+                 the option and a run without it would both pay; list a configured field too, or change \
+                 id_fields in client.toml; nothing was sent",
+                get_element_name(own),
+                get_element_name(other)
+            ),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if it matters whether the `InstrId` is an id. Some banks repeat it, and others rely on it.
     pub(super) fn check_default_fields(&self) -> Result<()> {
         let [uetr, transaction_id, instruction_id] = IdField::ALL.map(|field| self.get_text(field));
