@@ -97,6 +97,9 @@ pub struct IndexReport {
     pub last_repair_ms: u64,
     /// The blocks of the gap that is being rebuilt from the log.
     pub missing_block_count: u64,
+    /// The free space of the index's volume, or 0 if it cannot be measured.
+    #[serde(default)]
+    pub free_bytes: u64,
 }
 
 /// Tells whether `entry_count` entries from `block_count` blocks are enough for one run.
@@ -246,6 +249,7 @@ impl SequenceIndex {
                 .map(|run| run.count_loaded_pages() * PAGE_BYTES as u64)
                 .sum(),
             reads_per_thousand_ids: (1e3 * read_counts.sum::<f64>()) as u64,
+            free_bytes: self.directory.measure_free_bytes().unwrap_or(0),
             repaired_page_count: repairs.page_count,
             last_repair_ms: repairs.last_time_ms,
             missing_block_count: self
