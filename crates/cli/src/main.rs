@@ -103,6 +103,9 @@ enum Command {
     Probe(commands::probe::Arguments),
     /// Check stored evidence of an equivocation or a fork offline
     Evidence(commands::evidence::Arguments),
+    /// Continue a network after a fork, or after most validators have lost their disks
+    #[command(subcommand)]
+    Recovery(commands::recovery::Command),
     /// Move a node's sealed segments to another file system
     Archive(commands::archive::Arguments),
 }
@@ -194,6 +197,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Status(arguments) => commands::status::run_command(arguments),
         Command::Probe(arguments) => commands::probe::run_command(arguments),
         Command::Evidence(arguments) => commands::evidence::run_command(arguments),
+        Command::Recovery(command) => commands::recovery::run_command(command),
         Command::Follower(command) => commands::follower::run_command(command),
         Command::Archive(arguments) => commands::archive::run_command(arguments),
         Command::Node(arguments) => commands::node::run_command(arguments),

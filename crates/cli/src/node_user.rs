@@ -61,6 +61,24 @@ pub fn switch_to_node_user(node: &NodeDirectory, output_directory: &Path) -> Res
     Ok(user_id)
 }
 
+/// Like [`switch_to_node_user`], for a node without data. Its user is the owner of its key.
+pub fn switch_to_key_owner(node: &NodeDirectory) -> Result<()> {
+    let path = node.get_key_path();
+    let metadata = path
+        .symlink_metadata()
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    let (user_id, group_id) = (metadata.uid(), metadata.gid());
+    if user_id == rustix::process::geteuid().as_raw() || user_id == ROOT_ID {
+        return Ok(());
+    }
+    switch_user(user_id.into(), group_id.into()).with_context(|| {
+        format!(
+            "{} belongs to user {user_id}; run the command as that user or as root",
+            path.display()
+        )
+    })
+}
+
 /// Takes the ids, and the further groups that the user database lists for that user.
 fn switch_user(user_id: Uid, group_id: Gid) -> Result<()> {
     match User::from_uid(user_id)? {

@@ -25,7 +25,7 @@ use crate::{
     identity::has_finished_handover,
 };
 
-const CHANGES_FILE_VERSION: u32 = 1;
+pub(crate) const CHANGES_FILE_VERSION: u32 = 1;
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The node needs a change that none of its files has.
@@ -38,10 +38,14 @@ pub(crate) struct MissingChange {
     pub known_epoch: u64,
 }
 
-/// Returns the node's genesis file, advanced through its stored changes.
+/// Returns the node's genesis file, advanced through its stored changes and its last recovery.
 pub(crate) fn read_known_genesis(directory: &NodeDirectory) -> Result<Genesis> {
+    let recovery = crate::recovery::resume_recovery(directory.0.clone().into())?;
     let mut genesis = read_genesis(&directory.get_genesis_path())?;
     apply_stored_changes(directory, &mut genesis)?;
+    if let Some(point) = recovery {
+        genesis.set_recovery(point);
+    }
     Ok(genesis)
 }
 

@@ -16,7 +16,7 @@ pub const FILE_NAME: &str = "chain-fork.evidence";
 #[derive(Debug, thiserror::Error)]
 #[error(
     "a certificate contradicts this node's chain, so more than f validators are faulty; \
-     check {} with `vatrena evidence`, and follow \"A fork\" in docs/monitoring.md",
+     check {} with `vatrena evidence`, and follow docs/recovery.md",
     path.display()
 )]
 pub struct ChainForked {
@@ -54,15 +54,6 @@ pub(crate) fn ensure_no_fork(directory: &NodeDirectory) -> Result<()> {
     }
 }
 
-/// Lets the node start again. The evidence stays, under another name.
-pub(crate) fn resolve_fork(directory: &NodeDirectory) -> Result<()> {
-    let path = get_path(directory);
-    match std::fs::rename(&path, path.with_extension("resolved")) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot rename {}", path.display())),
-    }
-}
-
-fn get_path(directory: &NodeDirectory) -> PathBuf {
+pub(crate) fn get_path(directory: &NodeDirectory) -> PathBuf {
     directory.get_evidence_directory().join(FILE_NAME)
 }

@@ -52,7 +52,9 @@ pub(crate) fn fetch_upstream_epoch(identity: &Identity) -> Result<Option<Genesis
         key: peer.key,
         dial_address: peer.bulk_address.clone(),
     });
-    let chain_id = identity.committee.get_chain_id();
+    let chain_id = identity
+        .committee
+        .derive_peer_network_id(identity.committee.get_chain_id());
     let config = MeshConfig::new_bulk(chain_id, &identity.transport_key, None, peers.collect());
     let mut mesh = Mesh::bind(config, MeshHooks::default())?;
     let mut change_sync = ChangeSync::new(identity.genesis.clone(), mesh.get_peer_count());

@@ -51,6 +51,7 @@ pub struct Committee {
     leader_schedule: Vec<ValidatorIndex>,
     /// See [`Self::extend_to_earlier_blocks`].
     signs_earlier_blocks: bool,
+    pub(crate) recovery: Option<Arc<crate::RecoveryPoint>>,
     #[cfg(feature = "simulation")]
     simulates_signatures: bool,
 }
@@ -106,6 +107,7 @@ impl Committee {
             keys,
             leader_schedule,
             signs_earlier_blocks: false,
+            recovery: None,
             #[cfg(feature = "simulation")]
             simulates_signatures: false,
         }

@@ -113,6 +113,7 @@ impl From<GenesisError> for ChangeError {
 /// The part of a [`Genesis`] that only changes can set. The default is that of epoch 0.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Epoch {
+    pub(crate) recovery: Option<Arc<crate::RecoveryPoint>>,
     number: u64,
     chain_id: Option<Digest>,
     /// A member without an entry is active.
@@ -490,6 +491,7 @@ impl Genesis {
             .unwrap_or_else(|| Arc::new(self.build_committee()));
         if boundary.get_boundary_change() != Some(change.compute_digest())
             || boundary.height <= committee.get_first_height()
+            || self.build_committee().has_abandoned_boundary(boundary)
             || boundary.height == Height::MAX
             || boundary.lanes.len() != committee.get_size()
             || (results.height, results.block_hash) != (boundary.height, boundary.get_hash())

@@ -389,6 +389,17 @@ impl Genesis {
     }
 
     pub fn build_committee(&self) -> Committee {
+        let mut committee = self.build_signers();
+        committee.recovery = self.epoch.recovery.clone();
+        committee
+    }
+
+    /// Makes `point` the last recovery of the network, for this epoch and the later ones.
+    pub fn set_recovery(&mut self, point: crate::RecoveryPoint) {
+        self.epoch.recovery = Some(point.into());
+    }
+
+    fn build_signers(&self) -> Committee {
         if let Some(committee) = self.epoch.get_committee() {
             return Committee::clone(committee);
         }

@@ -38,6 +38,7 @@ mod payment_answer;
 mod payment_ids;
 mod readiness;
 mod receipt;
+mod recovery_point;
 mod reserved_names;
 mod rules;
 mod sequence_pages;
@@ -102,6 +103,7 @@ pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,
 };
+pub use recovery_point::RecoveryPoint;
 pub use rules::{ProtocolVersion, Rules, compute_default_ready_count};
 pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
 pub use signature_batch::{

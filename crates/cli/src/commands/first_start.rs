@@ -35,7 +35,7 @@ pub(super) async fn check_never_finalized(
     ensure!(
         !has_finalized_block(directory)? && answers.iter().all(|(_, answer)| *answer != Some(true)),
         "the network has finalized a block, so --first-start could begin a second chain; start the \
-         node without it, or if most members have lost their disks, see `vatrena member confirm-log`"
+         node without it, or if most members have lost their disks, see `vatrena recovery`"
     );
     let silent = answers.iter().filter(|(_, answer)| answer.is_none());
     let silent_names = Vec::from_iter(silent.map(|(name, _)| name.as_str()));

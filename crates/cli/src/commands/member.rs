@@ -15,7 +15,7 @@ use vatrena_types::{
     Height, MemberProfile, PublicKey, RoutingId, SecretKey, Validator, is_valid_host,
 };
 
-use super::{confirm_log, directory, first_start::check_never_finalized, genesis::print_additions};
+use super::{directory, first_start::check_never_finalized, genesis::print_additions};
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::descriptor::Descriptor;
 use crate::link_rate::LinkRate;
@@ -37,8 +37,6 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Continue a stopped node's log from an agreed block, after a fork or the loss of most members' disks
-    ConfirmLog(confirm_log::Arguments),
     /// Print the verified directory: each member's routing ids, account prefixes and limit
     Directory(ConnectionArguments),
     /// Approve a new directory, which takes effect when a majority of the members has approved it
@@ -136,7 +134,6 @@ pub fn run_command(command: Command) -> Result<Exit> {
         Command::Init(arguments) => initialize_member(arguments)?,
         Command::Join(arguments) => join_network(arguments)?,
         Command::ConfirmClock { dir } => confirm_validator_clock(NodeDirectory(dir))?,
-        Command::ConfirmLog(arguments) => confirm_log::confirm_log(arguments)?,
         Command::Directory(arguments) => {
             return crate::run_async(directory::print_directory(arguments));
         }

@@ -6,8 +6,8 @@ mod harness;
 mod ended_epochs;
 mod forks;
 mod handover;
-mod killed_nodes;
 mod lost_files;
+mod recovery;
 
 use std::{fs, path::Path, process::Command};
 

@@ -30,7 +30,7 @@ struct PendingCertificate {
 pub(super) struct Finality {
     /// The highest finalized header.
     pub tip: BlockHeader,
-    /// The tip's certificate. `None` for the genesis block.
+    /// The tip's certificate. `None` for the block from which consensus starts.
     pub certificate: Option<Arc<CommitCertificate>>,
     /// Verified certificates above the tip, by height.
     pending: BTreeMap<Height, PendingCertificate>,
@@ -48,7 +48,7 @@ pub(super) struct Finality {
 impl Finality {
     pub fn new(committee: &Committee, now: Duration) -> Self {
         Self {
-            tip: BlockHeader::create_genesis(committee),
+            tip: committee.get_start_block(),
             certificate: None,
             pending: BTreeMap::new(),
             recent_blocks: VecDeque::new(),

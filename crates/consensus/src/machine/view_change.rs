@@ -21,7 +21,7 @@ pub(super) struct View {
     pub leader: ValidatorIndex,
     /// Present exactly in an election view, which never becomes active.
     pub election: Option<Election>,
-    /// Ended the previous view. `None` in view 0.
+    /// Ended the previous view. `None` in the first view.
     pub entry_certificate: Option<Arc<BlameCertificate>>,
     pub entered_at: Duration,
     /// When the validator entered its first view of this term.
@@ -84,7 +84,9 @@ impl View {
     ) -> Self {
         let number = entry_certificate
             .as_ref()
-            .map_or(0, |blames| blames.statement.view + 1);
+            .map_or(committee.get_start_view(), |blames| {
+                blames.statement.view + 1
+            });
         // A window of proposals relies on one poll each, plus late polls and one complaint per lane.
         let poll_capacity = 2 * (settings.window_rounds as usize + settings.validator_count);
         Self {

@@ -50,7 +50,9 @@ pub(crate) fn start_threads(
         dial_address: peer.bulk_address.clone(),
     });
     let (chain_id, listen_address) = (
-        context.committee.get_chain_id(),
+        context
+            .committee
+            .derive_peer_network_id(context.committee.get_chain_id()),
         Some(context.config.bulk_listen),
     );
     let mesh = Mesh::bind(

@@ -40,7 +40,9 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
             (key.unwrap_or(own_key), &validator.control_address)
         });
     let mut config = MeshConfig::new_control(
-        context.committee.get_epoch_id(),
+        context
+            .committee
+            .derive_peer_network_id(context.committee.get_epoch_id()),
         &context.transport_key,
         Some(context.config.control_listen),
         PeerConfig::list_full_mesh(context.signer.get_index().into(), members),

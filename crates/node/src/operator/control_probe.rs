@@ -83,7 +83,9 @@ impl ControlProbe {
                 .then_some(context.config.control_listen),
             is_listening: false.into(),
             probe_timeout: BASE_PROBE_TIMEOUT + 4 * Duration::from_millis(timing.delta_ms),
-            epoch_id: context.committee.get_epoch_id(),
+            epoch_id: context
+                .committee
+                .derive_peer_network_id(context.committee.get_epoch_id()),
             transport_key: context.transport_key.clone(),
             targets: targets.collect(),
         }

@@ -83,8 +83,8 @@ impl<L: Copy> BulkPlane<L> {
         recovered
             .pending
             .retain(|(signed @ SignedBatchHeader { header, .. }, location)| {
-                // A change may have retired the key of an unordered batch.
-                if committee.get_epoch() > 0 && !signed.verify_signature(&committee) {
+                // A change may have retired the key of an unordered batch, or a recovery may have abandoned it.
+                if !signed.verify_signature(&committee) {
                     return false;
                 }
                 let entry = newest_block

@@ -482,3 +482,23 @@ fn sources_that_only_hand_over_an_earlier_epoch_get_no_batch() {
         });
     assert_eq!(Vec::from_iter(receivers), [PeerIndex(1)]);
 }
+
+#[test]
+fn stored_batch_with_the_signature_of_another_key_is_not_held_in_epoch_0() {
+    let network = TestNetwork::new(3);
+    let keys =
+        ["validator-0", "abandoned", "validator-2"].map(|label| derive_key(label).get_public_key());
+    let committee = vatrena_types::Committee::new(network.committee.get_chain_id(), keys.to_vec());
+    let signer = Signer::new(committee.into(), derive_key("abandoned")).unwrap();
+    let batches = [&signer, &network.signers[2]].map(|signer| {
+        Batch::seal_transactions(
+            signer,
+            1,
+            vatrena_types::Digest::ZERO,
+            vec![network.sign_payment("alice", 0, "bob", 1)],
+        )
+    });
+    let mut fixture = Fixture::recover_batches(&batches, MemoryStore::default(), |_| true);
+    let held = fixture.list_held(Input::Local(BulkInput::BlocksStored));
+    assert_eq!(held, [batches[1].get_id()]);
+}

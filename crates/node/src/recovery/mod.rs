@@ -1,0 +1,115 @@
+//! The IO of a recovery: [`inspect_node`] and [`apply_decision`]. `vatrena_recovery` makes the decisions.
+
+mod apply;
+mod inspect;
+mod stored_log;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_consensus::WalRecord;
+use vatrena_recovery::Decision;
+use vatrena_storage::{
+    MAX_TEXT_FILE_BYTES, NodeDirectory, SEGMENT_DIRECTORY, Wal, disk::DiskPath, list_recoveries,
+    read_checksummed,
+};
+use vatrena_types::{AccountId, Genesis, RecoveryPoint, decode};
+
+pub use self::{
+    apply::{Application, apply_decision, resume_recovery},
+    inspect::inspect_node,
+};
+use crate::{config::read_genesis, epochs::apply_stored_changes, identity::read_node_key};
+
+/// The version of a report's file, of a decision's, and of a node's [`StoredDecision`].
+pub const FILE_VERSION: u32 = 1;
+/// Followed by the number of a recovery, it names the directory in `data/` with the files that it has replaced.
+const BACKUP_PREFIX: &str = "before-recovery-";
+
+/// The last decision that the operator has applied. It is stored outside `data/`, so it outlasts that disk.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredDecision {
+    decision: Decision,
+    /// The node is that of a member in [`Decision::members`].
+    has_reported: bool,
+    is_finished: bool,
+}
+
+/// Returns the member whose key the node in `directory` has, or `None` for a follower.
+pub fn read_member(directory: &Path) -> Result<Option<AccountId>> {
+    let directory = NodeDirectory(directory.to_owned());
+    let mut genesis = read_genesis(&directory.get_genesis_path())?;
+    // After a fork, the files may have conflicting changes. Those before the conflict stay applied.
+    _ = apply_stored_changes(&directory, &mut genesis);
+    let (member, _) = read_node_key(&directory, &genesis)?;
+    Ok(member.map(|member| genesis.validators[member].name))
+}
+
+/// A node's directory on a disk.
+struct NodeFiles(DiskPath);
+
+impl NodeFiles {
+    fn get_path(&self, select_path: fn(&NodeDirectory) -> PathBuf) -> DiskPath {
+        self.0
+            .replace_path(select_path(&NodeDirectory(self.0.to_path_buf())))
+    }
+
+    /// Returns `None` if the path does not exist.
+    fn find_path(&self, select_path: fn(&NodeDirectory) -> PathBuf) -> Result<Option<DiskPath>> {
+        let path = self.get_path(select_path);
+        let exists = path
+            .try_exists()
+            .with_context(|| format!("cannot look for {}", path.display()))?;
+        Ok(exists.then_some(path))
+    }
+
+    /// Like [`Self::find_path`], for a store. An interrupted creation leaves one without a directory of segments.
+    fn find_store(&self, select_path: fn(&NodeDirectory) -> PathBuf) -> Result<Option<DiskPath>> {
+        let path = self.get_path(select_path);
+        let exists = path.join(SEGMENT_DIRECTORY).try_exists();
+        Ok(exists
+            .with_context(|| format!("cannot read {}", path.display()))?
+            .then_some(path))
+    }
+
+    fn get_decision_path(&self) -> DiskPath {
+        self.0.join("recovery-decision")
+    }
+
+    fn read_decision(&self) -> Result<Option<StoredDecision>> {
+        Ok(read_checksummed(self.get_decision_path(), FILE_VERSION)?)
+    }
+
+    /// Returns the last recovery that the stores have committed.
+    fn read_committed_point(&self) -> Result<Option<RecoveryPoint>> {
+        let plans = self
+            .find_path(NodeDirectory::get_data_directory)?
+            .map(list_recoveries)
+            .transpose()?;
+        Ok(plans
+            .unwrap_or_default()
+            .last()
+            .map(|plan| decode(&plan.decision))
+            .transpose()?)
+    }
+
+    fn read_genesis(&self) -> Result<Genesis> {
+        let path = self.get_path(NodeDirectory::get_genesis_path);
+        let parse_file = || {
+            let text = String::from_utf8(path.read_file(MAX_TEXT_FILE_BYTES)?)?;
+            anyhow::Ok(Genesis::parse_toml(&text)?)
+        };
+        parse_file().with_context(|| format!("cannot use {}", path.display()))
+    }
+}
+
+fn read_wal_records(directory: &DiskPath) -> Result<Vec<WalRecord>> {
+    let records = Wal::read_records(directory)?;
+    let records = records
+        .iter()
+        .map(|record| WalRecord::decode_record(record));
+    records
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("cannot decode {}", directory.display()))
+}

@@ -1,0 +1,238 @@
+//! Recoveries on simulated disks. `crates/cli/tests/epoch_recovery` has those of running networks.
+
+mod history;
+mod node_disk;
+mod random_faults;
+
+use rand::{SeedableRng, rngs::StdRng};
+use vatrena_consensus::WalRecord;
+use vatrena_node::recovery::{Application, apply_decision, resume_recovery};
+use vatrena_recovery::{Decision, DecisionError, decide_recovery};
+use vatrena_storage::Wal;
+use vatrena_types::{BlockFields, BlockHeader, Height, RecoveryPoint};
+
+use self::{
+    history::{Block, VALIDATOR_COUNT},
+    node_disk::{DurableData, NodeDisk, Progress},
+};
+
+/// Returns a chain without changes, each of whose blocks has a batch and a commit certificate.
+fn create_chain(block_count: usize) -> Vec<Block> {
+    let random = &mut StdRng::seed_from_u64(0);
+    let create_child = |parent: &Block| {
+        let child = std::iter::repeat_with(|| parent.create_child(random, false))
+            .find(|child| !child.batches.is_empty());
+        Some(Block {
+            is_certified: true,
+            ..child?
+        })
+    };
+    std::iter::successors(Some(Block::create_genesis()), create_child)
+        .take(block_count + 1)
+        .collect()
+}
+
+/// Returns all validators. Those without an entry in `progress` are empty.
+fn create_nodes(chain: &[Block], progress: &[Progress]) -> Vec<NodeDisk> {
+    let nodes = Vec::from_iter((0..VALIDATOR_COUNT).map(|index| NodeDisk::create_empty(0, index)));
+    for (node, &progress) in nodes.iter().zip(progress) {
+        node.write_chain(chain, progress, &mut DurableData::default());
+    }
+    nodes
+}
+
+fn decide_from_nodes(nodes: &[NodeDisk]) -> Result<Decision, DecisionError> {
+    let reports = Vec::from_iter(nodes.iter().map(|node| node.inspect_files(u64::MAX)));
+    Ok(decide_recovery(&Block::create_genesis().network.genesis, &reports, None)?.0)
+}
+
+fn has_lost_data(node: &NodeDisk) -> bool {
+    let records = Wal::read_records(node.get_path("data/wal")).unwrap();
+    WalRecord::shows_lost_data(&Vec::from_iter(
+        records
+            .iter()
+            .map(|bytes| WalRecord::decode_record(bytes).unwrap()),
+    ))
+}
+
+#[test]
+fn blocks_that_only_the_write_ahead_log_has_are_kept_although_the_checkpoint_is_above_the_headers()
+{
+    let chain = create_chain(12);
+    let progress = Progress {
+        synced_headers: 5,
+        headers: 5,
+        assembled: 9,
+        ..Progress::create_uniform(12)
+    };
+    assert_eq!(
+        decide_from_nodes(&create_nodes(&chain, &[progress]))
+            .unwrap()
+            .agreed,
+        chain[12].header
+    );
+}
+
+#[test]
+fn log_ends_before_a_corrupt_batch_unless_another_node_has_it() {
+    let nodes = create_nodes(
+        &create_chain(12),
+        &[12, 0, 0, 9].map(Progress::create_uniform),
+    );
+    let path = "/node/data/batches/segments/0000000000.segment";
+    let offset = nodes[0].disk.list_written_ranges(path).last().unwrap().end / 2;
+    nodes[0].disk.corrupt_range(path, offset..offset + 64);
+    assert!((1..9).contains(&decide_from_nodes(&nodes[..3]).unwrap().agreed.height.0));
+    assert_eq!(decide_from_nodes(&nodes).unwrap().agreed.height, 12);
+}
+
+#[test]
+fn node_that_is_far_behind_keeps_its_log_up_to_a_common_sample() {
+    let nodes = create_nodes(
+        &create_chain(5_000),
+        &[5_000, 1_003].map(Progress::create_uniform),
+    );
+    assert!(vatrena_types::encode(&nodes[0].inspect_files(u64::MAX)).len() < 400_000);
+    let decision = decide_from_nodes(&nodes).unwrap();
+    assert_eq!(decision.agreed.height, 5_000);
+    assert_eq!(
+        nodes[1].apply_decision(&decision).unwrap(),
+        Application::KeptUpTo(Height(1_000))
+    );
+}
+
+#[test]
+fn unreported_blocks_are_abandoned_only_on_request_and_a_second_recovery_restores_them() {
+    let nodes = create_nodes(
+        &create_chain(8),
+        &[5, 0, 0, 8].map(Progress::create_uniform),
+    );
+    let (first, late) = (decide_from_nodes(&nodes[..3]).unwrap(), &nodes[3]);
+    let report = late.inspect_files(u64::MAX);
+    assert!(
+        late.apply_decision(&first)
+            .unwrap_err()
+            .to_string()
+            .contains("--abandon-unreported")
+    );
+    assert_eq!(late.inspect_files(u64::MAX), report);
+    apply_decision(late.get_root(), late.member, first.clone(), true).unwrap();
+    assert!(has_lost_data(late));
+
+    let second = decide_from_nodes(&nodes).unwrap();
+    assert_eq!((second.number, second.agreed.height), (2, Height(8)));
+    late.apply_decision(&second).unwrap();
+    assert!(
+        late.apply_decision(&first)
+            .unwrap_err()
+            .to_string()
+            .contains("has applied recovery 2")
+    );
+}
+
+#[test]
+fn repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk() {
+    let chain = create_chain(8);
+    let nodes = create_nodes(&chain, &[Progress::create_uniform(5)]);
+    let (decision, node) = (decide_from_nodes(&nodes).unwrap(), &nodes[0]);
+    node.apply_decision(&decision).unwrap();
+    node.write_chain(
+        &chain,
+        Progress {
+            wal: 8,
+            ..Progress::default()
+        },
+        &mut DurableData::default(),
+    );
+    let read_wal = || Wal::read_records(node.get_path("data/wal")).unwrap();
+    let expected = read_wal();
+    assert_eq!(
+        node.apply_decision(&decision).unwrap(),
+        Application::Repeated
+    );
+    assert_eq!(read_wal(), expected);
+
+    node.disk.remove_tree("/node/data").unwrap();
+    assert_eq!(
+        node.apply_decision(&decision).unwrap(),
+        Application::Repeated
+    );
+    assert_eq!(
+        resume_recovery(node.get_root()).unwrap(),
+        Some(decision.compute_point())
+    );
+    assert!(has_lost_data(node));
+}
+
+#[test]
+fn decision_needs_a_quorum_of_validators_that_has_the_batches() {
+    let mut nodes = create_nodes(&create_chain(8), &[8, 5].map(Progress::create_uniform));
+    assert_eq!(
+        decide_from_nodes(&nodes[..2]),
+        Err(DecisionError::NoQuorum {
+            epoch: 0,
+            actual: 2,
+            expected: 3
+        })
+    );
+    nodes[0].member = None;
+    assert_eq!(
+        decide_from_nodes(&nodes),
+        Err(DecisionError::NoValidatorHasBlock(Height(6)))
+    );
+}
+
+#[test]
+fn block_without_a_certificate_is_neither_agreed_nor_applied() {
+    let mut chain = create_chain(6);
+    chain[6].is_certified = false;
+    let nodes = create_nodes(
+        &chain,
+        &[Progress {
+            wal: 0,
+            ..Progress::create_uniform(6)
+        }],
+    );
+    let mut decision = decide_from_nodes(&nodes).unwrap();
+    assert_eq!(decision.agreed.height, 5);
+    decision.agreed = chain[6].header.clone();
+    decision.chain.insert(Height(6), decision.agreed.get_hash());
+    decision.headers.push(decision.agreed.clone());
+    assert_eq!(
+        nodes[0]
+            .apply_decision(&decision)
+            .unwrap_err()
+            .downcast_ref(),
+        Some(&DecisionError::Unproven)
+    );
+}
+
+#[test]
+fn recovered_node_refuses_only_the_abandoned_change() {
+    let (random, chain) = (&mut StdRng::seed_from_u64(0), create_chain(2));
+    let mut boundary = chain[2].create_child(random, true);
+    let mut accepts_change = |agreed: &BlockHeader, boundary: &Block| {
+        let mut genesis = chain[0].network.genesis.clone();
+        genesis.set_recovery(RecoveryPoint {
+            id: agreed.get_hash(),
+            number: 1,
+            agreed: agreed.clone(),
+        });
+        genesis
+            .apply_changes(
+                &boundary
+                    .create_child(random, false)
+                    .network
+                    .genesis
+                    .list_changes(0),
+            )
+            .is_ok()
+    };
+    assert!(!accepts_change(&chain[2].header, &boundary));
+    assert!(accepts_change(&boundary.header, &boundary));
+    boundary.header = BlockHeader::new(BlockFields {
+        view: 5 << 24,
+        ..BlockFields::clone(&boundary.header)
+    });
+    assert!(accepts_change(&chain[2].header, &boundary));
+}

@@ -1,0 +1,341 @@
+//! The choice of the agreed block: the highest proven one up to which the validators have every batch.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use vatrena_types::{AccountId, BlockHeader, Digest, Genesis, Height};
+
+use crate::{
+    BlockCertificate, ChainHashes, Decision, Report, availability::find_complete_height,
+    block_graph::BlockGraph,
+};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecisionError {
+    #[error("the report of {0} is of another network than the genesis file")]
+    ForeignReport(String),
+    #[error("two reports are of {0}; pass only that of the directory with which it will start")]
+    DuplicateReport(AccountId),
+    #[error("the chain has forked; pass --chain with the hash of the one that continues:{}", format_chains(.0))]
+    Fork(Vec<ChainSummary>),
+    #[error("no chain ends with the hash in --chain; the reports have:{}", format_chains(.0))]
+    UnknownChain(Vec<ChainSummary>),
+    #[error("the reports have no proven block up to which every batch is stored")]
+    NoBlock,
+    #[error("the agreed block has no valid certificate on the network of the genesis file")]
+    Unproven,
+    #[error(
+        "{actual} validators of epoch {epoch} have reported, expected at least {expected}; inspect the \
+         validators that have lost their disks too"
+    )]
+    NoQuorum {
+        epoch: u64,
+        actual: usize,
+        expected: usize,
+    },
+    #[error(
+        "only followers or inactive members have the batches of block {0}, and validators fetch from neither; \
+         move one validator's data/ away, copy that of such a node in its place, and inspect it again"
+    )]
+    NoValidatorHasBlock(Height),
+}
+
+/// A finalized block of which no report has a finalized descendant.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ChainSummary {
+    pub height: Height,
+    pub hash: Digest,
+    /// The height up to which the nodes have every batch of the chain.
+    pub complete_height: Height,
+    /// The nodes whose own chains are a part of it.
+    pub node_names: Vec<String>,
+}
+
+impl fmt::Display for ChainSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            height,
+            hash,
+            complete_height,
+            node_names,
+        } = self;
+        let complete_height = complete_height.min(height);
+        write!(
+            formatter,
+            "{hash}: finalized up to block {height}, stored up to block {complete_height}"
+        )?;
+        match node_names.is_empty() {
+            true => Ok(()),
+            false => write!(formatter, ", on {}", node_names.join(", ")),
+        }
+    }
+}
+
+fn format_chains(chains: &[ChainSummary]) -> String {
+    chains.iter().map(|chain| format!("\n  {chain}")).collect()
+}
+
+struct Chain {
+    summary: ChainSummary,
+    /// With the locked blocks above the finalized ones.
+    hashes: ChainHashes,
+}
+
+impl Chain {
+    fn contradicts_chain(&self, other: &Self) -> bool {
+        let mut finalized = self
+            .hashes
+            .range(..=self.summary.height.min(other.summary.height));
+        finalized.any(|(height, hash)| other.hashes.get(height).is_some_and(|other| other != hash))
+    }
+}
+
+/// Returns the decision, and the chains whose last finalized blocks it abandons. The order of `reports` is
+/// irrelevant. After a fork, `chosen_hash` must be the [`ChainSummary::hash`] of the chain that continues.
+pub fn decide_recovery(
+    genesis: &Genesis,
+    reports: &[Report],
+    chosen_hash: Option<Digest>,
+) -> Result<(Decision, Vec<ChainSummary>), DecisionError> {
+    let inventory = Inventory::new(genesis, reports)?;
+    let chains = inventory.list_chains();
+    let mut summaries = Vec::from_iter(chains.iter().map(|chain| chain.summary.clone()));
+    let chain = match chosen_hash {
+        Some(hash) => chains
+            .iter()
+            .find(|chain| chain.summary.hash == hash)
+            .ok_or_else(|| DecisionError::UnknownChain(summaries.clone()))?,
+        None if inventory.has_fork(&chains) => return Err(DecisionError::Fork(summaries)),
+        None => chains
+            .iter()
+            .max_by_key(|chain| chain.summary.complete_height)
+            .ok_or(DecisionError::NoBlock)?,
+    };
+    let (decision, epoch) = inventory.build_decision(genesis, chain)?;
+    inventory.check_validators(&decision, epoch)?;
+    summaries.retain(|tip| {
+        tip.height > decision.agreed.height || decision.chain.get(&tip.height) != Some(&tip.hash)
+    });
+    Ok((decision, summaries))
+}
+
+/// The verified content of all reports.
+struct Inventory<'a> {
+    reports: Vec<&'a Report>,
+    /// The epochs of all chains, by their first blocks.
+    epochs: BTreeMap<(Height, Digest), Genesis>,
+    graph: BlockGraph,
+    finalized: BTreeSet<(Height, Digest)>,
+}
+
+fn compute_first_block(epoch: &Genesis) -> (Height, Digest) {
+    let header = BlockHeader::create_genesis(&epoch.build_committee());
+    (header.height, header.get_hash())
+}
+
+fn collect_epochs(genesis: &Genesis, reports: &[&Report]) -> BTreeMap<(Height, Digest), Genesis> {
+    let (mut epochs, own_changes) = (BTreeMap::new(), genesis.list_changes(0));
+    let mut change_lists = Vec::from_iter(reports.iter().flat_map(|report| &report.change_lists));
+    change_lists.push(&own_changes);
+    change_lists.dedup();
+    for changes in change_lists {
+        let mut last_epoch = genesis.find_epoch(Height(0)).clone();
+        // The changes before an invalid one stay applied.
+        _ = last_epoch.apply_changes(changes);
+        for epoch in last_epoch.iter_epochs() {
+            epochs
+                .entry(compute_first_block(epoch))
+                .or_insert_with(|| epoch.clone());
+        }
+    }
+    epochs
+}
+
+impl<'a> Inventory<'a> {
+    fn new(genesis: &Genesis, reports: &'a [Report]) -> Result<Self, DecisionError> {
+        let mut members = BTreeSet::new();
+        for report in reports {
+            if report.chain_id != genesis.compute_chain_id() {
+                return Err(DecisionError::ForeignReport(report.get_node_name()));
+            }
+            if let Some(member) = report.member.filter(|&member| !members.insert(member)) {
+                return Err(DecisionError::DuplicateReport(member));
+            }
+        }
+        let mut reports = Vec::from_iter(reports);
+        reports.sort_by_cached_key(|report| {
+            (
+                report.member,
+                Digest::hash_value("vatrena/6/report", report),
+            )
+        });
+        let mut inventory = Self {
+            epochs: collect_epochs(genesis, &reports),
+            reports,
+            graph: BlockGraph::default(),
+            finalized: BTreeSet::new(),
+        };
+        inventory.verify_blocks();
+        Ok(inventory)
+    }
+
+    fn verify_blocks(&mut self) {
+        self.epochs
+            .values()
+            .rev()
+            .for_each(|epoch| self.graph.add_epoch(epoch));
+        self.finalized
+            .extend(self.epochs.keys().filter(|(height, _)| *height > 0));
+        self.reports
+            .iter()
+            .for_each(|report| self.graph.add_headers(&report.headers));
+        for certificate in self.reports.iter().flat_map(|report| &report.certificates) {
+            if self.graph.add_certificate(certificate)
+                && !matches!(certificate, BlockCertificate::Lock(_))
+            {
+                let block = certificate.get_block();
+                // Without its header, the block of a commit certificate may be padding.
+                let header = self.graph.iter_ancestors(&block.1).next();
+                let executed = matches!(certificate, BlockCertificate::Results(_)).then_some(block);
+                self.finalized
+                    .extend(executed.or(header.map(|header| (header.height, header.get_hash()))));
+            }
+        }
+        for certificate in self
+            .reports
+            .iter()
+            .flat_map(|report| &report.earlier_certificates)
+        {
+            self.graph.add_certificate(certificate);
+        }
+    }
+
+    /// Returns the chains, longest first.
+    fn list_chains(&self) -> Vec<Chain> {
+        let list_first_blocks = |epoch: &Genesis| -> ChainHashes {
+            epoch
+                .iter_epochs()
+                .map(compute_first_block)
+                .filter(|(height, _)| *height > 0)
+                .collect()
+        };
+        let epoch_chains = Vec::from_iter(self.epochs.values().map(list_first_blocks));
+        let own_chains = self.reports.iter().map(|report| &report.own_chain);
+        let known_chains = Vec::from_iter(epoch_chains.iter().chain(own_chains));
+        let mut chains = Vec::<Chain>::new();
+        for &(height, hash) in self.finalized.iter().rev() {
+            if chains
+                .iter()
+                .any(|chain| chain.hashes.get(&height) == Some(&hash))
+            {
+                continue;
+            }
+            let mut hashes = self.graph.collect_chain((height, hash), &known_chains);
+            hashes.extend(self.graph.find_extension((height, hash)));
+            let is_on_chain = |report: &&&Report| {
+                report
+                    .own_chain
+                    .last_key_value()
+                    .is_some_and(|(height, hash)| hashes.get(height) == Some(hash))
+            };
+            let summary = ChainSummary {
+                height,
+                hash,
+                complete_height: find_complete_height(&self.graph, &hashes, &self.reports),
+                node_names: self
+                    .reports
+                    .iter()
+                    .filter(is_on_chain)
+                    .map(|report| report.get_node_name())
+                    .collect(),
+            };
+            chains.push(Chain { summary, hashes });
+        }
+        chains
+    }
+
+    /// The samples may miss a short branch far below the end of the other chain, so evidence counts too.
+    fn has_fork(&self, chains: &[Chain]) -> bool {
+        (chains.len() > 1 && self.reports.iter().any(|report| report.has_fork_evidence))
+            || chains
+                .iter()
+                .any(|chain| chains.iter().any(|other| chain.contradicts_chain(other)))
+    }
+
+    /// Returns the decision to continue `chain`, and the epoch of its agreed block.
+    fn build_decision(
+        &self,
+        genesis: &Genesis,
+        chain: &Chain,
+    ) -> Result<(Decision, &Genesis), DecisionError> {
+        let blocks = self.graph.list_proven_blocks(&chain.hashes);
+        let headers = Vec::from_iter(blocks.into_iter().map(|block| block.header));
+        let agreed = headers
+            .iter()
+            .find(|header| header.height <= chain.summary.complete_height);
+        let last_number = self
+            .reports
+            .iter()
+            .map(|report| report.recovery_number)
+            .max();
+        let mut decision = Decision {
+            number: last_number.unwrap_or(0).saturating_add(1),
+            agreed: agreed.ok_or(DecisionError::NoBlock)?.clone(),
+            changes: Vec::new(),
+            members: self
+                .reports
+                .iter()
+                .filter_map(|report| report.member)
+                .collect(),
+            reported_tips: self
+                .reports
+                .iter()
+                .filter_map(|report| report.highest_hash)
+                .collect(),
+            chain: chain.hashes.clone(),
+            certificates: headers
+                .iter()
+                .flat_map(|header| self.graph.get_certificates(&header.get_hash()))
+                .cloned()
+                .collect(),
+            headers,
+        };
+        // An epoch whose first block is not among the samples is tried last: only its signatures identify it.
+        for is_sampled in [true, false] {
+            for ((height, hash), epoch) in self.epochs.iter().rev() {
+                if chain.hashes.get(height) == is_sampled.then_some(hash) {
+                    decision.changes = epoch.list_changes(0);
+                    if decision.verify_blocks(genesis).is_ok() {
+                        return Ok((decision, epoch));
+                    }
+                }
+            }
+        }
+        Err(DecisionError::Unproven)
+    }
+
+    /// Fails unless the reporting validators of `epoch` can continue from the agreed block by themselves.
+    fn check_validators(&self, decision: &Decision, epoch: &Genesis) -> Result<(), DecisionError> {
+        let mut reports = self.reports.clone();
+        reports.retain(|report| {
+            epoch
+                .iter_active_members()
+                .any(|(_, entry)| Some(entry.name) == report.member)
+        });
+        let (actual, expected) = (reports.len(), epoch.build_committee().get_quorum());
+        if actual < expected {
+            return Err(DecisionError::NoQuorum {
+                epoch: epoch.get_epoch(),
+                actual,
+                expected,
+            });
+        }
+        let complete_height = find_complete_height(&self.graph, &decision.chain, &reports);
+        match complete_height < decision.agreed.height {
+            true => Err(DecisionError::NoValidatorHasBlock(complete_height + 1)),
+            false => Ok(()),
+        }
+    }
+}

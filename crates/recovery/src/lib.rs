@@ -1,0 +1,16 @@
+//! The decisions of a recovery, without IO. `docs/recovery.md` has the procedure.
+//!
+//! Each stopped node is summarized in a [`Report`]. [`decide_recovery`] derives one [`Decision`] from all
+//! reports, and [`Decision::plan_node`] says what a node keeps under it.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod availability;
+mod block_graph;
+mod decide;
+mod decision;
+mod report;
+
+pub use decide::{ChainSummary, DecisionError, decide_recovery};
+pub use decision::{Decision, NodePlan};
+pub use report::{BlockCertificate, ChainHashes, Report, iter_sample_heights, list_batches};

@@ -1,0 +1,117 @@
+//! What one stopped node has. Its size depends on the logarithm of the log's length, and on the damage.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_consensus::VoteCertificate;
+use vatrena_types::{
+    AccountId, BatchId, BlockHeader, CertifiedChange, CommitCertificate, Committee, Digest, Height,
+    ResultCertificate,
+};
+
+/// The consecutive samples with one distance.
+const SAMPLES_PER_LEVEL: u64 = 1_024;
+
+/// The hashes of some blocks of one chain.
+pub type ChainHashes = BTreeMap<Height, Digest>;
+
+/// A quorum's signatures, which show that a block is valid.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BlockCertificate {
+    Commit(Arc<CommitCertificate>),
+    Results(Arc<ResultCertificate>),
+    /// The block may have been committed, although no surviving disk has that certificate.
+    Lock(VoteCertificate),
+}
+
+impl BlockCertificate {
+    pub fn get_block(&self) -> (Height, Digest) {
+        match self {
+            Self::Commit(commit) => (commit.statement.0.height, commit.statement.0.hash),
+            Self::Results(results) => (results.statement.height, results.statement.block_hash),
+            Self::Lock(lock) => (lock.get_block().height, lock.get_block().hash),
+        }
+    }
+
+    pub(crate) fn is_valid(&self, committee: &Committee) -> bool {
+        match self {
+            Self::Commit(commit) => commit.verify_quorum(committee).is_ok(),
+            Self::Results(results) => results.verify_quorum(committee).is_ok(),
+            Self::Lock(lock) => lock.verify_votes(committee).is_ok(),
+        }
+    }
+}
+
+/// Nothing in it is verified, and its parts may be of different chains.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub chain_id: Digest,
+    /// `None` for a follower.
+    pub member: Option<AccountId>,
+    /// The number of the last recovery that the node has applied, or 0.
+    pub recovery_number: u16,
+    pub has_fork_evidence: bool,
+    /// The changes in each file that has some.
+    pub change_lists: Vec<Vec<Arc<CertifiedChange>>>,
+    /// The hash of the highest block in the block store.
+    pub highest_hash: Option<Digest>,
+    /// Samples of the node's *own chain*: the blocks that it has assembled, and their stored descendants.
+    pub own_chain: ChainHashes,
+    /// The first and the last height of each range of the own chain whose headers and batches are stored.
+    pub complete_ranges: Vec<(Height, Height)>,
+    /// The headers outside those ranges, and at their ends.
+    pub headers: Vec<BlockHeader>,
+    pub certificates: Vec<BlockCertificate>,
+    /// Those from before the node's last recovery. Their blocks may extend a chain, but are no fork.
+    pub earlier_certificates: Vec<BlockCertificate>,
+    /// The parent digest of each intact batch outside the complete ranges.
+    pub batch_parents: BTreeMap<BatchId, Digest>,
+}
+
+impl Report {
+    pub fn get_node_name(&self) -> String {
+        self.member
+            .map_or("a follower".to_owned(), |member| member.to_string())
+    }
+
+    /// Returns the greatest height up to which the own chain is known to be a part of `chain`.
+    pub(crate) fn find_common_height(&self, chain: &ChainHashes) -> Height {
+        let common = self
+            .own_chain
+            .iter()
+            .rfind(|&(height, hash)| chain.get(height) == Some(hash));
+        common.map_or(Height(0), |(&height, _)| height)
+    }
+}
+
+/// Iterates over the heights at which a chain that ends at `last_height` is sampled, with repetitions. They are
+/// multiples of powers of two, so two chains whose lengths differ by d have a common one within d / 512 of the
+/// shorter one's end.
+pub fn iter_sample_heights(last_height: Height) -> impl Iterator<Item = Height> {
+    (0..u64::BITS).flat_map(move |level| {
+        let last_index = last_height.0 >> level;
+        (last_index.saturating_sub(SAMPLES_PER_LEVEL) + 1..=last_index)
+            .map(move |index| Height(index << level))
+    })
+}
+
+/// Returns the batches that `header` orders, or `None` if `find_parent` does not know one of them.
+pub fn list_batches(
+    header: &BlockHeader,
+    find_parent: impl Fn(&BatchId) -> Option<Digest>,
+) -> Option<Vec<BatchId>> {
+    let mut batches = Vec::new();
+    for (lane, entry) in header.iter_advanced_lanes() {
+        let mut digest = entry.tip;
+        for height in entry.get_heights().rev() {
+            let id = BatchId {
+                lane,
+                height,
+                digest,
+            };
+            digest = find_parent(&id)?;
+            batches.push(id);
+        }
+    }
+    Some(batches)
+}

@@ -1,0 +1,57 @@
+//! Where the members have decided to continue the log, after a fault beyond the fault model.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BlockHeader, Committee, Digest};
+
+/// More terms than an epoch ever has.
+const TERMS_PER_RECOVERY: u64 = 1 << 24;
+
+/// The result of a recovery (`docs/recovery.md`). It affects no signature, so clients need not know it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryPoint {
+    /// The digest of the members' decision.
+    pub id: Digest,
+    /// The first recovery of a network has number 1.
+    pub number: u16,
+    /// The last block that the recovery keeps.
+    pub agreed: BlockHeader,
+}
+
+impl Committee {
+    fn find_recovery_in_epoch(&self) -> Option<&RecoveryPoint> {
+        self.recovery
+            .as_deref()
+            .filter(|point| point.agreed.height >= self.get_first_height())
+    }
+
+    /// Returns the block from which consensus starts. It is final without a commit certificate.
+    pub fn get_start_block(&self) -> BlockHeader {
+        self.find_recovery_in_epoch().map_or_else(
+            || BlockHeader::create_genesis(self),
+            |point| point.agreed.clone(),
+        )
+    }
+
+    /// Returns the view in which consensus starts. After a recovery, it exceeds every view that was used
+    /// before, so no validator contradicts a vote that it has lost.
+    pub fn get_start_view(&self) -> u64 {
+        let number = self
+            .find_recovery_in_epoch()
+            .map_or(0, |point| point.number);
+        self.get_election_view(u64::from(number) * TERMS_PER_RECOVERY)
+    }
+
+    /// Returns whether a recovery has abandoned `boundary`, a boundary block of this epoch.
+    pub(crate) fn has_abandoned_boundary(&self, boundary: &BlockHeader) -> bool {
+        boundary.view < self.get_start_view() && *boundary != self.get_start_block()
+    }
+
+    /// Returns what takes the place of `network_id`, a chain id or an epoch id, in the handshake of peers.
+    /// Only nodes that have applied the same recovery can connect.
+    pub fn derive_peer_network_id(&self, network_id: Digest) -> Digest {
+        self.recovery.as_ref().map_or(network_id, |point| {
+            Digest::hash_value("vatrena/6/recovered-network", &(network_id, point.id))
+        })
+    }
+}
