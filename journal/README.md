@@ -57,6 +57,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and
 ## Storage
 
 - [How batches reach the disk](segment-writes.md)
+- [The manifest, and the disk behind a trait](manifest.md)
 - [The (payer, sequence) index](sequence-index.md)
 - [The background scan, and an archive that a restart does not need](background-scan.md)
 

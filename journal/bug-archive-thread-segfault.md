@@ -1,5 +1,7 @@
 # A validator once died from SIGSEGV in a new thread
 
+**Fixed in 0.6.0** as far as its suspected cause goes: no thread is detached any more, and archive calls use long-lived workers. Test: `only_spawn_thread_creates_a_join_handle`. The rest describes 0.5.0.
+
 **Found by** a model that wrote none of the code, at 3bb9366. **Not reproduced; the cause is unknown.**
 
 **Symptom.** On a loaded machine, a validator with an archive died at its start. A thread that `scan-log` had spawned read a null pointer from its start argument. 58 further starts of the cluster passed.

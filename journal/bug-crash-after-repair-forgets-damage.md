@@ -1,4 +1,6 @@
-# Open: a crash just after a repair undoes it, and the damage is forgotten
+# A crash just after a repair undoes it, and the damage is forgotten
+
+**Fixed in 0.6.0** by keeping the record until its index entry is durable. The test passes. The rest describes 0.5.0.
 
 **Found by** a model that wrote none of the code.
 

@@ -1,4 +1,6 @@
-# Open: damaged headers are fetched without spare disk space
+# Damaged headers are fetched without spare disk space
+
+**Fixed in 0.6.0** by deferring the old headers for which nothing waits. The test passes. The rest describes 0.5.0.
 
 **Found by** a model that wrote none of the code.
 

@@ -1,5 +1,7 @@
 # One node's first `archive` disabled the mount check of the others
 
+**Fixed in 0.6.0** by the identity that [the manifest](manifest.md) records. Test: `nothing_is_written_below_a_mount_point`. The rest describes 0.5.0.
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** Three nodes shared an archive directory, which was not mounted. One had no archived segment yet, and wrote below the mount point. The other two then did too, with status 0. The next mount hid every copy of those blocks. That breaks O7.

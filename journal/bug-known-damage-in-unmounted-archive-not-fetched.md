@@ -1,4 +1,6 @@
-# Open: a batch with known damage is not fetched while its archive is unmounted
+# A batch with known damage is not fetched while its archive is unmounted
+
+**Fixed in 0.6.0** by renewing the request. The test passes. The rest describes 0.5.0.
 
 **Found by** a model that wrote none of the code.
 

@@ -1,6 +1,8 @@
 # An index rebuild reads an archived file that is still being restored
 
-**Open** for batches. **Found by** a model that wrote none of the code, on real processes.
+**Fixed in 0.6.0** by [the manifest](manifest.md), which has each size. Test: `files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart`. The rest describes 0.5.0.
+
+**Found by** a model that wrote none of the code, on real processes.
 
 **Symptom.** All nodes waited to rebuild their header index, and the copies returned slowly. The network stayed halted until the indexes were deleted again. A restore by renaming worked.
 

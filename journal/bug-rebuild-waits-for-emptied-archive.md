@@ -1,6 +1,8 @@
 # A node that peers can repair does not start
 
-**Open.** **Found by** a model that wrote none of the code, on real processes.
+**Fixed in 0.6.0** by [the manifest](manifest.md): the identity shows that the archive is mounted. Test: `files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart`. The rest describes 0.5.0.
+
+**Found by** a model that wrote none of the code, on real processes.
 
 **Symptom.** It has lost an index, and every copy in one mounted archive. It waits until a copy is restored or the dangling links are deleted.
 

@@ -1,6 +1,8 @@
 # An index that was rebuilt without an archived file ignores the restored file
 
-**Open** for batches. **Found by** a model that wrote none of the code.
+**Fixed in 0.6.0** by [the manifest](manifest.md), which lists the unindexed segments. Test: `files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart`. The rest describes 0.5.0.
+
+**Found by** a model that wrote none of the code.
 
 **Symptom.** Every node rebuilt its index of headers while an archived file was absent for 10 s. The network stayed halted after the restore, also after a restart.
 

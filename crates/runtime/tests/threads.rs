@@ -47,6 +47,12 @@ fn list_source_files(path: &Path) -> Vec<PathBuf> {
 #[test]
 fn only_spawn_thread_creates_a_join_handle() {
     let mut paths = list_source_files(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap());
+    // These crates start the threads of a simulated kernel, which ends them itself.
+    paths.retain(|path| {
+        !path
+            .iter()
+            .any(|name| name == "simulated-kernel" || name == "node-simulator")
+    });
     paths.retain(|path| {
         let source = fs::read_to_string(path).unwrap();
         let code = source.split("\nmod tests {").next().unwrap();

@@ -36,6 +36,10 @@ impl DamagedNode {
         cluster.edit_config(NODE, |config| config.scan_interval_s = 1);
         cluster.start_validators();
         cluster.send_payments(200);
+        // A status request reads the ten newest headers, which must not include the damaged one.
+        while cluster.read_status(NODE).unwrap().finalized.height <= 10 {
+            cluster.send_payments(1);
+        }
         cluster.cover_payments(NODE);
         // A start-up reads the headers after the last checkpoint, so have the scan write one.
         let checkpoint_path = cluster.get_path("validator-0/data/blocks/checkpoint");

@@ -502,3 +502,19 @@ fn stored_batch_with_the_signature_of_another_key_is_not_held_in_epoch_0() {
     let held = fixture.list_held(Input::Local(BulkInput::BlocksStored));
     assert_eq!(held, [batches[1].get_id()]);
 }
+
+#[test]
+fn quarantined_batch_is_never_held_and_is_assembled_only_by_its_digest() {
+    for (ordered_sequence, expected) in [(0, vec![Height(1)]), (1, vec![])] {
+        let mut fixture = Fixture::new();
+        let quarantined = [0, 1].map(|lane| (*seal_batch(lane, 0).get_signed_header(), lane));
+        assert_eq!(
+            fixture.list_held(Input::Quarantined(quarantined.into())),
+            []
+        );
+        let genesis = BlockHeader::create_genesis(&fixture.network.committee);
+        let header = extend_block(&genesis, &[seal_batch(1, ordered_sequence).get_id()]);
+        fixture.store.put_block(&finalize_header(&header)).unwrap();
+        assert_eq!(fixture.list_assembled(BulkInput::BlocksStored), expected);
+    }
+}
