@@ -17,6 +17,7 @@ from vatrena import (
     Attribute,
     Client,
     Outcome,
+    OutcomeUnknownError,
     Pay,
     PaymentDetails,
     SecretKey,
@@ -51,8 +52,12 @@ def test_expired_repetition_with_an_added_id_finds_the_first_payment(devnet: Pat
         repetition = client.sign_operation(
             key, "alice", 0, operation, details=details, deadline=datetime.now(UTC)
         )
-        settlement = client.submit_until_final(repetition)
-    assert (settlement.outcome, settlement.receipt.transaction.id) == (Outcome.ID_USED, first.id)
+        client.timeout_s = 2
+        with pytest.raises(OutcomeUnknownError):
+            client.submit_until_final(repetition)
+        client.timeout_s = 30
+        settlement = client.cancel_transaction(key, repetition)
+    assert (settlement.outcome, settlement.receipt.transaction.id) == (Outcome.SETTLED, first.id)
 
 
 @pytest.mark.parametrize("attributes", [[], [Attribute("invoice", "17")]])

@@ -1,5 +1,6 @@
 """A payment with two ids is rejected only once both are used."""
 
+import contextlib
 import functools
 import uuid
 from dataclasses import replace
@@ -14,13 +15,13 @@ from test_attempts import require_credentials, run_command
 from vatrena import (
     Client,
     ExpiredError,
-    IdUsedError,
     Outcome,
     OutcomeUnknownError,
     Pay,
     PaymentDetails,
     SecretKey,
     Transaction,
+    WithheldError,
 )
 
 _PAST_DEADLINE = datetime(2020, 1, 1, tzinfo=UTC)
@@ -40,12 +41,19 @@ def send_payment(client: Client, key: SecretKey, **options: Any) -> Outcome:
         return client.send_payment(key, **options).outcome
     except ExpiredError:
         return Outcome.EXPIRED
-    except IdUsedError:
+    except WithheldError as error:
+        if "no readable transaction" not in str(error):
+            raise
         return Outcome.ID_USED
 
 
 def sign_attempt(client: Client, key: SecretKey, details: PaymentDetails) -> Transaction:
     return client.sign_operation(key, "alice", 0, Pay("bob", "EUR", 100), details=details)
+
+
+def assert_attempt_is_not_executed(client: Client, attempt: Transaction) -> None:
+    with contextlib.suppress(WithheldError):
+        assert client.submit_until_final(attempt).receipt.transaction != attempt
 
 
 def test_no_attempt_with_one_id_settles_after_a_rejection_under_the_other(
@@ -79,7 +87,7 @@ def test_no_attempt_with_one_id_settles_after_a_rejection_under_the_other(
                     outcome = send_payment(client, key, details=details[2], deadline=deadline)
                     assert outcome is expected
                 attempt = sign_attempt(client, key, details[1 - used_index])
-                assert not client.submit_until_final(attempt).is_settled
+                assert_attempt_is_not_executed(client, attempt)
 
 
 @pytest.mark.parametrize("cancelled_count", [1, 2])
@@ -93,11 +101,12 @@ def test_cancellation_ends_the_attempts_with_either_id(devnet: Path, cancelled_c
         for deadline in _PAST_DEADLINE, None:
             outcome = send_payment(client, key, details=details[2], deadline=deadline)
             assert outcome is Outcome.EXPIRED
-        assert not any(client.submit_until_final(attempt).is_settled for attempt in attempts)
+        for attempt in attempts:
+            assert_attempt_is_not_executed(client, attempt)
 
 
 @pytest.mark.parametrize("cancelled_index", [0, 1])
-def test_cancellation_returns_the_receipt_of_an_attempt_with_the_other_id(
+def test_cancellation_is_withheld_after_a_settled_attempt_with_the_other_id(
     devnet: Path, cancelled_index: int
 ) -> None:
     key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()
@@ -107,13 +116,12 @@ def test_cancellation_returns_the_receipt_of_an_attempt_with_the_other_id(
             client.cancel_transaction(key, attempts[cancelled_index])
         settlement = client.submit_until_final(attempts[1 - cancelled_index])
         assert settlement.is_settled
-        result = client.cancel_transaction(key, attempts[2])
-        assert (result.outcome, result.is_repeated) == (Outcome.SETTLED, True)
-        assert result.receipt.transaction.id == settlement.receipt.transaction.id
+        with pytest.raises(WithheldError, match=f"settled at height {settlement.height}"):
+            client.cancel_transaction(key, attempts[2])
 
 
 @pytest.mark.parametrize("settled_index", [0, 1])
-def test_cancellation_reserves_the_id_that_a_settled_attempt_lacks(
+def test_cancellation_claims_the_id_that_a_settled_attempt_lacks(
     devnet: Path, settled_index: int
 ) -> None:
     key, details = SecretKey.load_file(devnet / "keys/alice.key"), create_details()
@@ -122,9 +130,7 @@ def test_cancellation_reserves_the_id_that_a_settled_attempt_lacks(
         assert client.submit_until_final(attempts[settled_index]).is_settled
         for _ in range(2):
             assert client.cancel_transaction(key, attempts[2]).is_settled
-        delayed_attempt = attempts[1 - settled_index]
-        assert client.submit_until_final(delayed_attempt).receipt.transaction != delayed_attempt
-        assert client.cancel_transaction(key, delayed_attempt).is_settled
+        assert_attempt_is_not_executed(client, attempts[1 - settled_index])
 
 
 def test_cancellation_is_unknown_after_an_equal_transfer_with_other_details(devnet: Path) -> None:
@@ -147,8 +153,9 @@ def test_cancellation_of_an_added_id_does_not_hide_the_settled_payment(
         balance = client.get_balance("bob")
         for _ in range(2):
             assert send_payment(client, key, details=details[2]) is Outcome.SETTLED
-        with pytest.raises(OutcomeUnknownError):
-            send_payment(client, key, details=details[1 - settled_index])
+        attempt = sign_attempt(client, key, details[1 - settled_index])
+        with pytest.raises(WithheldError):
+            client.submit_until_final(attempt)
         assert client.get_balance("bob") == balance
 
 
@@ -167,8 +174,8 @@ def test_submit_scope_resolves_an_added_id(binary: str, tmp_path: Path) -> None:
                 client.send_payment, key, payer="alice", payee="bob", amount="1", currency="EUR"
             )
             first = pay(details=details[settled_index])
-            for index in 2, 2, 1 - settled_index:
-                result = pay(details=details[index])
+            for _ in range(2):
+                result = pay(details=details[2])
                 assert result.is_settled
                 assert result.receipt.transaction.id == first.receipt.transaction.id
 

@@ -34,6 +34,7 @@ from vatrena import (
     UnavailableError,
     UnknownAccountError,
     VatrenaError,
+    WithheldError,
     encode_receipt_file,
     verify_receipt_file,
 )
@@ -75,7 +76,8 @@ def test_payment_id_takes_effect_once(client: Client, devnet: Path) -> None:
     first = pay_with_details("alice", "12.50", details)
     repeated = pay_with_details("alice", "12.50", details)
     assert (first.is_settled, repeated.is_settled, repeated.is_repeated) == (True, True, True)
-    assert pay_with_details("alice", "12.50", PaymentDetails(0, reference="TX-1")).is_repeated
+    with pytest.raises(WithheldError):
+        pay_with_details("alice", "12.50", PaymentDetails(0, reference="TX-1"))
     for payer, amount, reused in [
         ("alice", "12.51", details),
         ("member-0.EUR", "12.50", details),

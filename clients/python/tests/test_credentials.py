@@ -16,7 +16,6 @@ from vatrena import (
     Client,
     ExpiredError,
     FormatError,
-    IdUsedError,
     Outcome,
     OutcomeUnknownError,
     Pay,
@@ -24,6 +23,7 @@ from vatrena import (
     RevokeCredential,
     SecretKey,
     Settlement,
+    WithheldError,
 )
 
 _REVOCATION_TIMEOUT_S = 120
@@ -109,12 +109,12 @@ def test_a_submitter_is_not_told_that_a_settled_payment_is_rejected(
         assert repetition.receipt.transaction.id == first.receipt.transaction.id
         conflict = send_payment("alice", "3", PaymentDetails(0, own_uetr, "A"))
         assert conflict.outcome is Outcome.ID_USED
-        with pytest.raises(IdUsedError):
+        with pytest.raises(WithheldError):
             send_payment("alice", "3", PaymentDetails(0, other_uetr, "B"))
         with pytest.raises(ExpiredError):
             send_payment("alice", "1", PaymentDetails(0, uuid.uuid4(), "D"), past)
         for uetr, deadline in [(other_uetr, None), (unused_uetr, past)]:
-            with pytest.raises(OutcomeUnknownError, match="the id is reserved"):
+            with pytest.raises(WithheldError):
                 send_payment("alice", "1", PaymentDetails(0, uetr, "C"), deadline)
 
 

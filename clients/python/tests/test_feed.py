@@ -144,7 +144,7 @@ def test_altered_page_is_refused(devnet: Path) -> None:
                     errors.append(str(error_info.value))
 
 
-def test_absence_takes_one_call_and_needs_its_signatures(
+def test_absence_comes_from_one_node_and_needs_its_signatures(
     devnet: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     with Client(devnet / "genesis.toml") as client:
@@ -154,7 +154,8 @@ def test_absence_takes_one_call_and_needs_its_signatures(
         assert client.find_receipt("alice", 2) is None
         with pytest.raises(UnknownAccountError):
             client.get_account("nobody")
-        assert len(responses) == 2
+        # The lookup is repeated at the current height.
+        assert len(responses) == 3
         assert client.find_payment("member-0", uuid.uuid4()) is None
         assert client.find_payment("member-0", "R") is None
 

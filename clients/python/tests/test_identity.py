@@ -18,7 +18,6 @@ from vatrena import (
     Client,
     ExpiredError,
     FormatError,
-    IdUsedError,
     Outcome,
     OutcomeUnknownError,
     Pay,
@@ -26,10 +25,10 @@ from vatrena import (
     QuotaExceededError,
     SecretKey,
     Settlement,
+    WithheldError,
 )
 from vatrena._connection import Connection
 from vatrena._input import normalize_account
-from vatrena.transaction import ReserveId
 from vatrena.v1 import ledger_pb2
 
 
@@ -49,42 +48,19 @@ def test_every_spelling_of_an_id_names_one_payment(devnet: Path, binary: str) ->
             assert receipt
             assert receipt.transaction == first.receipt.transaction
         arguments = ["pay", "--from=alice", "--to=bob", "--amount=1", "--reference=Caf\u00e9 1 "]
-        subprocess.run([binary, *arguments], cwd=devnet, check=True)
+        subprocess.run([binary, *arguments, f"--uetr={uetr}"], cwd=devnet, check=True)
         assert client.get_balance("bob") == Decimal("1000001")
 
 
-def test_a_repetition_may_omit_the_remittance_and_change_the_agent(devnet: Path) -> None:
+def test_a_repetition_may_change_the_agent_but_not_the_remittance(devnet: Path) -> None:
     with Client(devnet / "genesis.toml") as client:
-        for remittance, agent in [("Invoice 17", "BANKBBBB"), ("", "BANKBBBB123")]:
+        for agent in ["BANKBBBB", "BANKBBBB123"]:
             details = PaymentDetails(0, reference="A", creditor_agent=agent)
-            assert send_payment(client, devnet, details=details, remittance=remittance).is_settled
-        with pytest.raises(OutcomeUnknownError, match=r"with reference 'A' .* may be this one"):
-            send_payment(client, devnet, details=details, remittance="Invoice 18")
+            assert send_payment(client, devnet, details=details, remittance="Invoice 17").is_settled
+        for remittance in ["Invoice 18", ""]:
+            with pytest.raises(WithheldError, match="may be this one"):
+                send_payment(client, devnet, details=details, remittance=remittance)
         assert client.get_balance("bob") == Decimal("1000001")
-
-
-def test_an_added_id_names_the_settled_payment(devnet: Path, binary: str) -> None:
-    def run_payment(*ids: str) -> None:
-        arguments = ["pay", "--from=alice", "--to=bob", "--amount=1", *ids]
-        subprocess.run([binary, *arguments], cwd=devnet, check=True)
-
-    first_uetr, second_uetr = uuid.uuid4(), uuid.uuid4()
-    run_payment(f"--uetr={second_uetr}")
-    run_payment(f"--uetr={second_uetr}", "--reference=B")
-    with Client(devnet / "genesis.toml") as client:
-        first = send_payment(client, devnet, details=PaymentDetails(0, reference="A"))
-        for uetr, reference in [(first_uetr, "A"), (first_uetr, None), (None, "B")] * 2:
-            repeated = send_payment(client, devnet, details=PaymentDetails(0, uetr, reference))
-            assert (repeated.is_settled, repeated.is_repeated) == (True, True)
-        run_payment(f"--uetr={first_uetr}")
-        receipt = client.find_payment("member-0", first_uetr)
-        assert receipt
-        assert receipt.transaction == first.receipt.transaction
-        with pytest.raises(
-            OutcomeUnknownError, match=f"with UETR {second_uetr} .* may be this one"
-        ):
-            send_payment(client, devnet, details=PaymentDetails(0, second_uetr), remittance="X")
-        assert client.get_balance("bob") == Decimal("1000002")
 
 
 def test_no_version_of_a_settled_payment_is_rejected_or_paid(devnet: Path) -> None:
@@ -119,42 +95,23 @@ def test_no_id_of_a_withheld_payment_is_paid_later(devnet: Path, binary: str) ->
             (uetrs[2], "C", None),
             (uetrs[3], "C", past),
             (uetrs[3], None, None),
-            # Another transfer has each of these ids, so its marker is reserved.
+            # Another transfer has one of these ids.
             (uetrs[0], "B", None),
             (uetrs[1], "A", None),
-            (uetrs[4], "B", None),
-            (uetrs[4], None, None),
         ]:
             details = PaymentDetails(0, uetr, reference)
             with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
                 send_payment(client, devnet, details=details, deadline=deadline)
-        for option in ("--reference=B", f"--uetr={uetrs[1]}", f"--uetr={uetrs[4]}"):
+        for option in ("--reference=C", f"--uetr={uetrs[2]}", f"--uetr={uetrs[3]}"):
             arguments = [binary, "pay", "--from=alice", "--to=bob", "--amount=1", option]
             assert subprocess.run(arguments, cwd=devnet, check=False).returncode == 4
         assert client.get_balance("bob") == Decimal("1000002")
 
 
-def test_an_id_of_a_possible_repetition_has_no_outcome(devnet: Path, binary: str) -> None:
-    uetr = uuid.uuid4()
-    for columns, ids, exit_code in [
-        ("payment_id", "P-1", 0),
-        ("payment_id,uetr", f"P-1,{uetr}", 3),
-    ]:
-        (devnet / "rows.csv").write_text(f"payer,payee,amount,{columns}\nalice,bob,1,{ids}")
-        result = subprocess.run([binary, "pay-file", "rows.csv"], cwd=devnet, check=False)
-        assert result.returncode == exit_code
-    with Client(devnet / "genesis.toml") as client:
-        with pytest.raises(OutcomeUnknownError, match="the payment with the id P-1"):
-            send_payment(client, devnet, details=PaymentDetails(0, uetr))
-        with pytest.raises(OutcomeUnknownError, match="the payment with the id P-1"):
-            client.find_payment("member-0", uetr)
-        assert client.get_balance("bob") == Decimal("1000001")
-
-
 def test_validators_refuse_ids_that_a_client_has_not_checked(
     devnet: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("vatrena.client.check_uetr", Mock())
+    monkeypatch.setattr("vatrena.client.normalize_details", lambda details: details)
     with Client(devnet / "genesis.toml", timeout_s=2) as client:
         with pytest.raises(OutcomeUnknownError, match="refused: invalid UETR"):
             send_payment(client, devnet, details=PaymentDetails(0, uuid.UUID(int=0)))
@@ -210,22 +167,14 @@ def test_expiry_is_final_while_one_of_five_validators_is_paused(
 def test_unproven_answers_end_the_call_after_two_of_three_validators(
     devnet: Path, monkeypatch: pytest.MonkeyPatch, details: PaymentDetails
 ) -> None:
-    class MockedClient(Client):
-        """Submits reservations to the network, and payments to `open_stream`."""
-
-        def _settle_group(self, transactions: Any) -> Any:
-            with monkeypatch.context() as patch:
-                if transactions[0].body.operation != ReserveId():
-                    patch.setattr(Connection, "open_stream", open_stream)
-                return super()._settle_group(transactions)
-
     refusal = ledger_pb2.Refusal(cause=ledger_pb2.REFUSAL_CAUSE_EXPECTED_REJECTION, message="quota")
     for response, error_type in [
         (ledger_pb2.SubmitResponse(refusal=refusal), QuotaExceededError),
-        (ledger_pb2.SubmitResponse(non_final_outcome=Outcome.ID_USED), IdUsedError),
+        (ledger_pb2.SubmitResponse(non_final_outcome=Outcome.WRONG_MEMBER), OutcomeUnknownError),
     ]:
         batch = ledger_pb2.SubmitBatchesResponse(responses=[response])
         open_stream = Mock(side_effect=lambda *_, answer=batch: nullcontext(iter([answer])))
-        with MockedClient(devnet / "genesis.toml") as client, pytest.raises(error_type):
+        monkeypatch.setattr(Connection, "open_stream", open_stream)
+        with Client(devnet / "genesis.toml") as client, pytest.raises(error_type):
             send_payment(client, devnet, details=details)
         assert open_stream.call_count == 2

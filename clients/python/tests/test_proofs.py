@@ -73,7 +73,8 @@ def test_half_of_the_committee_cannot_prove_an_absence(
     def drop_last_signature(connection: Connection, method: str, *arguments: Any) -> Any:
         response = call_method(connection, method, *arguments)
         if method == "GetSettlement":
-            response.absence.remaining_signatures = b""
+            # A count of 2, and the first two of three entries of 66 bytes.
+            response.absence.signatures = b"\2\0\0\0" + response.absence.signatures[4:-66]
         return response
 
     with run_devnet(binary, tmp_path, 4), Client(tmp_path / "genesis.toml") as client:
@@ -219,7 +220,8 @@ def test_lookups_after_the_retention(
         assert payee.find_receipt("alice", 1)
         with pytest.raises(AccessDeniedError):
             payee.find_receipt("alice", 2)
-        assert payee.find_payment("member-0", "SINGLE")
+        with pytest.raises(AccessDeniedError):
+            payee.find_payment("member-0", "SINGLE")
         result = run_command("lookup --payer alice --sequence 1 --timeout 100")
         assert result.stdout.startswith("settled"), result.stderr
         monkeypatch.setattr(Connection, "call_method", replay_answer)

@@ -144,7 +144,7 @@ def test_readers_advance_on_a_slow_link(devnet: Path) -> None:
         genesis = client.genesis
     # The payments take 3 s on the link, which is 15 attempt timeouts.
     with limit_downlink(genesis) as proxied, Client(proxied, timeout_s=60) as client:
-        client._attempt_timeout_s = 0.2
+        client._pool.attempt_timeout_s = 0.2
         pages = client.read_feed(account="bob")
         assert sum(len(page.entries) for page in pages) == _PAYMENT_COUNT
         blocks, result_count = client.follow_log(), 0
@@ -162,7 +162,7 @@ def test_own_settlements_advance_on_a_slow_link_while_a_validator_is_down(devnet
     os.kill(pid, signal.SIGKILL)
     # The block takes 0.6 s on each link, which is three attempt timeouts.
     with limit_downlink(genesis, 100_000) as proxied, Client(proxied, timeout_s=50) as client:
-        client._attempt_timeout_s = 0.2
+        client._pool.attempt_timeout_s = 0.2
         block = next(client.follow_own_settlements(height))
     assert [result.id for result, _ in block.results] == [transaction.id]
 
@@ -190,10 +190,10 @@ def test_log_stream_is_replaced_only_for_its_own_delay(
         time=lambda: time.time() + offset_s,
         sleep=time.sleep,
     )
-    monkeypatch.setattr("vatrena.client.time", clock)
+    monkeypatch.setattr("vatrena._readers.time", clock)
     monkeypatch.setattr(Connection, "open_stream", count_stream)
     with Client(devnet / "genesis.toml", timeout_s=100) as client:
-        client._attempt_timeout_s = 100
+        client._pool.attempt_timeout_s = 100
         blocks = client.follow_own_settlements()
         for height in 1, 2, 3:
             assert next(blocks).height == height

@@ -1,8 +1,11 @@
 """Keys in a SoftHSM token, which Debian's package softhsm2 provides."""
 
+import ctypes
 import subprocess
+import tomllib
 from pathlib import Path
 
+import pkcs11
 import pytest
 
 from vatrena import Client, FormatError, SecretKey
@@ -41,3 +44,9 @@ def test_token_key_pays(binary: str, devnet: Path, monkeypatch: pytest.MonkeyPat
     key.public_key = SecretKey.load_file("keys/bob.key").public_key
     with pytest.raises(TokenError, match="not valid"):
         key.sign_message("vatrena/1/transaction", b"")
+
+    key.public_key = TokenKey.load_file("keys/alice.key").public_key
+    module = tomllib.loads(_TOKEN)["module"]
+    slot_id = pkcs11.lib(module).get_token(token_label="bank").slot.slot_id
+    assert ctypes.CDLL(module).C_CloseAllSessions(ctypes.c_ulong(slot_id)) == 0
+    assert key.sign_message("vatrena/1/transaction", b"after the token has closed the session")

@@ -3,7 +3,9 @@
 import json
 import uuid
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import replace
+from datetime import timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -16,23 +18,27 @@ from vatrena import (
     Genesis,
     MemberRecord,
     SecretKey,
+    SettlementReceipt,
     Transaction,
     VerificationError,
     encode_receipt_file,
     verify_receipt_file,
 )
-from vatrena._added_ids import derive_transfer_marker
 from vatrena._borsh import decode_value, encode_value
-from vatrena._uuid_aliases import _parse_uuid
+from vatrena._details_codec import EPOCH
 from vatrena._zip215 import check_cofactored_equation, is_valid_signature
 from vatrena.assertion import FeedRange
 from vatrena.certificate import AssertionCertificate, verify_certificate
 from vatrena.feed import verify_page
+from vatrena.head_proof import HeadProof
 from vatrena.merkle import compute_root, hash_leaf
-from vatrena.transaction import Pay
+from vatrena.payment import canonicalize_id
+from vatrena.status import Answer
 from vatrena.v1 import ledger_pb2
 
 GENESIS = Genesis.parse_toml(VECTORS["genesis"]["toml"])
+VECTORS_6 = json.loads((REPOSITORY / "test-vectors/v6.json").read_text())
+HEAD_VECTORS = json.loads((REPOSITORY / "test-vectors/head-proofs.json").read_text())
 GENESIS_2 = Genesis.parse_toml(VECTORS_2["genesis"]["toml"])
 
 
@@ -80,7 +86,8 @@ def test_transactions_of_later_versions(vector: dict[str, Any]) -> None:
         claim.replace('"', "'") for claim in vector["claims"]
     ]
     assert transaction.encode_bytes().hex() == vector["bytes"]
-    assert_signs_alike(transaction, SecretKey(bytes.fromhex(vector["secret_key"])))
+    if not transaction.has_legacy_ids:
+        assert_signs_alike(transaction, SecretKey(bytes.fromhex(vector["secret_key"])))
 
 
 @pytest.mark.parametrize(
@@ -120,7 +127,8 @@ def test_transactions(vector: dict[str, Any]) -> None:
     } == vector["fields"]
     assert transaction.remittance.hex() == vector["remittance"]
     assert transaction.encode_bytes().hex() == vector["bytes"]
-    assert_signs_alike(transaction, SecretKey(bytes.fromhex(vector["secret_key"])))
+    if not transaction.has_legacy_ids:
+        assert_signs_alike(transaction, SecretKey(bytes.fromhex(vector["secret_key"])))
 
 
 def test_merkle_roots() -> None:
@@ -209,9 +217,42 @@ def test_empty_page_must_reach_a_later_block(name: str, *, is_valid: bool) -> No
             verify_page(predicate.subject, predicate.start, response, GENESIS)
 
 
-def test_transfer_markers() -> None:
-    for vector in json.loads((REPOSITORY / "test-vectors/transfer-markers.json").read_text()):
-        payment_id = vector.get("reference") or uuid.UUID(vector["uetr"])
-        payment_id = _parse_uuid(payment_id) or payment_id
-        operation = Pay(vector["payee"], vector["currency"], vector["amount"])
-        assert derive_transfer_marker(vector["payer"], operation, payment_id) == vector["marker"]
+def test_transactions_of_versions_6_and_7() -> None:
+    for vector in VECTORS_6["transactions"]:
+        transaction = Transaction.decode_bytes(bytes.fromhex(vector["bytes"]))
+        transaction.verify_signature(bytes.fromhex(VECTORS_6["genesis"]["chain_id"]))
+        assert (transaction.id.hex(), transaction.encode_bytes().hex()) == (
+            vector["id"],
+            vector["bytes"],
+        )
+    for vector in VECTORS_6["malformed_transactions"]:
+        with pytest.raises(FormatError):
+            Transaction.decode_bytes(bytes.fromhex(vector["bytes"]))
+    for vector in VECTORS_6["id_texts"]:
+        assert isinstance(canonicalize_id(vector["text"]), uuid.UUID) == vector["is_uuid"], vector
+
+
+@pytest.mark.parametrize("vector", VECTORS_6["answers"], ids=lambda vector: vector["name"])
+def test_answer_with_holders(vector: dict[str, Any]) -> None:
+    own, *holders = (
+        decode_value(SettlementReceipt, bytes.fromhex(text))
+        for text in [vector["own"], *vector["holders"]]
+    )
+    answer, submitted = (
+        Answer(own, holders),
+        Transaction.decode_bytes(bytes.fromhex(vector["submitted"])),
+    )
+    with nullcontext() if vector["is_valid"] else pytest.raises(VerificationError):
+        for receipt in [own, *holders]:
+            receipt.verify_receipt(Genesis.parse_toml(VECTORS_6["genesis"]["toml"]))
+        answer.check_relations(submitted, EPOCH + timedelta(days=vector["horizon"]))
+        assert answer.count_missing_holders() == vector["missing_holder_count"]
+
+
+@pytest.mark.parametrize("vector", HEAD_VECTORS["proofs"], ids=lambda vector: vector["name"])
+def test_head_proof(vector: dict[str, Any]) -> None:
+    proof = decode_value(HeadProof, bytes.fromhex(vector["bytes"]))
+    with nullcontext() if vector["height"] else pytest.raises(VerificationError):
+        assert (
+            proof.verify_height(bytes.fromhex(HEAD_VECTORS["nonce"]), GENESIS) == vector["height"]
+        )

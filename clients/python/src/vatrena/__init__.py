@@ -2,14 +2,13 @@
 
 from .account import Account, AccountProof, Customer, Issuer, Member
 from .assertion import FeedCursor
-from .client import Client, Settlement
+from .client import Client
 from .crypto import SecretKey, SigningKey
 from .directory import Directory, MemberProfile, MemberRecord
 from .errors import (
     AccessDeniedError,
     ExpiredError,
     FormatError,
-    IdUsedError,
     NotSentError,
     OutcomeUnknownError,
     QuotaExceededError,
@@ -18,6 +17,7 @@ from .errors import (
     UnsupportedProtocolError,
     VatrenaError,
     VerificationError,
+    WithheldError,
 )
 from .feed import FeedEntry, FeedPage
 from .genesis import Currency, Genesis
@@ -31,6 +31,7 @@ from .receipt import (
     encode_receipt_file,
     verify_receipt_file,
 )
+from .status import Settlement
 from .transaction import (
     ApproveChange,
     ApproveDirectory,
@@ -48,6 +49,7 @@ from .transaction import (
     SetSecondKey,
     Transaction,
     TransactionBody,
+    Void,
 )
 
 __all__ = [
@@ -70,7 +72,6 @@ __all__ = [
     "FeedPage",
     "FormatError",
     "Genesis",
-    "IdUsedError",
     "Issue",
     "Issuer",
     "Member",
@@ -103,6 +104,8 @@ __all__ = [
     "UnsupportedProtocolError",
     "VatrenaError",
     "VerificationError",
+    "Void",
+    "WithheldError",
     "encode_receipt_file",
     "verify_receipt_file",
 ]

@@ -153,10 +153,17 @@ Bytes64 = Annotated[bytes, _create_array_codec(64)]
 String = Annotated[str, _create_text_codec(BYTES_CODEC, "string", ".*")]
 AccountName = Annotated[str, _ACCOUNT_NAME_CODEC]
 CurrencyCode = Annotated[str, _create_text_codec(_create_array_codec(3), "currency", "[A-Z]{3}")]
-Reference = Annotated[
-    str, _create_text_codec(BYTES_CODEC, "reference", r"[^\x00-\x1f\x7f-\x9f]+", max_bytes=140)
+_REFERENCE_RULE = ("reference", r"[^\x00-\x1f\x7f-\x9f]+", 140)
+_ROUTING_ID_RULE = ("routing id", "[A-Z0-9]{1,35}")
+_SHORT_BYTES_CODEC = _create_prefixed_codec(_U8_CODEC)
+Reference = Annotated[str, _create_text_codec(BYTES_CODEC, *_REFERENCE_RULE)]
+Reference8 = Annotated[str, _create_text_codec(_SHORT_BYTES_CODEC, *_REFERENCE_RULE)]
+RoutingId = Annotated[str, _create_text_codec(BYTES_CODEC, *_ROUTING_ID_RULE)]
+RoutingId8 = Annotated[str, _create_text_codec(_SHORT_BYTES_CODEC, *_ROUTING_ID_RULE)]
+Text16 = Annotated[
+    str, _create_text_codec(_create_prefixed_codec(_create_integer_codec(2)), "string", ".*")
 ]
-RoutingId = Annotated[str, _create_text_codec(BYTES_CODEC, "routing id", "[A-Z0-9]{1,35}")]
+ReasonCode = Annotated[str, _create_text_codec(_create_array_codec(4), "reason", "[A-Z0-9]{4}")]
 AccountPrefix = Annotated[
     str, _create_text_codec(BYTES_CODEC, "account prefix", "[A-Z0-9?][A-Z0-9?._-]{0,33}")
 ]

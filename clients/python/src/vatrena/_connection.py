@@ -1,9 +1,12 @@
 """A gRPC channel to one validator, authenticated by its key in the genesis file."""
 
 import os
+import queue
+import socket
 import ssl
 import threading
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar, cast
 
@@ -11,6 +14,8 @@ import grpc
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import (
     Encoding,
+    NoEncryption,
+    PrivateFormat,
     PublicFormat,
     load_pem_private_key,
 )
@@ -29,12 +34,15 @@ _CHAIN_ID_BYTES = 32
 _SERVICE_PATH = "/vatrena.v1.Ledger/"
 _MAX_CREDENTIAL_BYTES = 65_536
 _MAX_FEED_PAGE_BYTES = 9 << 20
+# The time after which the next address of a name is tried as well (RFC 8305, section 5).
+_CONNECTION_ATTEMPT_DELAY_S = 0.25
 
+_T = TypeVar("_T")
 _Response = TypeVar("_Response", bound=Message)
 
 
 def load_credential(path: str | os.PathLike[str]) -> bytes:
-    """Return the content of a credential file. gRPC would report a bad one only in its log."""
+    """Return the certificate and the key of a credential file, in the strict PEM of gRPC."""
     with convert_file_errors(path) as file_path, file_path.open("rb") as file:
         content = file.read(_MAX_CREDENTIAL_BYTES)
     try:
@@ -44,7 +52,8 @@ def load_credential(path: str | os.PathLike[str]) -> bytes:
         raise FormatError(f"{path} does not hold a PEM certificate and a private key") from error
     if certificate.public_key() != private_key.public_key():
         raise FormatError(f"the private key in {path} does not match its certificate")
-    return content
+    key = private_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    return certificate.public_bytes(Encoding.PEM) + key
 
 
 def parse_credential_member(credential: bytes) -> str:
@@ -66,10 +75,49 @@ def _list_uris(certificate: x509.Certificate) -> list[str]:
     ]
 
 
-def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> bytes:
-    """Return the server's self-signed certificate, if the validator's `key` has signed its key."""
+def _race_calls(function: Callable[[str], _T], arguments: list[str], deadline_s: float) -> _T:
+    """Return the first result of staggered calls. Each blocks, and so has its own thread."""
+    results = queue.SimpleQueue[_T | Exception]()
+
+    def store_result(argument: str) -> None:
+        try:
+            results.put(function(argument))
+        except Exception as error:
+            results.put(error)
+
+    unstarted, failure_count = arguments[::-1], 0
+    while (timeout_s := deadline_s - time.monotonic()) > 0:
+        if unstarted:
+            threading.Thread(target=store_result, args=[unstarted.pop()], daemon=True).start()
+        with suppress(queue.Empty):
+            result = results.get(timeout=min(timeout_s, _CONNECTION_ATTEMPT_DELAY_S))
+            if not isinstance(result, Exception):
+                return result
+            if (failure_count := failure_count + 1) == len(arguments):
+                raise result
+    raise TimeoutError(f"no answer for {', '.join(arguments)}")
+
+
+def _fetch_certificate(address: str, timeout_s: float) -> tuple[str, bytes]:
+    """Return the gRPC target of the first IP address that answers, and its certificate."""
+    deadline_s = time.monotonic() + timeout_s
     host, _, port = address.rpartition(":")
-    pem = ssl.get_server_certificate((host.strip("[]"), int(port)), timeout=timeout).encode()
+
+    def resolve_name(name: str) -> list[str]:
+        entries = socket.getaddrinfo(name, port, type=socket.SOCK_STREAM)
+        return [str(socket_address[0]) for *_, socket_address in entries]
+
+    def fetch_from(ip_address: str) -> tuple[str, bytes]:
+        pem = ssl.get_server_certificate((ip_address, int(port)), timeout=timeout_s)
+        target = f"ipv6:[{ip_address}]" if ":" in ip_address else f"ipv4:{ip_address}"
+        return f"{target}:{port}", pem.encode()
+
+    ip_addresses = _race_calls(resolve_name, [host.strip("[]")], deadline_s)
+    return _race_calls(fetch_from, ip_addresses, deadline_s)
+
+
+def _check_endorsement(address: str, pem: bytes, key: bytes) -> None:
+    """Fail unless the validator's `key` has signed the key of the self-signed certificate `pem`."""
     certificate = x509.load_pem_x509_certificate(pem)
     key_info = certificate.public_key().public_bytes(
         Encoding.DER, PublicFormat.SubjectPublicKeyInfo
@@ -77,7 +125,7 @@ def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> byt
     for uri in _list_uris(certificate):
         signature = bytes.fromhex(uri.removeprefix(_ENDORSEMENT_PREFIX))
         if is_signed_by(key, _ENDORSEMENT_DOMAIN, key_info, signature):
-            return pem
+            return
     raise VerificationError(f"the certificate of {address} is not endorsed by key {key.hex()}")
 
 
@@ -89,14 +137,15 @@ class Connection:
     ) -> None:
         """`credential` is the content of a credential file: a certificate and its key in PEM."""
         try:
-            certificate = _fetch_endorsed_certificate(address, key, timeout)
+            target, certificate = _fetch_certificate(address, timeout)
+            _check_endorsement(address, certificate, key)
         except VerificationError:
             raise
         except Exception as error:
             # The X.509 parser raises unrelated exception types, and the server is not trusted.
             raise ConnectionError(f"cannot connect to {address}: {error}") from error
         self._channel = grpc.secure_channel(
-            address,
+            target,
             grpc.ssl_channel_credentials(certificate, credential, credential),
             options=[
                 ("grpc.ssl_target_name_override", _SERVER_NAME),

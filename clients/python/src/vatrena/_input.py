@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from ._arguments import check_type
 from .errors import FormatError
+from .payment import PaymentDetails
 from .transaction import (
     Issue,
     OpenAccount,
@@ -99,9 +100,15 @@ def normalize_reference(reference: str) -> str:
     return reference
 
 
-def check_uetr(uetr: object) -> None:
-    if not isinstance(uetr, uuid.UUID) or uetr.version != 4:
+def normalize_details(details: PaymentDetails) -> PaymentDetails:
+    uetr = details.uetr
+    if uetr is not None and not (isinstance(uetr, uuid.UUID) and uetr.version == 4):
         raise FormatError(f"invalid UETR {uetr!r}: expected a uuid.UUID of version 4")
+    texts = details.reference, details.instruction_id
+    reference, instruction_id = (text and normalize_reference(text) for text in texts)
+    if (reference, instruction_id) == texts:
+        return details
+    return replace(details, reference=reference, instruction_id=instruction_id)
 
 
 def list_payment_ids(payment_id: uuid.UUID | str) -> list[uuid.UUID | str]:
@@ -109,7 +116,10 @@ def list_payment_ids(payment_id: uuid.UUID | str) -> list[uuid.UUID | str]:
     check_type("payment_id", payment_id, uuid.UUID | str)
     if isinstance(payment_id, uuid.UUID):
         return [payment_id]
-    ids: list[uuid.UUID | str] = list(dict.fromkeys([payment_id, _normalize_text(payment_id)]))
+    texts = dict.fromkeys([payment_id, _normalize_text(payment_id)])
+    ids: list[uuid.UUID | str] = [
+        text for text in texts if "Cc" not in map(unicodedata.category, text)
+    ]
     try:
         return [uuid.UUID(payment_id.strip()), *ids]
     except ValueError:

@@ -88,14 +88,7 @@ class FeedRange:
     positions_digest: Bytes32
 
 
-@dataclass(frozen=True)
-class NoLaterBlock:
-    """The signer had finalized no later block when it first saw `nonce`."""
-
-    nonce: Bytes16
-
-
-Predicate = AccountAbsent | ClaimUnused | FeedRange | NoLaterBlock
+Predicate = AccountAbsent | ClaimUnused | FeedRange
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -91,12 +92,8 @@ def verify_assertion(
 ) -> None:
     """Check that the signatures of `answer` are on `predicate`, at the block that it names."""
     statement = Assertion(answer.height, answer.timestamp_ms, predicate)
-    signatures: tuple[ValidatorSignature, ...] = ()
-    for encoded in filter(None, (answer.signatures, answer.remaining_signatures)):
-        signatures += decode_value(
-            AssertionCertificate, encode_value(statement) + encoded
-        ).signatures
-    verify_certificate(AssertionCertificate(statement, signatures), statement, genesis)
+    certificate = decode_value(AssertionCertificate, encode_value(statement) + answer.signatures)
+    verify_certificate(certificate, statement, genesis)
 
 
 def verify_certificate(certificate: Certificate, expected: object, genesis: Genesis) -> None:
@@ -133,16 +130,24 @@ def find_signing_epoch(
 
 @functools.lru_cache(maxsize=_VERIFIED_CERTIFICATE_COUNT)
 def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
-    signatures, quorum = certificate.signatures, genesis.get_quorum()
+    statements = [encode_value(certificate.statement)] * len(certificate.signatures)
+    verify_quorum(certificate.DOMAIN, certificate.signatures, statements, genesis)
+
+
+def verify_quorum(
+    domain: str, signatures: Sequence[ValidatorSignature], statements: list[bytes], genesis: Genesis
+) -> None:
+    """Check that exactly a quorum of distinct validators has signed one statement each."""
+    quorum = genesis.get_quorum()
     if len(signatures) != quorum:
         raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
     if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):
         raise VerificationError("certificate signers are not distinct and ascending")
     epoch, members = encode_value(genesis.epoch, U64), genesis.list_active_members()
-    message = genesis.chain_id + epoch + encode_value(certificate.statement)
-    for entry in signatures:
+    for entry, statement in zip(signatures, statements, strict=True):
+        message = genesis.chain_id + epoch + statement
         if entry.signer not in members or not is_signed_by(
-            genesis.validators[entry.signer].key, certificate.DOMAIN, message, entry.signature
+            genesis.validators[entry.signer].key, domain, message, entry.signature
         ):
             raise VerificationError(
                 f"certificate signature of validator {entry.signer} is not valid on this network"

@@ -53,7 +53,7 @@ class SecretKey:
         with convert_file_errors(path) as file_path:
             content = file_path.read_bytes()
         try:
-            _, digits = content.decode("ascii").split(_KEY_FILE_PREFIX)
+            _, digits = content.decode("utf-8-sig").split(_KEY_FILE_PREFIX)
             return cls(bytes.fromhex(digits))
         except ValueError:
             raise FormatError(

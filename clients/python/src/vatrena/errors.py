@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from .client import Settlement
+    from .status import Settlement
 
 
 class VatrenaError(Exception):
@@ -38,10 +38,6 @@ class QuotaExceededError(AccessDeniedError):
     """The validators expect the ledger to reject the transaction, and that quota is exhausted."""
 
 
-class IdUsedError(VatrenaError):
-    """A payment that the credential may not read has used one of the ids. That is final."""
-
-
 class OutcomeUnknownError(VatrenaError):
     """No outcome was proven before the timeout.
 
@@ -54,6 +50,13 @@ class OutcomeUnknownError(VatrenaError):
 
 class NotSentError(OutcomeUnknownError):
     """This call gave the transaction to no validator. An earlier call may have."""
+
+
+class WithheldError(OutcomeUnknownError):
+    """The payment never executes, but another transaction may have paid it.
+
+    A person must compare the two. If it is another payment, send it under new ids.
+    """
 
 
 class ExpiredError(VatrenaError):

@@ -102,9 +102,7 @@ def create_request(
     encode_value(subject)
     encode_value(start)
     cursor = ledger_pb2.Cursor(**vars(start))
-    request = ledger_pb2.GetFeedRequest(
-        start=cursor, minimum_height=minimum_height, waits=waits, covers_results=True
-    )
+    request = ledger_pb2.GetFeedRequest(start=cursor, minimum_height=minimum_height, waits=waits)
     if isinstance(subject, MemberSubject):
         request.member = subject.member
     else:

@@ -1,5 +1,6 @@
 """The business identity of a payment, and the details that travel with it."""
 
+import re
 import uuid
 from collections.abc import Iterable
 from dataclasses import dataclass, fields
@@ -7,6 +8,20 @@ from dataclasses import dataclass, fields
 from ._arguments import check_type
 from ._borsh import U16, Reference, RoutingId, String, Uetr
 from .directory import normalize_routing_id
+
+PaymentId = uuid.UUID | str
+
+_UUID_PATTERN = re.compile(
+    r"(?:(?-i:urn:uuid:)|(\{))?([0-9a-f]{8}(-?)[0-9a-f]{4}\3[4][0-9a-f]{3}\3[89ab][0-9a-f]{3}\3"
+    r"[0-9a-f]{12})(?(1)\})",
+    re.ASCII | re.IGNORECASE,
+)
+
+
+def canonicalize_id(payment_id: PaymentId) -> PaymentId:
+    """Return the id as the ledger compares it: text that encodes a UUID of version 4 is a UETR."""
+    match = isinstance(payment_id, str) and _UUID_PATTERN.fullmatch(payment_id)
+    return uuid.UUID(match[2]) if match else payment_id
 
 
 @dataclass(frozen=True)
@@ -20,16 +35,16 @@ class SequenceClaim:
 
 @dataclass(frozen=True)
 class PaymentClaim:
-    """A UETR or a reference of the member with validator index `member`."""
+    """A payment id of the member with validator index `member`."""
 
     member: int
-    id: uuid.UUID | str
+    id: PaymentId
 
     def __str__(self) -> str:
         return f"reference {self.id!r}" if isinstance(self.id, str) else f"UETR {self.id}"
 
 
-# What a transaction consumes. One transaction at most consumes each claim.
+# What identifies a transaction. Only the first transaction with a claim is executed.
 Claim = SequenceClaim | PaymentClaim
 
 
@@ -53,6 +68,8 @@ class PaymentDetails:
     debtor_name: String = ""
     creditor_name: String = ""
     attributes: tuple[Attribute, ...] = ()
+    instruction_id: Reference | None = None
+    """A third id, such as the `InstrId` of pacs.008."""
 
     def __post_init__(self) -> None:
         # A list is encoded like a tuple, but is not equal to the tuple in its decoded receipt.
@@ -73,6 +90,13 @@ class PaymentDetails:
         values = ((getattr(self, name), getattr(other, name)) for name in names)
         return all(stated in (None, "", (), own) for own, stated in values)
 
+    def get_id_fields(self) -> tuple[PaymentId | None, ...]:
+        """Return the three ids in the order of the bits in the mask of a duplicate."""
+        return self.uetr, self.reference, self.instruction_id
+
+    def list_ids(self) -> list[PaymentId]:
+        """Return the canonical ids."""
+        return [canonicalize_id(id_) for id_ in self.get_id_fields() if id_ is not None]
+
     def list_claims(self) -> list[Claim]:
-        ids = (self.uetr, self.reference)
-        return [PaymentClaim(self.member, id_) for id_ in ids if id_ is not None]
+        return [PaymentClaim(self.member, id_) for id_ in self.get_id_fields() if id_ is not None]

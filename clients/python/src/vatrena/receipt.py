@@ -22,6 +22,7 @@ from .transaction import EmbeddedTransaction
 
 _FILE_PREFIX = b"VATRENA-RECEIPT\x01"
 _CHANGES_FILE_PREFIX = b"VATRENA-RECEIPT\x02"
+_DUPLICATE_CODES = range(32, 48)
 _FIRST_NON_CONSUMING_CODE = 128
 
 
@@ -46,6 +47,10 @@ class Outcome(enum.IntEnum):
     INVALID_DIRECTORY = 15
     NOT_APPROVED = 16
     INVALID_CHANGE = 17
+    VOIDED = 18
+    NOT_READY = 19
+    # The code of a duplicate is 32 plus the mask of its used ids.
+    vars().update({f"DUPLICATE_{mask}": 32 + mask for mask in range(16)})
     SEQUENCE_USED = 128
     UNKNOWN_PAYER = 129
     WRONG_KEY = 130
@@ -55,6 +60,16 @@ class Outcome(enum.IntEnum):
     WRONG_MEMBER = 134
     SEQUENCE_LIMIT = 135
     DATE_OUT_OF_RANGE = 136
+    INACTIVE_VERSION = 137
+    READINESS_RECORDED = 138
+    WRONG_SERIAL = 139
+
+    def is_duplicate(self) -> bool:
+        return self in _DUPLICATE_CODES
+
+    def get_duplicate_mask(self) -> int:
+        """Return a bit for each used id field, and bit 3 for a claim of an older format."""
+        return self - _DUPLICATE_CODES.start if self.is_duplicate() else 0
 
     def consumes_sequence(self) -> bool:
         return self < _FIRST_NON_CONSUMING_CODE
@@ -114,7 +129,7 @@ class SettlementProof:
 
 @dataclass(frozen=True)
 class SettlementReceipt:
-    """Proves the outcome of the one transaction that consumed a sequence or a payment id."""
+    """Proves the final outcome of a transaction."""
 
     transaction: EmbeddedTransaction
     proof: SettlementProof
@@ -124,6 +139,9 @@ class SettlementReceipt:
         self.proof.verify_outcome(self.transaction.id)
         self.transaction.verify_signature(genesis.chain_id)
         verify_certificate(self.certificate, self.proof.header, genesis)
+
+    def get_position(self) -> tuple[int, int, int]:
+        return self.proof.header.height, self.proof.batch_path.index, self.proof.result_path.index
 
 
 Receipt = CommitReceipt | SettlementReceipt

@@ -1,10 +1,12 @@
 """Keys in a PKCS#11 token. This module needs the extra `vatrena[pkcs11]`."""
 
+import contextlib
 import getpass
 import os
 import threading
 import tomllib
-from typing import Self, cast
+from collections.abc import Callable
+from typing import Self, TypeVar, cast
 
 import pkcs11
 
@@ -13,9 +15,11 @@ from .crypto import frame_message, is_signed_by
 from .errors import FormatError, VatrenaError
 
 _REFERENCE_HEADER = "# vatrena-token-key-1"
+_PIN_ERRORS = (pkcs11.PinIncorrect, pkcs11.PinInvalid, pkcs11.PinLenRange, pkcs11.PinLocked)
 
-# A process logs in once per module and token, and a session serves one call at a time.
-_sessions: dict[tuple[str, str], pkcs11.Session] = {}
+_T = TypeVar("_T")
+
+# A session serves one call at a time.
 _session_lock = threading.Lock()
 
 
@@ -28,21 +32,69 @@ def _read_private_file(path: str | os.PathLike[str]) -> str:
         mode = file_path.stat().st_mode & 0o777
         if mode & 0o077:
             raise FormatError(f"{path} has mode {mode:o}, expected 600")
-        return file_path.read_text(encoding="utf-8")
+        return file_path.read_text(encoding="utf-8-sig")
 
 
-def _read_pin(label: str, pin_file: str | None) -> str:
-    if pin_file is None:
-        return getpass.getpass(f"PIN of token {label!r}: ")
-    return _read_private_file(pin_file).rstrip("\r\n")
+class _Login:
+    """The one session of this process with a token. It is reopened when the token drops it."""
+
+    def __init__(self, module: str, label: str) -> None:
+        self._module, self._label = module, label
+        self.pin: str | None = None
+        self.pin_file: str | None = None
+        # Another attempt with a refused PIN could lock the token.
+        self._refused_pin: str | None = None
+        self._session: pkcs11.Session | None = None
+        self._keys: dict[bytes, pkcs11.SignMixin] = {}
+
+    def use_key(self, key_id: bytes, operation: Callable[[pkcs11.SignMixin], _T]) -> _T:
+        """Run `operation`, and once more in a new session if it fails in an existing one."""
+        with _session_lock:
+            if self._session is not None:
+                with contextlib.suppress(pkcs11.PKCS11Error):
+                    return operation(self._find_key(self._session, key_id))
+                with contextlib.suppress(pkcs11.PKCS11Error):
+                    self._session.close()
+            self._session, self._keys = None, {}
+            self._session = self._open_session()
+            return operation(self._find_key(self._session, key_id))
+
+    def _find_key(self, session: pkcs11.Session, key_id: bytes) -> pkcs11.SignMixin:
+        if key_id not in self._keys:
+            object_class, key_type = pkcs11.ObjectClass.PRIVATE_KEY, pkcs11.KeyType.EC_EDWARDS
+            key = session.get_key(object_class, key_type, id=key_id)
+            self._keys[key_id] = cast(pkcs11.SignMixin, key)
+        return self._keys[key_id]
+
+    def _open_session(self) -> pkcs11.Session:
+        token = pkcs11.lib(self._module).get_token(token_label=self._label)
+        pin = self._read_pin()
+        if pin == self._refused_pin:
+            raise TokenError(f"token {self._label!r} has already refused this PIN")
+        try:
+            return token.open(user_pin=pin)
+        except pkcs11.UserAlreadyLoggedIn:
+            return token.open()
+        except _PIN_ERRORS:
+            self.pin, self._refused_pin = None, pin
+            raise
+
+    def _read_pin(self) -> str:
+        if self.pin is None and self.pin_file is not None:
+            return _read_private_file(self.pin_file).rstrip("\r\n")
+        self.pin = self.pin or getpass.getpass(f"PIN of token {self._label!r}: ")
+        return self.pin
+
+
+_logins: dict[tuple[str, str], _Login] = {}
 
 
 class TokenKey:
     """An Ed25519 key that signs in a token. It can stand wherever a `SecretKey` can."""
 
-    def __init__(self, public_key: bytes, private_key: pkcs11.SignMixin) -> None:
+    def __init__(self, public_key: bytes, key_id: bytes, login: _Login) -> None:
         self.public_key = public_key
-        self._private_key = private_key
+        self._key_id, self._login = key_id, login
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str], pin: str | None = None) -> Self:
@@ -59,26 +111,20 @@ class TokenKey:
             module, label = table["token"]["module"], table["token"]["label"]
         except (KeyError, TypeError, ValueError) as error:
             raise FormatError(f"malformed key file {path}: {error!r}") from error
+        login = _logins.setdefault((module, label), _Login(module, label))
+        login.pin, login.pin_file = pin or login.pin, table["token"].get("pin_file")
         try:
-            with _session_lock:
-                if (module, label) not in _sessions:
-                    token = pkcs11.lib(module).get_token(token_label=label)
-                    pin = pin or _read_pin(label, table["token"].get("pin_file"))
-                    _sessions[module, label] = token.open(user_pin=pin)
-                private_key = _sessions[module, label].get_key(
-                    pkcs11.ObjectClass.PRIVATE_KEY, pkcs11.KeyType.EC_EDWARDS, id=key_id
-                )
+            return login.use_key(key_id, lambda _: cls(public_key, key_id, login))
         except pkcs11.PKCS11Error as error:
             raise TokenError(f"cannot use {path} with token {label!r}: {error!r}") from error
-        return cls(public_key, cast(pkcs11.SignMixin, private_key))
 
     def sign_message(self, domain: str, message: bytes) -> bytes:
         """Return a verified signature, so that a wrong key fails before anything is sent."""
+        data = frame_message(domain, message)
         try:
-            with _session_lock:
-                signature = self._private_key.sign(
-                    frame_message(domain, message), mechanism=pkcs11.Mechanism.EDDSA
-                )
+            signature = self._login.use_key(
+                self._key_id, lambda key: key.sign(data, mechanism=pkcs11.Mechanism.EDDSA)
+            )
         except pkcs11.PKCS11Error as error:
             raise TokenError(f"cannot sign with {self!r}: {error!r}") from error
         if not is_signed_by(self.public_key, domain, message, signature):

@@ -4,32 +4,36 @@ import functools
 import re
 import secrets
 from dataclasses import dataclass, replace
-from datetime import date, datetime, timedelta
+from datetime import date, datetime
 from typing import Annotated, Self
 
 from ._borsh import (
     BYTES_CODEC,
     U16,
+    U32,
     U64,
     AccountName,
     Bytes32,
     Codec,
     CurrencyCode,
     Reader,
+    ReasonCode,
     encode_value,
 )
+from ._details_codec import encode_details, encode_legacy_details, read_details, read_legacy_details
 from .crypto import SigningKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
-from .payment import Claim, PaymentDetails, SequenceClaim
+from .payment import Claim, PaymentDetails, SequenceClaim, canonicalize_id
 
 MAX_TRANSACTION_BYTES = 65_536
 _APPROVAL_PATTERN = re.compile(rb"approval:[0-9]+:[0-9a-fA-F]{128}")
-EPOCH = date(1970, 1, 1)
 
 _DATED_VERSION = 5
-_DETAILED_VERSIONS = (2, 4, _DATED_VERSION)
-_NONCE_VERSIONS = (3, 4)
+_ID_VERSION = 6
+_SKIPPING_VERSION = 7
+_LEGACY_DETAILED_VERSIONS = (2, 4, _DATED_VERSION)
+_NONCE_VERSIONS = (3, 4, _SKIPPING_VERSION)
 _NONCE_BYTES = 16
 _DOMAIN = "vatrena/1/transaction"
 _SIGNATURE_BYTES = 64
@@ -100,7 +104,7 @@ class ApproveDirectory:
 
 @dataclass(frozen=True)
 class ReserveId:
-    """Signed by a customer. It consumes the ids of its details and moves nothing."""
+    """Occurs only in logs from before protocol version 2, in which `Void` replaces it."""
 
 
 @dataclass(frozen=True)
@@ -127,6 +131,26 @@ class ApproveExtendedChange:
     """Takes the role of `ApproveChange` for a change with the action `ProtectNames`."""
 
 
+@dataclass(frozen=True)
+class Void:
+    """Signed by a customer. It claims the ids of its details and moves nothing."""
+
+    reason: ReasonCode = "DS02"
+    """A status reason of ISO 20022. The default is a cancellation."""
+
+
+@dataclass(frozen=True)
+class ApproveVersionedChange:
+    """Takes the role of `ApproveChange` for a change with a versioned action."""
+
+
+@dataclass(frozen=True)
+class DeclareReadiness:
+    """Signed by a validator's voting key. It states the latest protocol version of its node."""
+
+    version: U16
+
+
 # The order of the members defines the encoded tags.
 Operation = (
     Pay
@@ -142,6 +166,9 @@ Operation = (
     | SetSecondKey
     | ApproveChange
     | ApproveExtendedChange
+    | Void
+    | ApproveVersionedChange
+    | DeclareReadiness
 )
 
 
@@ -163,7 +190,11 @@ class Transaction:
     details: PaymentDetails | None = None
     nonce: bytes = b""
     business_date: date | None = None
-    """The day to which a payment with ids belongs. A network that forgets ids requires it."""
+    """The day to which a payment with ids belongs. A network with an id window requires it."""
+    skipped_sequence_count: int | None = None
+    """How many sequences below its own the transaction retires."""
+    has_legacy_ids: bool = False
+    """Whether it has ids in a format from before protocol version 2."""
 
     @classmethod
     def sign_body(
@@ -183,50 +214,79 @@ class Transaction:
             raise FormatError(f"body.key is {body.key.hex()}, but the signing key is {key!r}")
         if isinstance(business_date, datetime):
             raise FormatError(f"business_date is the datetime {business_date}, expected a date")
-        _check_details(body, details, business_date)
         nonce = b""
         if not (details and details.list_claims()):
             nonce = secrets.token_bytes(_NONCE_BYTES)
         elif body.sequence == 0:
             body = replace(body, sequence=secrets.randbits(64))
-        signed_bytes = _encode_signed_bytes(body, details, business_date, nonce, remittance)
-        _check_length(len(signed_bytes) + _SIGNATURE_BYTES)
-        transaction_id = hash_message(_DOMAIN, signed_bytes)
-        signature = key.sign_message(_DOMAIN, transaction_id)
-        transaction = cls(body, remittance, signature, details, nonce, business_date)
-        vars(transaction).update(id=transaction_id, _signed_bytes=signed_bytes)
+        transaction = cls(body, remittance, b"", details, nonce, business_date)
+        transaction._check_details()
+        _check_length(len(transaction._signed_bytes) + _SIGNATURE_BYTES)
+        vars(transaction)["signature"] = key.sign_message(_DOMAIN, transaction.id)
         return transaction
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
         """Parse `data` without verifying the signature."""
         _check_length(len(data))
-        signed_bytes = data[:-_SIGNATURE_BYTES]
+        signed_bytes, signature = data[:-_SIGNATURE_BYTES], data[-_SIGNATURE_BYTES:]
         reader = Reader(signed_bytes)
-        if (version := reader.read_bytes(1)[0]) not in range(1, 6):
-            raise FormatError(f"transaction version {version} is not supported, expected 1 to 5")
+        if not 1 <= (version := reader.read_bytes(1)[0]) <= _SKIPPING_VERSION:
+            raise FormatError(f"transaction version {version} is not supported, expected 1 to 7")
         body = reader.read_value(TransactionBody)
-        details = reader.read_value(PaymentDetails) if version in _DETAILED_VERSIONS else None
-        business_date = None
-        if version == _DATED_VERSION:
-            business_date = EPOCH + timedelta(days=int.from_bytes(reader.read_bytes(2), "little"))
-        _check_details(body, details, business_date)
+        details, business_date, skipped_count = None, None, None
+        if version == _SKIPPING_VERSION:
+            skipped_count = int.from_bytes(reader.read_bytes(4), "little")
+        if version == _ID_VERSION or (version == _SKIPPING_VERSION and reader.read_value(bool)):
+            details, business_date = read_details(reader)
+        elif version in _LEGACY_DETAILED_VERSIONS:
+            details, business_date = read_legacy_details(reader, has_date=version == _DATED_VERSION)
         nonce = reader.read_bytes(_NONCE_BYTES if version in _NONCE_VERSIONS else 0)
         remittance = reader.read_bytes(reader.get_remaining_length())
-        transaction = cls(body, remittance, data[-_SIGNATURE_BYTES:], details, nonce, business_date)
+        has_legacy_ids = version < _ID_VERSION and bool(details and details.list_claims())
+        transaction = cls(
+            body,
+            remittance,
+            signature,
+            details,
+            nonce,
+            business_date,
+            skipped_count,
+            has_legacy_ids,
+        )
+        transaction._check_details()
         if details and transaction.encode_bytes() != data:
             raise FormatError("the payment details are not in canonical form")
         vars(transaction)["id"] = hash_message(_DOMAIN, signed_bytes)
         return transaction
 
+    def _check_details(self) -> None:
+        operation, has_ids = self.body.operation, self.has_payment_id()
+        if self.business_date and not has_ids:
+            raise FormatError("a business date requires a UETR or a reference")
+        if isinstance(operation, ReserveId | Void):
+            if not has_ids:
+                raise FormatError(f"{type(operation).__name__} requires a UETR or a reference")
+            if isinstance(operation, ReserveId) != self.has_legacy_ids:
+                raise FormatError("Void replaces ReserveId from transaction version 6 on")
+        elif self.details and not isinstance(operation, Pay):
+            raise FormatError("only Pay and Void have payment details")
+
     def encode_bytes(self) -> bytes:
         return self._signed_bytes + self.signature
 
-    # `sign_body` and `decode_bytes` fill the cached properties from the bytes that they have.
     @functools.cached_property
     def _signed_bytes(self) -> bytes:
-        fields = (self.body, self.details, self.business_date, self.nonce, self.remittance)
-        return _encode_signed_bytes(*fields)
+        details, day = self.details, self.business_date
+        if details and self.has_payment_id() and not self.has_legacy_ids:
+            version, fields = _ID_VERSION, encode_details(details, day)
+        elif self.skipped_sequence_count is not None:
+            version, fields = _SKIPPING_VERSION, encode_value(self.skipped_sequence_count, U32)
+            fields += b"\x01" + encode_details(details, day) if details else b"\x00"
+        else:
+            version = _DATED_VERSION if day else 1 + bool(details) + 2 * bool(self.nonce)
+            fields = encode_legacy_details(details, day) if details else b""
+        return bytes([version]) + encode_value(self.body) + fields + self.nonce + self.remittance
 
     @functools.cached_property
     def id(self) -> bytes:
@@ -240,9 +300,15 @@ class Transaction:
         return bool(self.details and self.details.list_claims())
 
     def list_claims(self) -> list[Claim]:
-        """Return what the transaction consumes: its UETR and reference, or else its sequence."""
+        """Return what the transaction consumes: its ids, or else its sequence."""
         id_claims = self.details.list_claims() if self.details else []
         return id_claims or [SequenceClaim(self.body.payer, self.body.sequence)]
+
+    def has_claim(self, claim: Claim) -> bool:
+        if isinstance(claim, SequenceClaim) or self.details is None:
+            return claim in self.list_claims()
+        has_id = canonicalize_id(claim.id) in self.details.list_ids()
+        return has_id and claim.member == self.details.member
 
     def has_same_instruction(self, other: "Transaction") -> bool:
         """Return whether `other` is a repetition: equal but for expiry, key and approval."""
@@ -282,32 +348,6 @@ EmbeddedTransaction = Annotated[
 def compute_transaction_id(encoding: bytes) -> bytes:
     """Return the id of an encoded transaction, without parsing it."""
     return hash_message(_DOMAIN, encoding[:-_SIGNATURE_BYTES])
-
-
-def _encode_signed_bytes(
-    body: TransactionBody,
-    details: PaymentDetails | None,
-    business_date: date | None,
-    nonce: bytes,
-    remittance: bytes,
-) -> bytes:
-    version = _DATED_VERSION if business_date else 1 + bool(details) + 2 * bool(nonce)
-    encoded_details = encode_value(details) if details else b""
-    if business_date:
-        encoded_details += encode_value(business_date.toordinal() - EPOCH.toordinal(), U16)
-    return bytes([version]) + encode_value(body) + encoded_details + nonce + remittance
-
-
-def _check_details(
-    body: TransactionBody, details: PaymentDetails | None, business_date: date | None
-) -> None:
-    has_ids = bool(details and details.list_claims())
-    if business_date and not has_ids:
-        raise FormatError("a business date requires a UETR or a reference")
-    if isinstance(body.operation, ReserveId) and not has_ids:
-        raise FormatError("ReserveId requires a UETR or a reference")
-    if details and not isinstance(body.operation, Pay | ReserveId):
-        raise FormatError("only Pay and ReserveId have payment details")
 
 
 def _check_length(length: int) -> None:

@@ -103,14 +103,16 @@ class Commit(_message.Message):
     def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ...) -> None: ...
 
 class Settlement(_message.Message):
-    __slots__ = ("proof", "certificate", "transaction")
+    __slots__ = ("proof", "certificate", "transaction", "holders")
     PROOF_FIELD_NUMBER: _ClassVar[int]
     CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    HOLDERS_FIELD_NUMBER: _ClassVar[int]
     proof: bytes
     certificate: bytes
     transaction: bytes
-    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ..., transaction: _Optional[bytes] = ...) -> None: ...
+    holders: _containers.RepeatedCompositeFieldContainer[Settlement]
+    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ..., transaction: _Optional[bytes] = ..., holders: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ...) -> None: ...
 
 class GetCertificateRequest(_message.Message):
     __slots__ = ("kind", "height")
@@ -135,7 +137,7 @@ class KnownCertificates(_message.Message):
     def __init__(self, highest_height: _Optional[int] = ..., height_mask: _Optional[int] = ...) -> None: ...
 
 class GetSettlementRequest(_message.Message):
-    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id", "nonce")
+    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id", "answers_transaction", "nonce")
     PAYER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -146,6 +148,7 @@ class GetSettlementRequest(_message.Message):
     KNOWN_CERTIFICATES_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    ANSWERS_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     NONCE_FIELD_NUMBER: _ClassVar[int]
     payer: str
     sequence: int
@@ -157,8 +160,9 @@ class GetSettlementRequest(_message.Message):
     known_certificates: KnownCertificates
     transaction: bytes
     transaction_id: bytes
+    answers_transaction: bool
     nonce: bytes
-    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ..., nonce: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ..., answers_transaction: _Optional[bool] = ..., nonce: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementResponse(_message.Message):
     __slots__ = ("settlement", "absence")
@@ -169,16 +173,14 @@ class GetSettlementResponse(_message.Message):
     def __init__(self, settlement: _Optional[_Union[Settlement, _Mapping]] = ..., absence: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
 
 class Absence(_message.Message):
-    __slots__ = ("height", "timestamp_ms", "signatures", "remaining_signatures")
+    __slots__ = ("height", "timestamp_ms", "signatures")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURES_FIELD_NUMBER: _ClassVar[int]
-    REMAINING_SIGNATURES_FIELD_NUMBER: _ClassVar[int]
     height: int
     timestamp_ms: int
     signatures: bytes
-    remaining_signatures: bytes
-    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ..., remaining_signatures: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetAccountRequest(_message.Message):
     __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences", "nonce")
@@ -213,22 +215,20 @@ class Cursor(_message.Message):
     def __init__(self, height: _Optional[int] = ..., batch_index: _Optional[int] = ..., transaction_index: _Optional[int] = ...) -> None: ...
 
 class GetFeedRequest(_message.Message):
-    __slots__ = ("member", "account", "start", "minimum_height", "waits", "covers_results", "max_bytes")
+    __slots__ = ("member", "account", "start", "minimum_height", "waits", "max_bytes")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
-    COVERS_RESULTS_FIELD_NUMBER: _ClassVar[int]
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     member: int
     account: str
     start: Cursor
     minimum_height: int
     waits: bool
-    covers_results: bool
     max_bytes: int
-    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., covers_results: _Optional[bool] = ..., max_bytes: _Optional[int] = ...) -> None: ...
+    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., max_bytes: _Optional[int] = ...) -> None: ...
 
 class GetFeedResponse(_message.Message):
     __slots__ = ("entries", "ranges")
@@ -239,18 +239,16 @@ class GetFeedResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., ranges: _Optional[_Iterable[_Union[FeedRange, _Mapping]]] = ...) -> None: ...
 
 class FeedRange(_message.Message):
-    __slots__ = ("end", "height", "timestamp_ms", "signatures", "remaining_signatures")
+    __slots__ = ("end", "height", "timestamp_ms", "signatures")
     END_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURES_FIELD_NUMBER: _ClassVar[int]
-    REMAINING_SIGNATURES_FIELD_NUMBER: _ClassVar[int]
     end: Cursor
     height: int
     timestamp_ms: int
     signatures: bytes
-    remaining_signatures: bytes
-    def __init__(self, end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ..., remaining_signatures: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadRequest(_message.Message):
     __slots__ = ("minimum_height", "nonce")
@@ -261,14 +259,14 @@ class GetHeadRequest(_message.Message):
     def __init__(self, minimum_height: _Optional[int] = ..., nonce: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadResponse(_message.Message):
-    __slots__ = ("certificate", "block", "later_blocks")
+    __slots__ = ("certificate", "block", "head_proof")
     CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
     BLOCK_FIELD_NUMBER: _ClassVar[int]
-    LATER_BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    HEAD_PROOF_FIELD_NUMBER: _ClassVar[int]
     certificate: bytes
     block: bytes
-    later_blocks: Absence
-    def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ..., later_blocks: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
+    head_proof: bytes
+    def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ..., head_proof: _Optional[bytes] = ...) -> None: ...
 
 class ReadLogRequest(_message.Message):
     __slots__ = ("from_height", "content", "stripe_count", "stripe_index", "with_headers")
@@ -335,7 +333,7 @@ class GetStatusResponse(_message.Message):
     def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ..., readiness: _Optional[_Union[Readiness, _Mapping]] = ...) -> None: ...
 
 class Readiness(_message.Message):
-    __slots__ = ("has_complete_log", "has_lost_data", "is_caught_up", "blocking_findings", "lacks_key", "has_blocked_storage", "links", "min_delta_ms", "min_clock_skew_ms", "has_unreadable_blocks", "lacks_disk_space")
+    __slots__ = ("has_complete_log", "has_lost_data", "is_caught_up", "blocking_findings", "lacks_key", "has_blocked_storage", "links", "min_delta_ms", "min_clock_skew_ms", "has_unreadable_blocks", "lacks_disk_space", "release", "protocol_version", "ready_protocol_version")
     HAS_COMPLETE_LOG_FIELD_NUMBER: _ClassVar[int]
     HAS_LOST_DATA_FIELD_NUMBER: _ClassVar[int]
     IS_CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
@@ -347,6 +345,9 @@ class Readiness(_message.Message):
     MIN_CLOCK_SKEW_MS_FIELD_NUMBER: _ClassVar[int]
     HAS_UNREADABLE_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     LACKS_DISK_SPACE_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
+    PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
+    READY_PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     has_complete_log: bool
     has_lost_data: bool
     is_caught_up: bool
@@ -358,25 +359,26 @@ class Readiness(_message.Message):
     min_clock_skew_ms: int
     has_unreadable_blocks: bool
     lacks_disk_space: bool
-    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., is_caught_up: _Optional[bool] = ..., blocking_findings: _Optional[_Iterable[str]] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., links: _Optional[_Iterable[_Union[MemberLink, _Mapping]]] = ..., min_delta_ms: _Optional[int] = ..., min_clock_skew_ms: _Optional[int] = ..., has_unreadable_blocks: _Optional[bool] = ..., lacks_disk_space: _Optional[bool] = ...) -> None: ...
+    release: str
+    protocol_version: int
+    ready_protocol_version: int
+    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., is_caught_up: _Optional[bool] = ..., blocking_findings: _Optional[_Iterable[str]] = ..., lacks_key: _Optional[bool] = ..., has_blocked_storage: _Optional[bool] = ..., links: _Optional[_Iterable[_Union[MemberLink, _Mapping]]] = ..., min_delta_ms: _Optional[int] = ..., min_clock_skew_ms: _Optional[int] = ..., has_unreadable_blocks: _Optional[bool] = ..., lacks_disk_space: _Optional[bool] = ..., release: _Optional[str] = ..., protocol_version: _Optional[int] = ..., ready_protocol_version: _Optional[int] = ...) -> None: ...
 
 class MemberLink(_message.Message):
-    __slots__ = ("member", "lacks_control", "lacks_bulk", "is_late", "delay_ms", "clock_offset_ms", "is_listener_unproven")
+    __slots__ = ("member", "lacks_control", "lacks_bulk", "is_late", "delay_ms", "clock_offset_ms")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     LACKS_CONTROL_FIELD_NUMBER: _ClassVar[int]
     LACKS_BULK_FIELD_NUMBER: _ClassVar[int]
     IS_LATE_FIELD_NUMBER: _ClassVar[int]
     DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_OFFSET_MS_FIELD_NUMBER: _ClassVar[int]
-    IS_LISTENER_UNPROVEN_FIELD_NUMBER: _ClassVar[int]
     member: int
     lacks_control: bool
     lacks_bulk: bool
     is_late: bool
     delay_ms: int
     clock_offset_ms: int
-    is_listener_unproven: bool
-    def __init__(self, member: _Optional[int] = ..., lacks_control: _Optional[bool] = ..., lacks_bulk: _Optional[bool] = ..., is_late: _Optional[bool] = ..., delay_ms: _Optional[int] = ..., clock_offset_ms: _Optional[int] = ..., is_listener_unproven: _Optional[bool] = ...) -> None: ...
+    def __init__(self, member: _Optional[int] = ..., lacks_control: _Optional[bool] = ..., lacks_bulk: _Optional[bool] = ..., is_late: _Optional[bool] = ..., delay_ms: _Optional[int] = ..., clock_offset_ms: _Optional[int] = ...) -> None: ...
 
 class GetChangesRequest(_message.Message):
     __slots__ = ("after_epoch",)

@@ -1,0 +1,86 @@
+"""Compares a payment with a transaction that has one of its ids."""
+
+import contextlib
+from datetime import date
+
+from ._details_codec import convert_to_day
+from .payment import PaymentDetails
+from .receipt import SettlementReceipt
+from .transaction import Pay, Transaction
+
+_SOURCE_ATTRIBUTE = "source"
+_CSV_DATE_ATTRIBUTE = "date"
+_DATE_ATTRIBUTES = ("IntrBkSttlmDt", _CSV_DATE_ATTRIBUTE)
+_ID_ATTRIBUTES = ("PmtId/UETR", "PmtId/TxId", "PmtId/InstrId")
+_NON_CONTENT_ATTRIBUTES = {_SOURCE_ATTRIBUTE, *_DATE_ATTRIBUTES, *_ID_ATTRIBUTES}
+# On a network with an earlier genesis version, a payment may not have recorded its row's date.
+_RECORDED_DATES_VERSION = 3
+
+
+def has_same_transfer(own: Transaction, other: Transaction) -> bool:
+    is_payment = isinstance(own.body.operation, Pay)
+    return is_payment and (own.body.payer, own.body.operation) == (
+        other.body.payer,
+        other.body.operation,
+    )
+
+
+def has_same_content(own: Transaction, other: Transaction) -> bool:
+    """Ids, agents, dates and the source are no content, since a resending may change them."""
+    return has_same_transfer(own, other) and _list_content(own) == _list_content(other)
+
+
+def has_same_period(own: Transaction, holder: SettlementReceipt, genesis_version: int) -> bool:
+    """Return whether `holder` has the business date of `own`, and if needed its source."""
+    other, day = holder.transaction, own.business_date
+    if not other.has_legacy_ids:
+        is_of_batch = (_get_attribute(own, _SOURCE_ATTRIBUTE) or "").startswith("batch-")
+        needs_source = day is None or is_of_batch
+        return day == other.business_date and (
+            not needs_source or _has_compatible_source(own, other)
+        )
+    if recorded_date := _find_stated_date(other):
+        return day == recorded_date
+    source = _get_attribute(other, _SOURCE_ATTRIBUTE)
+    if source and source.partition(" title-")[0] == _get_attribute(own, _SOURCE_ATTRIBUTE):
+        return True
+    if day is None:
+        return _has_compatible_source(own, other)
+    return genesis_version >= _RECORDED_DATES_VERSION and day == convert_to_day(
+        holder.proof.header.timestamp_ms
+    )
+
+
+def _list_content(transaction: Transaction) -> list[object]:
+    details = transaction.details or PaymentDetails(0)
+    texts = (
+        transaction.remittance,
+        details.end_to_end_id,
+        details.debtor_name,
+        details.creditor_name,
+    )
+    return [
+        *texts,
+        *(item for item in details.attributes if item.name not in _NON_CONTENT_ATTRIBUTES),
+    ]
+
+
+def _get_attribute(transaction: Transaction, name: str) -> str | None:
+    attributes = transaction.details.attributes if transaction.details else ()
+    return next((attribute.text for attribute in attributes if attribute.name == name), None)
+
+
+def _has_compatible_source(own: Transaction, other: Transaction) -> bool:
+    return all(
+        _get_attribute(own, name) in (None, _get_attribute(other, name))
+        for name in (_SOURCE_ATTRIBUTE, _CSV_DATE_ATTRIBUTE)
+    )
+
+
+def _find_stated_date(transaction: Transaction) -> date | None:
+    if transaction.business_date:
+        return transaction.business_date
+    for name in _DATE_ATTRIBUTES:
+        with contextlib.suppress(ValueError):
+            return date.fromisoformat(_get_attribute(transaction, name) or "")
+    return None

@@ -1,0 +1,234 @@
+"""Submits transactions, looks up their claims, and verifies the answers."""
+
+import collections
+import secrets
+from collections.abc import Iterator, Sequence
+
+from ._borsh import U64, AccountName, Reference, decode_value, encode_value
+from ._connection import Connection
+from ._details_codec import EPOCH, convert_to_day
+from ._validators import NONCE_BYTES, ValidatorPool
+from .assertion import (
+    ClaimUnused,
+)
+from .certificate import (
+    ResultCertificate,
+    ResultHeader,
+    verify_assertion,
+    verify_certificate,
+)
+from .errors import (
+    AccessDeniedError,
+    NotSentError,
+    OutcomeUnknownError,
+    QuotaExceededError,
+    VatrenaError,
+    VerificationError,
+)
+from .payment import Claim, SequenceClaim
+from .receipt import Outcome, SettlementProof, SettlementReceipt
+from .status import Answer
+from .transaction import (
+    Transaction,
+)
+from .v1 import ledger_pb2
+
+# A message of `SubmitBatches` ends with the request that takes it past this size, which keeps it
+# within the node's limits. Each request counts `_REQUEST_OVERHEAD_BYTES` extra.
+_REQUEST_BATCH_BYTES = 60_000
+_REQUEST_OVERHEAD_BYTES = 64
+_LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
+
+# The verified certificates of one stream, which it does not repeat.
+_Certificates = dict[ResultHeader, ResultCertificate]
+
+
+class NoEffectError(OutcomeUnknownError):
+    """A quorum of validators reports an outcome that consumed no sequence and no id."""
+
+
+def submit_group(
+    pool: ValidatorPool, transactions: Sequence[Transaction]
+) -> list[Answer | VatrenaError]:
+    """Submit each transaction to one validator after another, until its answer is complete.
+
+    An unproven report, or an answer that lacks a holder, counts once a quorum has given one.
+    """
+    pending = dict(enumerate(transactions))
+    results: dict[int, Answer | VatrenaError] = {}
+    # By epoch, tag and kind of report. The fault limit holds for each epoch alone.
+    reporters: dict[tuple[int, int, type], set[int]] = collections.defaultdict(set)
+    error_type: type[OutcomeUnknownError] = NotSentError
+
+    def has_quorum(index: int, tag: int, result: Answer | VatrenaError) -> bool:
+        witnesses = reporters[pool.genesis.epoch, tag, type(result)]
+        witnesses.add(index)
+        return len(witnesses) >= pool.genesis.get_quorum()
+
+    try:
+        for index, timeout_s in pool.iterate_attempts(pool.attempt_timeout_s):
+            with pool.absorb_failure(index):
+                pool.connect_validator(index)
+                error_type = OutcomeUnknownError
+                for tag, result in _submit_to_validator(pool, index, dict(pending), timeout_s):
+                    if isinstance(result, Answer):
+                        results[tag] = _select_better_answer(result, results.get(tag))
+                    is_complete = isinstance(result, Answer) and not result.count_missing_holders()
+                    if is_complete or has_quorum(index, tag, result):
+                        results.setdefault(tag, result)
+                        del pending[tag]
+            if not pending:
+                break
+        error: VatrenaError = error_type(pool.describe_timeout("outcome"))
+    except AccessDeniedError as denial:
+        error = denial
+    return [results.get(tag, error) for tag in range(len(transactions))]
+
+
+def _select_better_answer(answer: Answer, earlier: Answer | VatrenaError | None) -> Answer:
+    if isinstance(earlier, Answer):
+        return min(earlier, answer, key=Answer.count_missing_holders)
+    return answer
+
+
+def _create_request_batches(
+    transactions: dict[int, Transaction],
+) -> list[ledger_pb2.SubmitBatchesRequest]:
+    batches: list[ledger_pb2.SubmitBatchesRequest] = []
+    size_bytes = _REQUEST_BATCH_BYTES
+    for tag, transaction in transactions.items():
+        if size_bytes >= _REQUEST_BATCH_BYTES:
+            batches.append(ledger_pb2.SubmitBatchesRequest())
+            size_bytes = 0
+        encoded = transaction.encode_bytes()
+        batches[-1].requests.add(tag=tag, transaction=encoded)
+        size_bytes += len(encoded) + _REQUEST_OVERHEAD_BYTES
+    return batches
+
+
+def _submit_to_validator(
+    pool: ValidatorPool, index: int, pending: dict[int, Transaction], timeout_s: float
+) -> Iterator[tuple[int, Answer | VatrenaError]]:
+    """Yield each tag with its verified answer, or with an unproven outcome or refusal."""
+    requests = _create_request_batches(pending)
+    certificates: _Certificates = {}
+    with pool.connect_validator(index).open_stream(
+        "SubmitBatches", requests, ledger_pb2.SubmitBatchesResponse, timeout_s
+    ) as batches:
+        for response in (response for batch in batches for response in batch.responses):
+            kind = response.WhichOneof("event")
+            if kind not in _LAST_ANSWER_KINDS or response.tag not in pending:
+                continue
+            submitted = pending.pop(response.tag)
+            if kind == "settlement":
+                answer = _verify_answer(pool, response.settlement, submitted, certificates)
+                yield response.tag, answer
+            elif kind == "non_final_outcome":
+                outcome = decode_value(Outcome, bytes([response.non_final_outcome % 256]))
+                message = f"{submitted.list_claims()[0]} had no effect ({outcome.name.lower()})"
+                yield (
+                    response.tag,
+                    NoEffectError(f"{message}; that is final only once it has expired"),
+                )
+            elif response.refusal.cause == ledger_pb2.REFUSAL_CAUSE_EXPECTED_REJECTION:
+                yield response.tag, QuotaExceededError(response.refusal.message)
+            else:
+                cause = response.unreadable_settlement or f"refused: {response.refusal.message}"
+                pool.last_error = f"validator {index}: {cause}"
+                if response.refusal.cause == ledger_pb2.REFUSAL_CAUSE_NOT_PERMITTED:
+                    pool.record_denial(index, response.refusal.message)
+            if not pending:
+                return
+
+
+def _create_lookup_request(claim: Claim) -> ledger_pb2.GetSettlementRequest:
+    if isinstance(claim, SequenceClaim):
+        encode_value(claim.payer, AccountName)
+        encode_value(claim.sequence, U64)
+        return ledger_pb2.GetSettlementRequest(payer=claim.payer, sequence=claim.sequence)
+    if isinstance(claim.id, str):
+        encode_value(claim.id, Reference)
+        return ledger_pb2.GetSettlementRequest(member=claim.member, reference=claim.id)
+    return ledger_pb2.GetSettlementRequest(member=claim.member, uetr=str(claim.id))
+
+
+def find_claim(
+    pool: ValidatorPool,
+    claim: Claim,
+    *,
+    submitted: Transaction | None = None,
+    after_expiry: bool = False,
+) -> Answer | None:
+    """Return the use of `claim`, or `None` if it is proven unused.
+
+    `submitted` proves the payer's key, and has the business date. With `after_expiry`, the result
+    is its own answer, and an absence is from after its expiry.
+    """
+    request = _create_lookup_request(claim)
+    request.nonce = secrets.token_bytes(NONCE_BYTES)
+    min_timestamp_ms = None
+    if submitted is not None:
+        request.transaction_id, request.transaction = submitted.id, submitted.encode_bytes()
+        request.business_date = ((submitted.business_date or EPOCH) - EPOCH).days
+        request.answers_transaction = after_expiry and submitted.has_payment_id()
+        min_timestamp_ms = submitted.body.expires_at_ms + 1 if after_expiry else None
+
+    def ask_validator(connection: Connection, timeout_s: float) -> Answer | None:
+        request.minimum_height = pool.high_water_mark
+        response_type = ledger_pb2.GetSettlementResponse
+        response = connection.call_method("GetSettlement", request, response_type, timeout_s)
+        if response.HasField("absence"):
+            pool.check_freshness(response.absence, min_timestamp_ms)
+            predicate = ClaimUnused.from_claim(request.nonce, claim, request.business_date)
+            verify_assertion(response.absence, predicate, pool.genesis)
+            pool.raise_log_timestamp(response.absence.timestamp_ms)
+            return None
+        answer = _verify_answer(pool, response.settlement, submitted if after_expiry else None, {})
+        if not answer.own.transaction.has_claim(claim):
+            raise VerificationError(f"the settlement is not for {claim}")
+        horizon = pool.compute_id_horizon()
+        if (
+            submitted is None
+            and compute_claim_date(answer.own, pool.genesis.id_retention_days) < horizon
+        ):
+            raise VerificationError(f"the receipt's claim on {claim} has expired before {horizon}")
+        return answer
+
+    answer = pool.read_value(ask_validator)
+    # A receipt is final, whereas an absence must be current.
+    return answer if answer or after_expiry else pool.read_current_value(ask_validator)
+
+
+def _verify_answer(
+    pool: ValidatorPool,
+    event: ledger_pb2.Settlement,
+    submitted: Transaction | None,
+    certificates: _Certificates,
+) -> Answer:
+    own = _verify_receipt(pool, event, submitted, certificates)
+    holders = [_verify_receipt(pool, holder, None, certificates) for holder in event.holders]
+    answer, header = Answer(own, holders), own.proof.header
+    if holders or own.transaction is not submitted:
+        epoch, day = pool.genesis.find_epoch(header.height), convert_to_day(header.timestamp_ms)
+        answer.check_relations(submitted or own.transaction, epoch.compute_id_horizon(day))
+    return answer
+
+
+def _verify_receipt(
+    pool: ValidatorPool,
+    event: ledger_pb2.Settlement,
+    submitted: Transaction | None,
+    certificates: _Certificates,
+) -> SettlementReceipt:
+    transaction = submitted
+    if event.transaction or transaction is None:
+        transaction = Transaction.decode_bytes(event.transaction)
+        transaction.verify_signature(pool.genesis.chain_id)
+    proof = decode_value(SettlementProof, event.proof)
+    proof.verify_outcome(transaction.id)
+    if (certificate := certificates.get(proof.header)) is None:
+        certificate = decode_value(ResultCertificate, event.certificate)
+        verify_certificate(certificate, proof.header, pool.genesis)
+        certificates[proof.header] = certificate
+        pool.raise_high_water_mark(proof.header.height)
+    return SettlementReceipt(transaction, proof, certificate)

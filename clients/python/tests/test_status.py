@@ -1,0 +1,53 @@
+"""The status table, on the vectors that the Rust library generates."""
+
+import json
+from datetime import timedelta
+from typing import Any
+
+import pytest
+from conftest import REPOSITORY
+
+from vatrena import Outcome, Settlement, SettlementReceipt, Transaction
+from vatrena._details_codec import EPOCH
+from vatrena.certificate import ResultCertificate, ResultHeader
+from vatrena.merkle import MerklePath
+from vatrena.receipt import SettlementProof
+from vatrena.status import Answer, compute_past_status, compute_status
+
+VECTORS = json.loads((REPOSITORY / "test-vectors/payment-status.json").read_text())
+STATUS_NAMES = {Outcome.SETTLED: "settled", Outcome.VOIDED: "voided", Outcome.ID_USED: "duplicate"}
+
+
+def decode_transaction(index: int) -> Transaction:
+    return Transaction.decode_bytes(bytes.fromhex(VECTORS["transactions"][index]))
+
+
+def create_receipt(vector: dict[str, Any]) -> SettlementReceipt:
+    header = ResultHeader(vector["height"], bytes(32), vector["timestamp_ms"], bytes(32))
+    path = MerklePath(0, 1, ())
+    proof = SettlementProof(Outcome(vector["outcome"]), path, path, header)
+    return SettlementReceipt(
+        decode_transaction(vector["transaction"]), proof, ResultCertificate(header, ())
+    )
+
+
+@pytest.mark.parametrize("case", VECTORS["cases"], ids=lambda case: case["name"])
+def test_status_equals_that_of_the_rust_library(case: dict[str, Any]) -> None:
+    payment, version = decode_transaction(case["payment"]), case["genesis_version"]
+    horizon = EPOCH + timedelta(days=case["horizon"])
+    receipts = list(map(create_receipt, case["receipts"]))
+    if case["own"] is None:
+        result = compute_past_status(payment, receipts, horizon, version)
+    else:
+        own = create_receipt(case["own"])
+        answer = Answer(
+            own, [receipt for receipt in receipts if Answer(own).is_holder(receipt, horizon)]
+        )
+        answer.check_relations(payment, horizon)
+        result = compute_status(payment, answer, version)
+    status = (
+        STATUS_NAMES.get(result.outcome, "rejected")
+        if isinstance(result, Settlement)
+        else "withheld"
+    )
+    assert status == case["status"]
