@@ -1,7 +1,6 @@
 //! HTTP/2 over TLS 1.3, with the server pinned to its genesis key.
 
 use std::{
-    error::Error,
     io,
     net::SocketAddr,
     sync::{
@@ -72,21 +71,29 @@ pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
     socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))
 }
 
-/// Connects to `host:port`. An address of the host that drops packets does not hide its other addresses.
-pub async fn connect_by_name(name: &str) -> io::Result<TcpStream> {
-    race_addresses(lookup_host(name).await?).await
+/// Connects to `host:port`, and runs `handshake`. An address of the host that fails or stays silent at either
+/// step does not hide its other addresses.
+pub async fn connect_by_name<T, F: Future<Output = io::Result<T>>>(
+    name: &str,
+    handshake: impl Fn(TcpStream) -> F,
+) -> io::Result<T> {
+    race_addresses(lookup_host(name).await?, &handshake).await
 }
 
-async fn race_addresses(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+async fn race_addresses<T, F: Future<Output = io::Result<T>>>(
+    addresses: impl Iterator<Item = SocketAddr>,
+    handshake: &impl Fn(TcpStream) -> F,
+) -> io::Result<T> {
     let (mut addresses, mut attempts) = (addresses.peekable(), FuturesUnordered::new());
     let mut last_error = io::Error::other("the name has no address");
     loop {
         if let Some(address) = addresses.next() {
-            attempts.push(async move { (address, TcpStream::connect(address).await) });
+            let attempt = async move { handshake(TcpStream::connect(address).await?).await };
+            attempts.push(async move { (address, attempt.await) });
         }
         tokio::select! {
             attempt = attempts.next() => match attempt {
-                Some((_, Ok(stream))) => return Ok(stream),
+                Some((_, Ok(connection))) => return Ok(connection),
                 Some((address, Err(error))) => {
                     last_error = io::Error::new(error.kind(), format!("{error} at {}", address.ip()));
                 }
@@ -150,14 +157,17 @@ impl Endpoint {
 
     /// Like [`Self::connect`], for the node's other services, such as gRPC health.
     pub async fn open_channel(&self) -> Result<Http2Channel, NodeError> {
-        let result = tokio::time::timeout(CONNECT_TIMEOUT, self.perform_handshakes()).await;
-        let result = result
-            .unwrap_or_else(|_| Err(format!("no handshake within {CONNECT_TIMEOUT:?}").into()));
+        let channel = connect_by_name(&self.address, |stream| self.perform_handshakes(stream));
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, channel).await;
+        let result = result.unwrap_or_else(|_| {
+            Err(io::Error::other(format!(
+                "no handshake within {CONNECT_TIMEOUT:?}"
+            )))
+        });
         result.map_err(|error| NodeError::Connection(format!("{}: {error}", self.address)))
     }
 
-    async fn perform_handshakes(&self) -> Result<Http2Channel, Box<dyn Error + Send + Sync>> {
-        let stream = connect_by_name(&self.address).await?;
+    async fn perform_handshakes(&self, stream: TcpStream) -> io::Result<Http2Channel> {
         configure_socket(&stream)?;
         let connector = self.connector.get_or_init(|| {
             let mut config = match self.is_pinned {
@@ -178,7 +188,8 @@ impl Endpoint {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
             .handshake(TokioIo::new(stream))
-            .await?;
+            .await
+            .map_err(io::Error::other)?;
         // A failure of the connection also fails every call on it, which reports the cause.
         tokio::spawn(connection);
         Ok(Http2Channel {
@@ -217,19 +228,30 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn address_that_drops_packets_does_not_hide_the_next_one() {
+    async fn address_that_drops_packets_or_stays_silent_does_not_hide_the_next_one() {
         // A listener with a full backlog drops every further SYN.
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let full_listener = socket.listen(0).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let addresses = [&full_listener, &listener].map(|listener| listener.local_addr().unwrap());
-        let _queued_stream = TcpStream::connect(addresses[0]).await.unwrap();
-        let stream = tokio::time::timeout(CONNECT_TIMEOUT, race_addresses(addresses.into_iter()));
-        assert_eq!(
-            stream.await.unwrap().unwrap().peer_addr().unwrap(),
-            addresses[1]
+        let _queued_stream = TcpStream::connect(full_listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [silent_address, address] = listeners
+            .each_ref()
+            .map(|listener| listener.local_addr().unwrap());
+        let handshake = |stream: TcpStream| async move {
+            match stream.peer_addr()? == silent_address {
+                true => std::future::pending().await,
+                false => stream.peer_addr(),
+            }
+        };
+        let addresses = [full_listener.local_addr().unwrap(), silent_address, address];
+        let result = tokio::time::timeout(
+            CONNECT_TIMEOUT,
+            race_addresses(addresses.into_iter(), &handshake),
         );
+        assert_eq!(result.await.unwrap().unwrap(), address);
     }
 
     #[tokio::test]

@@ -103,6 +103,8 @@ pub struct Status {
     pub is_store_blocked: AtomicBool,
     /// See [`StatusReport::is_lagging`](crate::operator::StatusReport::is_lagging).
     pub is_lagging: AtomicBool,
+    /// The voters to which a control or bulk connection is missing. The control thread never waits for this lock.
+    pub unlinked_indexes: Mutex<Vec<u8>>,
     // Scan threads.
     pub scan: Mutex<crate::scan::ScanReport>,
     /// Whether a batch or a header of a missing segment is not yet fetched again.

@@ -66,3 +66,16 @@ fn payments_settle_after_the_allowed_stops_beside_a_lagging_validator() {
     cluster.wait_for_finding(OBSERVER, Code::ValidatorLag, &[FAULTY_INDEX]);
     assert_spare_count_is_safe(&mut cluster, MemberState::Lagging);
 }
+
+#[test]
+fn broken_link_between_two_other_validators_lowers_the_spare_count() {
+    let mut cluster = Cluster::start_healthy(VALIDATOR_COUNT as u16);
+    // Only validator 0 dials validator 1.
+    cluster.stop_node("validator-1", Signal::TERM);
+    cluster.edit_config("validator-1", |config| {
+        config.bulk_listen.set_port(reserve_ports(1))
+    });
+    cluster.start_node("validator-1");
+    let report = cluster.wait_for_finding("validator-4", Code::PeerLinkDown, &[0, 1]);
+    assert_eq!(report.tolerance.unwrap().spare_count, 0);
+}

@@ -59,8 +59,8 @@ struct Host {
     startup_wait: Option<StartupWait>,
     /// When the block that ends this epoch was finalized.
     boundary_finalized_at: Option<Instant>,
-    /// The encoded [`StorageFaults`] that the next iteration sends to the peers.
-    pending_fault_flags: Option<u8>,
+    /// The monitoring message that the next iteration sends to the peers.
+    pending_fault_message: Option<Vec<u8>>,
     finality: LatencyStatistics,
     wal_sync: LatencyStatistics,
 }
@@ -106,7 +106,7 @@ impl Driver {
             last_blame: None,
             startup_wait: None,
             boundary_finalized_at: None,
-            pending_fault_flags: None,
+            pending_fault_message: None,
             finality: LatencyStatistics::default(),
             wal_sync: LatencyStatistics::default(),
         };
@@ -184,7 +184,9 @@ impl Driver {
             is_store_blocked: (host.context.status.is_store_blocked).load(Ordering::Relaxed),
             is_log_incomplete: (host.context.status.is_log_incomplete).load(Ordering::Relaxed),
         };
-        host.pending_fault_flags = storage_faults.encode_flags();
+        let unlinked_indexes = host.context.status.unlinked_indexes.try_lock();
+        host.pending_fault_message =
+            unlinked_indexes.and_then(|indexes| storage_faults.encode_message(&indexes));
         host.publish_view(status.view);
         let (links, bytes_sent, bytes_received) =
             host.links.build_reports(&status, host.last_reading.1);
@@ -319,8 +321,8 @@ impl ControlIo for Host {
             (self.wal_sync).record_sample(completion.duration, self.delta, get_unix_time_ms());
             events.push_back(ControlEvent::Synced(completion.token));
         }
-        if let Some(flags) = self.pending_fault_flags.take() {
-            let input = ControlInput::BroadcastFaults(vec![flags].into());
+        if let Some(message) = self.pending_fault_message.take() {
+            let input = ControlInput::BroadcastFaults(message.into());
             events.push_back(ControlEvent::Input(input));
         }
         let first_input = events.len();

@@ -22,7 +22,7 @@ pub(super) struct Links {
     /// When the last consensus message of each peer was handled, on any connection.
     last_message_times: Vec<Option<Instant>>,
     /// The last faults that each peer has reported, and when.
-    fault_reports: Vec<Option<(StorageFaults, Instant)>>,
+    fault_reports: Vec<Option<(Vec<u8>, Instant)>>,
 }
 
 impl Links {
@@ -99,7 +99,8 @@ impl Links {
     }
 
     pub fn record_faults(&mut self, peer: usize, payload: &[u8], now: Instant) {
-        self.fault_reports[peer] = Some((StorageFaults::decode_flags(payload), now));
+        let message = payload.iter().copied().take(1 + self.fault_reports.len());
+        self.fault_reports[peer] = Some((message.collect(), now));
     }
 
     /// Counts an invalid message. The log gets the 1st, 2nd, 4th, 8th... of each peer.
@@ -141,10 +142,11 @@ impl Links {
             report.duplicate_connection_count = statistics.duplicate_count;
             report.last_error = statistics.last_error;
             report.has_timed_out = statistics.has_timed_out;
-            if let Some((faults, received_at)) = self.fault_reports[peer]
+            if let Some((ref message, received_at)) = self.fault_reports[peer]
                 && now < received_at + self.delta + FAULT_REPORT_LIFETIME
             {
-                report.storage_faults = faults;
+                report.storage_faults = StorageFaults::decode_flags(message);
+                report.unlinked_indexes = message.iter().copied().skip(1).collect();
             }
             sent_bytes += statistics.sent_bytes;
             received_bytes += statistics.received_bytes;

@@ -76,16 +76,16 @@ impl StorageFaults {
         self.is_wal_blocked || self.is_log_incomplete || self.is_store_blocked
     }
 
-    /// Returns one byte of flags, or `None` without a fault.
-    pub(crate) fn encode_flags(self) -> Option<u8> {
+    /// Returns one byte of flags and then `unlinked_indexes`, or `None` if there is nothing to report.
+    pub(crate) fn encode_message(self, unlinked_indexes: &[u8]) -> Option<Vec<u8>> {
         let flags = u8::from(self.is_wal_blocked)
             | u8::from(self.is_log_incomplete) << 1
             | u8::from(self.is_store_blocked) << 2
             | u8::from(self.is_lagging) << 3;
-        (flags != 0).then_some(flags)
+        (flags != 0 || !unlinked_indexes.is_empty()).then(|| [&[flags], unlinked_indexes].concat())
     }
 
-    /// Ignores the flags and bytes of later versions.
+    /// Ignores the flags of later versions.
     pub(crate) fn decode_flags(payload: &[u8]) -> Self {
         let flags = payload.first().copied().unwrap_or(0);
         Self {
@@ -128,6 +128,9 @@ pub struct ControlLinkReport {
     /// What the validator has recently reported about itself.
     #[serde(default)]
     pub storage_faults: StorageFaults,
+    /// The validators to which it reports a missing control or bulk connection, as indexes among the voters.
+    #[serde(default)]
+    pub unlinked_indexes: Vec<u8>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

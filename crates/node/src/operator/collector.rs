@@ -263,6 +263,9 @@ impl StatusCollector {
         status
             .is_lagging
             .store(report.is_lagging(), Ordering::Relaxed);
+        let peer_indexes = report.iter_control_links().map(|(index, _)| index);
+        let unlinked_indexes = peer_indexes.filter(|&index| !report.is_linked(index));
+        *status.unlinked_indexes.lock() = unlinked_indexes.flat_map(u8::try_from).collect();
         (status.is_store_blocked).store(report.find_blocked_sync().is_some(), Ordering::Relaxed);
         report
     }

@@ -206,8 +206,16 @@ async fn probe_validator(
 }
 
 async fn measure_round_trip(validator: &Validator, epoch_id: Digest) -> io::Result<Duration> {
+    let run_challenge = |stream| run_challenge(stream, validator, epoch_id);
+    connect_by_name(&validator.control_address, run_challenge).await
+}
+
+async fn run_challenge(
+    mut stream: tokio::net::TcpStream,
+    validator: &Validator,
+    epoch_id: Digest,
+) -> io::Result<Duration> {
     let challenge = Challenge::new(Plane::Control, epoch_id, rand::random());
-    let mut stream = connect_by_name(&validator.control_address).await?;
     let (started_at, mut response) = (Instant::now(), Vec::new());
     stream.write_all(challenge.get_request()).await?;
     let mut reader = stream.take(Challenge::RESPONSE_BYTES as u64);

@@ -98,6 +98,7 @@ declare_enumeration! {
         LeaderChurn,
         LaneStuck,
         BulkAbsent,
+        PeerLinkDown,
         SlowBulk,
         BulkBackoff,
         SlowDisk,
@@ -126,7 +127,7 @@ declare_enumeration! {
         /// In the start-up with which every validator begins an epoch.
         Starting,
         /// This node cannot tell: it is a follower, or is about to reconnect. If nearly all peers are
-        /// late, it applies to them and to this node.
+        /// late, it applies to them and to this node. It also applies to both ends of a broken link between peers.
         #[default]
         Unknown,
         /// By its own report, it is behind in storing or executing the finalized blocks.

@@ -33,7 +33,7 @@ impl PortProbe {
                 if is_timed_out(link) && Some(peer) > context.member {
                     let address = context.genesis.validators[peer].control_address.clone();
                     probes.spawn(async move {
-                        let result = timeout(PROBE_INTERVAL, connect_by_name(&address)).await;
+                        let result = timeout(PROBE_INTERVAL, connect_by_name(&address, |_| async { Ok(()) })).await;
                         matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
                             .then_some(peer)
                     });

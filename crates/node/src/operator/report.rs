@@ -148,6 +148,15 @@ impl StatusReport {
         links.filter(|(index, _)| !self.is_own_index(*index))
     }
 
+    /// Returns whether this validator has both connections to the other one at `index`.
+    pub fn is_linked(&self, index: usize) -> bool {
+        let link = self
+            .control
+            .as_ref()
+            .and_then(|control| control.links.get(index));
+        link.is_some_and(|link| link.is_connected && self.members[index].is_bulk_connected)
+    }
+
     pub fn get_leader_name(&self) -> Option<&str> {
         Some(&self.members.get(usize::from(self.leader?))?.name)
     }
@@ -338,6 +347,9 @@ pub struct MemberReport {
     pub last_error: Option<String>,
     /// How long the oldest batch of its lane here has waited to be ordered.
     pub ordering_wait_ms: u64,
+    /// How long it has reported a missing connection to a validator that this node reaches.
+    #[serde(default)]
+    pub link_outage_ms: u64,
     pub is_bulk_connected: bool,
     pub bulk_round_trip_us: Option<u64>,
     pub lane_held_height: u64,

@@ -76,6 +76,7 @@ struct MemberTrends {
     unordered_batches: Backlog<u64>,
     duplicate_connections: RecentCount,
     invalid_messages: RecentCount,
+    link_outage: Unchanged,
 }
 
 #[derive(Default)]
@@ -145,6 +146,19 @@ impl Trends {
                 u64::from(previous_view.is_some_and(|view| view != report.view));
         }
         self.count_events(report, now);
+        let outages = Vec::from_iter(report.iter_control_links().map(|(index, link)| {
+            let mut others = link.unlinked_indexes.iter();
+            (
+                index,
+                u64::from(others.any(|&other| report.is_linked(other.into()))),
+            )
+        }));
+        for (index, outage_flag) in outages {
+            let duration_ms = self.members[index]
+                .link_outage
+                .measure_duration_ms(outage_flag, elapsed);
+            report.members[index].link_outage_ms = outage_flag * duration_ms;
+        }
     }
 
     fn count_events(&mut self, report: &mut StatusReport, now: Instant) {

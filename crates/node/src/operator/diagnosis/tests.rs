@@ -283,7 +283,7 @@ fn manual_has_a_row_for_every_finding() {
 fn blocked_syncs_count_as_faults_without_a_fork_warning() {
     for (payload, has_fork_warning) in [([1], false), ([4], false), ([2], true), ([6], true)] {
         let faults = StorageFaults::decode_flags(&payload);
-        assert_eq!(faults.encode_flags(), Some(payload[0]));
+        assert_eq!(faults.encode_message(&[]), Some(payload.to_vec()));
         let mut report = create_report(4);
         let control = report.control.as_mut().unwrap();
         control.storage_faults = faults;

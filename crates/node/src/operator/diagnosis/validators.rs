@@ -161,6 +161,30 @@ impl Diagnosis<'_> {
             "Stop no other validator until they have caught up. If this lasts, ask these members to check their links and bulk_mbit_s.",
         );
         self.add_about(lagging, finding);
+
+        let timeout_ms = self.report.get_progress_timeout_ms();
+        let unlinked = self.select_peers(|index, member| {
+            let others = self
+                .get_link(index)
+                .unlinked_indexes
+                .iter()
+                .map(|&other| usize::from(other));
+            let others = others.filter(|&other| self.report.is_linked(other));
+            let names = Vec::from_iter(others.map(|other| &*self.report.members[other].name));
+            (member.link_outage_ms > timeout_ms).then(|| {
+                (
+                    names.len() as u64,
+                    format!("no connection to {}", names.join(", ")),
+                )
+            })
+        });
+        self.raise_states(&unlinked, MemberState::Unknown);
+        let finding = Finding::new_degraded(
+            Code::PeerLinkDown,
+            "These validators report a missing connection to others that this node reaches.",
+            "Stop no other validator until this has ended. Ask these members to check their addresses and firewalls.",
+        );
+        self.add_about(unlinked, finding);
     }
 
     pub(super) fn select_without_bulk_link(&self) -> Vec<Party> {
