@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, Once};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
@@ -17,17 +17,15 @@ use vatrena_runtime::{ThreadHandle, spawn_thread};
 use vatrena_types::{AccountId, Digest};
 
 use crate::client_config::write_file;
-use crate::output::{warn_on_error, warn_once};
+use crate::output::warn_once;
 
 const STATE_VERSION: u32 = 1;
 /// Enough for the next sequences of 300,000 payers.
 const MAX_STATE_BYTES: u64 = 16 << 20;
-/// Its files are in memory only, so no copy or snapshot of a disk has them.
-const TOKEN_DIRECTORY: &str = "/dev/shm";
-/// A run that is idle for longer may end, which costs its account at most 53 ranges a year.
-const MAX_TOKEN_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Two copies of a state file generate the same sequence with a probability of one in this many.
+const MAX_SEQUENCE_STRIDE: u32 = 1 << 22;
 /// A sequence is taken to belong to a run if it is at most this far below the run's next one.
-const MAX_SEQUENCES_IN_FLIGHT: u64 = 1 << 20;
+const MAX_RUN_DISTANCE: u64 = 1 << 36;
 
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
@@ -45,6 +43,16 @@ struct State {
     chain_id: Digest,
     high_water_mark: u64,
     next_sequences: BTreeMap<AccountId, u64>,
+    /// How many sequences each payer's last generated one has skipped.
+    #[serde(default)]
+    skipped_counts: BTreeMap<AccountId, u32>,
+}
+
+/// A transaction's sequence, and how many unused ones below it the transaction skips.
+#[derive(Clone, Copy, Debug)]
+pub struct SequenceStep {
+    pub sequence: u64,
+    pub skipped_count: u32,
 }
 
 /// Concurrent commands serialize their updates on a lock file.
@@ -141,41 +149,40 @@ impl StateFile {
     /// Each client counts up from its own random start, so clients that share an account need no
     /// coordination, and each adds one range to the account's state.
     ///
-    /// The state file may be a copy, whose original has handed out the next sequence. The ledger cannot show
-    /// that while it is unconsumed. So a run continues only for the command that deletes that sequence's token.
-    pub fn reserve_sequence(&self, payer: AccountId) -> Result<u64> {
+    /// The state file may be a copy, whose original has handed out further sequences. So each step has a
+    /// random length. Unless the network `can_skip` sequences, each one starts a new run instead.
+    pub fn reserve_sequence(&self, payer: AccountId, can_skip: bool) -> Result<SequenceStep> {
         self.update_state(|state| {
-            let continued_sequence = (state.next_sequences.get(&payer).copied())
-                .filter(|&sequence| std::fs::remove_file(self.get_token_path(sequence)).is_ok());
-            let sequence =
-                continued_sequence.unwrap_or_else(|| derive_first_sequence(rand::random()));
+            let next_sequence = state.next_sequences.get(&payer).copied();
+            let (first, skipped_count) = match next_sequence {
+                Some(next) if can_skip && GENERATED_SEQUENCES.contains(&next) => {
+                    (next, rand::random_range(0..MAX_SEQUENCE_STRIDE))
+                }
+                _ => (derive_first_sequence(rand::random()), 0),
+            };
+            let sequence = first + u64::from(skipped_count);
             state.next_sequences.insert(payer, sequence + 1);
-            let path = self.get_token_path(sequence + 1);
-            warn_on_error(File::create_new(&path).map(drop).with_context(|| {
-                format!(
-                    "cannot create {}, so the next generated sequence of {payer} starts a new range",
-                    path.display()
-                )
-            }));
-            if continued_sequence.is_none()
-                && let Ok(created_at) = path.metadata().and_then(|metadata| metadata.modified())
-            {
-                remove_stale_tokens(Path::new(TOKEN_DIRECTORY), created_at);
-            }
-            sequence
+            state.skipped_counts.insert(payer, skipped_count);
+            SequenceStep { sequence, skipped_count }
         })
         .context("cannot generate a sequence; pass --sequence, or set state_directory of the configuration to a writable directory")
     }
 
-    /// The token is an empty file, which exists while `sequence` is the next one of a run on this machine.
-    fn get_token_path(&self, sequence: u64) -> PathBuf {
-        Path::new(TOKEN_DIRECTORY).join(format!("vatrena-{}-{sequence}", self.chain_id))
+    /// Returns the step of a `sequence` that the user has passed, which may be the last generated one.
+    pub fn find_step(&self, payer: AccountId, sequence: u64) -> Result<SequenceStep> {
+        let state = self.read_state()?;
+        let is_generated = state.next_sequences.get(&payer).copied() == sequence.checked_add(1);
+        let skipped_count = state.skipped_counts.get(&payer).filter(|_| is_generated);
+        Ok(SequenceStep {
+            sequence,
+            skipped_count: skipped_count.copied().unwrap_or(0),
+        })
     }
 
     /// Abandons the run that has yielded `sequence`, unless a concurrent command has replaced it. The run
     /// may be retired, or in use by a snapshot of this state file.
     pub fn reset_sequences(&self, payer: AccountId, sequence: u64) -> Result<()> {
-        let next_range = sequence..=sequence.saturating_add(MAX_SEQUENCES_IN_FLIGHT);
+        let next_range = sequence..=sequence.saturating_add(MAX_RUN_DISTANCE);
         self.update_state(|state| {
             (state.next_sequences)
                 .retain(|&account, next| account != payer || !next_range.contains(next))
@@ -221,32 +228,6 @@ impl StateFile {
     }
 }
 
-/// Removes the tokens of any network that are older than [`MAX_TOKEN_AGE`]. Errors are ignored: a token may
-/// belong to another user, or a concurrent command may have removed it.
-///
-/// `now` must be the modification time of a new token: the kernel's clock dates the tokens, and the clock of
-/// this process may differ from it.
-fn remove_stale_tokens(directory: &Path, now: SystemTime) {
-    let is_token_name = |name: &str| {
-        (name
-            .strip_prefix("vatrena-")
-            .and_then(|rest| rest.split_once('-')))
-        .is_some_and(|(chain_id, sequence)| {
-            chain_id.parse::<Digest>().is_ok() && sequence.parse::<u64>().is_ok()
-        })
-    };
-    for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
-        if entry.file_name().to_str().is_some_and(is_token_name)
-            && let Ok(modified_at) = entry.metadata().and_then(|metadata| metadata.modified())
-            && now
-                .duration_since(modified_at)
-                .is_ok_and(|age| age > MAX_TOKEN_AGE)
-        {
-            _ = std::fs::remove_file(entry.path());
-        }
-    }
-}
-
 fn read_state_text(path: &Path) -> std::io::Result<String> {
     let content = vatrena_storage::read_bounded(path, MAX_STATE_BYTES)?;
     String::from_utf8(content).map_err(std::io::Error::other)
@@ -254,31 +235,10 @@ fn read_state_text(path: &Path) -> std::io::Result<String> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
 
     use vatrena_types::testing::parse_account;
 
     use super::*;
-
-    #[test]
-    fn only_stale_tokens_are_removed() {
-        let directory = tempfile::tempdir().unwrap();
-        // By the clock of this process, every token is decades old.
-        let now = SystemTime::UNIX_EPOCH + 10 * MAX_TOKEN_AGE;
-        let paths = [
-            (format!("vatrena-{}-1", Digest::ZERO), 2 * MAX_TOKEN_AGE),
-            (format!("vatrena-{}-2", Digest::ZERO), MAX_TOKEN_AGE / 2),
-            ("vatrena-run-3".to_owned(), 2 * MAX_TOKEN_AGE),
-        ]
-        .map(|(name, age)| {
-            let path = directory.path().join(name);
-            let file = File::create(&path).unwrap();
-            file.set_modified(now - age).unwrap();
-            path
-        });
-        remove_stale_tokens(directory.path(), now);
-        assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
-    }
 
     /// Commands that poll for the lock have no order, so some starve.
     #[test]
@@ -319,11 +279,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let config_path = directory.path().join("client.toml");
         let state_file = &StateFile::new(&config_path, Digest::ZERO, Duration::MAX);
-        let sequences: BTreeSet<u64> = std::thread::scope(|scope| {
+        let mut steps: Vec<_> = std::thread::scope(|scope| {
             let update_state = |height| {
                 scope.spawn(move || {
                     state_file.raise_high_water_mark(height);
-                    state_file.reserve_sequence(parse_account("alice")).unwrap()
+                    state_file
+                        .reserve_sequence(parse_account("alice"), true)
+                        .unwrap()
                 })
             };
             let threads: Vec<_> = (1..=16).rev().map(update_state).collect();
@@ -332,8 +294,13 @@ mod tests {
                 .map(|thread| thread.join().unwrap())
                 .collect()
         });
-        assert_eq!(sequences.len(), 16);
-        assert_eq!(sequences.last().unwrap() - sequences.first().unwrap(), 15);
+        steps.sort_by_key(|step| step.sequence);
+        for [previous, next] in steps.array_windows() {
+            assert_eq!(
+                previous.sequence + 1 + u64::from(next.skipped_count),
+                next.sequence
+            );
+        }
         assert_eq!(state_file.read_high_water_mark().unwrap(), 16);
 
         let other_network = StateFile::new(&config_path, Digest([1; 32]), Duration::MAX);

@@ -20,7 +20,7 @@ use vatrena_types::{
 use crate::client_config::{
     CLIENT_CONFIG_NAME, ClientConfig, IdFieldName, KeyDirectory, MAX_TIMEOUT_S,
 };
-use crate::client_state::StateFile;
+use crate::client_state::{SequenceStep, StateFile};
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
 use crate::output::{UsageError, format_timestamp, warn_on_error};
 
@@ -355,7 +355,10 @@ impl Session {
     pub async fn submit_with_deadline(
         &self,
         instruction: Instruction<'_>,
-        sequence: u64,
+        SequenceStep {
+            sequence,
+            skipped_count,
+        }: SequenceStep,
         key: &SigningKey,
         validity: Validity,
     ) -> Result<Resolution> {
@@ -365,8 +368,17 @@ impl Session {
         };
         // A random nonce tells this attempt from an earlier one with the same deadline.
         let (details, remittance) = (instruction.details, instruction.remittance);
-        let transaction =
-            Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
+        let transaction = match skipped_count {
+            0 => Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?,
+            _ => Transaction::sign_with_skipped_sequences(
+                body,
+                details,
+                skipped_count,
+                rand::random(),
+                remittance,
+                key,
+            )?,
+        };
         self.has_submitted.store(true, Ordering::Relaxed);
         let mut submission = self.client.submit(transaction);
         let mut result = match validity.is_deadline {
@@ -412,13 +424,14 @@ impl Session {
                     is_expired,
                 },
             ) => {
-                let may_be_retired = reported_outcome == Some(Outcome::SequenceRetired);
+                let may_be_retired = matches!(
+                    reported_outcome,
+                    Some(Outcome::SequenceUsed | Outcome::SequenceRetired)
+                );
                 if may_be_retired {
                     warn_on_error(self.state_file.reset_sequences(instruction.payer, sequence));
                 }
-                if may_be_retired
-                    && let Ok(true) = self.is_sequence_retired(instruction.payer, sequence).await
-                {
+                if may_be_retired && let Ok(true) = self.is_sequence_retired(&submission).await {
                     Resolution::Expired(Outcome::SequenceRetired)
                 } else if validity.is_deadline && !is_cancelling && submission.has_wrong_key() {
                     bail!(

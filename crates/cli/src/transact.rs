@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
@@ -155,13 +155,11 @@ pub async fn send_and_report(
     let mut signals = StopSignals::install_handlers()?;
     arguments.check_deadline(false)?;
     let (sequence, mut resolution) = loop {
-        let sequence = match arguments.sequence {
-            Some(sequence) => sequence,
-            None => tokio::select! {
-                sequence = session.generate_sequence(instruction, key) => sequence?,
-                () = signals.wait_for_signal() => bail!("interrupted; this command sent nothing"),
-            },
+        let step = match arguments.sequence {
+            Some(sequence) => session.state_file.find_step(instruction.payer, sequence)?,
+            None => session.generate_sequence(instruction.payer)?,
         };
+        let sequence = step.sequence;
         let validity = Validity {
             expires_at_ms: arguments
                 .deadline
@@ -169,7 +167,7 @@ pub async fn send_and_report(
             is_deadline: arguments.deadline.is_some(),
         };
         let resolution = tokio::select! {
-            resolution = session.submit_with_deadline(instruction, sequence, key, validity) => resolution?,
+            resolution = session.submit_with_deadline(instruction, step, key, validity) => resolution?,
             () = signals.wait_for_signal() => Resolution::Unknown("interrupted".to_owned()),
         };
         // A generated sequence stands for a new transaction, even if an equal one has used it.

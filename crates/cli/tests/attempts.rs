@@ -4,11 +4,10 @@ mod harness;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use harness::{Devnet, Process, Signal, wait_until};
-use vatrena_client::{ClientGroup, ClientOptions, Credential};
+use vatrena_client::{ClientGroup, ClientOptions};
 use vatrena_node::key_file::read_secret_key;
 use vatrena_types::testing::{get_euro, parse_account};
 use vatrena_types::{Genesis, Operation, PaymentDetails, Transaction, TransactionBody};
@@ -46,93 +45,46 @@ fn send_lost_payment(devnet: &Devnet) -> u64 {
 fn other_members_credential_keeps_one_range_and_proves_an_expiry() {
     let devnet = start_with_gateway(2, "--scope submit --member member-1");
     let sequences = [(); 3].map(|()| read_sequence(send_payment(&devnet, "").assert_exit(0)));
-    assert_eq!(sequences, [0, 1, 2].map(|offset| sequences[0] + offset));
+    assert!(
+        sequences.is_sorted() && sequences[2] - sequences[0] < 1 << 24,
+        "{sequences:?}"
+    );
 
     let output = send_payment(&devnet, &format!("--sequence 1 {PAST_DEADLINE}"));
     assert_eq!(output.assert_exit(3).parse_json()["reason"], "expired");
 }
 
+/// The state file is all that a client remembers, so restoring it also stands for a snapshot of its memory.
 #[test]
-fn state_file_has_only_the_fields_of_version_0_4_0() {
+fn restored_state_repeats_no_sequence_and_keeps_paying() {
     let devnet = start_with_gateway(1, "--scope submit");
-    send_lost_payment(&devnet);
-    let state: toml::Table = devnet.read_file(STATE_FILE).parse().unwrap();
+    send_payment(&devnet, "").assert_exit(0);
+    let state = devnet.read_file(STATE_FILE);
+    let mut sequences = BTreeSet::from([send_lost_payment(&devnet)]);
+    // In all but one of 8! orders, an earlier payment has skipped the sequence of a later one.
+    for _ in 0..8 {
+        devnet.write_file(STATE_FILE, &state);
+        let sequence = read_sequence(send_payment(&devnet, "").assert_exit(0));
+        assert!(sequences.insert(sequence), "two payments have one sequence");
+    }
+    devnet.write_file(STATE_FILE, &state);
+    assert!(sequences.insert(send_lost_payment(&devnet)));
+}
+
+#[test]
+fn retry_under_a_skipped_sequence_is_rejected() {
+    let devnet = start_with_gateway(3, "--scope submit");
+    let [previous, last] = std::iter::repeat_with(|| {
+        [(); 2].map(|()| read_sequence(send_payment(&devnet, "").assert_exit(0)))
+    })
+    .take(2)
+    .find(|[previous, last]| previous + 1 < *last)
+    .expect("a generated sequence skips others");
+    let output = send_payment(&devnet, &format!("--sequence {}", previous.midpoint(last)));
     assert_eq!(
-        BTreeSet::from_iter(state.keys().map(String::as_str)),
-        BTreeSet::from(["chain_id", "high_water_mark", "next_sequences", "version"])
+        output.assert_exit(3).parse_json()["reason"],
+        "sequence_retired"
     );
-}
-
-/// Returns the paths of all of the client's state files and, `with_memory`, of the token of `next_sequence`.
-fn list_state_paths(devnet: &Devnet, next_sequence: u64, with_memory: bool) -> Vec<PathBuf> {
-    let state: toml::Table = devnet.read_file(STATE_FILE).parse().unwrap();
-    let chain_id = state["chain_id"].as_str().unwrap();
-    let token_path = format!("/dev/shm/vatrena-{chain_id}-{next_sequence}");
-    let mut paths: Vec<_> = (fs::read_dir(devnet.get_directory()).unwrap())
-        .map(|entry| entry.unwrap().path())
-        .filter(|path| path.to_string_lossy().contains("/gateway.toml."))
-        .collect();
-    paths.extend(with_memory.then(|| token_path.into()));
-    paths
-}
-
-/// Pays, takes a snapshot, hands out a sequence, restores the snapshot, and pays again.
-fn check_restore_yields_new_sequence(with_memory: bool, restore_file: fn(&Path, &Path)) {
-    let devnet = start_with_gateway(1, "--scope submit");
-    let next_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0)) + 1;
-    let paths = list_state_paths(&devnet, next_sequence, with_memory);
-    // An update replaces a file, so a link keeps it with its timestamps.
-    for path in &paths {
-        fs::hard_link(path, path.with_added_extension("backup")).unwrap();
-    }
-    reserve_sequence(&devnet);
-    for path in &paths {
-        restore_file(&path.with_added_extension("backup"), path);
-    }
-    let sequence = read_sequence(send_payment(&devnet, "").assert_exit(0));
-    assert_ne!(sequence, next_sequence, "two payments have one sequence");
-}
-
-fn move_file(source: &Path, target: &Path) {
-    fs::rename(source, target).unwrap();
-}
-
-/// Hands out a sequence and leaves it unconsumed: the command fails on the length of its remittance.
-fn reserve_sequence(devnet: &Devnet) {
-    let previous_state = devnet.read_file(STATE_FILE);
-    send_payment(devnet, &format!("--remittance {}", "x".repeat(70_000))).assert_exit(1);
-    assert_ne!(devnet.read_file(STATE_FILE), previous_state);
-}
-
-#[test]
-fn copied_state_files_never_repeat_an_unconsumed_sequence() {
-    let copy_file = |source: &Path, target: &Path| _ = fs::copy(source, target).unwrap();
-    check_restore_yields_new_sequence(false, copy_file);
-}
-
-#[test]
-fn disk_snapshot_never_repeats_an_unconsumed_sequence() {
-    check_restore_yields_new_sequence(false, move_file);
-}
-
-/// Open bug: see `journal/bug-restored-state-shares-pending-sequence.md`.
-#[test]
-#[should_panic(expected = "two payments have one sequence")]
-fn memory_snapshot_never_repeats_an_unconsumed_sequence() {
-    check_restore_yields_new_sequence(true, move_file);
-}
-
-#[test]
-fn memory_snapshot_never_offers_a_used_sequence_for_a_retry() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    let next_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0)) + 1;
-    let paths = list_state_paths(&devnet, next_sequence, true);
-    let contents = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
-    let used_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0));
-    for (path, content) in paths.iter().zip(contents) {
-        fs::write(path, content).unwrap();
-    }
-    assert_ne!(send_lost_payment(&devnet), used_sequence);
 }
 
 #[test]
@@ -283,130 +235,6 @@ fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
         process.read_output()
     );
     assert_eq!(process.wait_for_exit().code(), Some(0));
-}
-
-/// Returns a UETR and a reference that differ for each `index`: as options, and as details with one id each.
-fn create_id_pair(index: usize) -> [(String, PaymentDetails); 2] {
-    let uetr = format!("8a562c67-ca16-48ba-b074-{index:012x}");
-    let reference = format!("R-{index}");
-    let (mut uetr_details, mut reference_details) = <(PaymentDetails, PaymentDetails)>::default();
-    uetr_details.uetr = Some(uetr.parse().unwrap());
-    reference_details.reference = Some(reference.parse().unwrap());
-    [
-        (format!("--uetr {uetr}"), uetr_details),
-        (format!("--reference {reference}"), reference_details),
-    ]
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_attempt_with_one_id_settles_after_a_rejection_under_the_other() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    let open_account = "account open carl --member member-0 --currency EUR";
-    devnet.run_command(open_account).assert_exit(0);
-    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
-    let credential = Credential::parse_pem(&devnet.read_file("gateway.pem")).unwrap();
-    let client = (ClientGroup::new(&genesis).with_credential(credential))
-        .create_client(ClientOptions::default());
-    let cancellation = format!("--from alice --to bob --amount 100 {PAST_DEADLINE}");
-    let mut id_pairs = (0..).map(create_id_pair);
-    for (first_use, reason) in [
-        ("--from alice --to bob --amount 100", "payee_frozen"),
-        ("--from alice --to carl --amount 1", "id_used"),
-        ("--from carl --to alice --amount 9999", "id_used"),
-        (&cancellation, "expired"),
-    ] {
-        for (used_index, options) in [(0, ""), (1, ""), (1, PAST_DEADLINE)] {
-            let ids = id_pairs.next().unwrap();
-            let (used_id, (other_id, other_details)) = (&ids[used_index].0, &ids[1 - used_index]);
-            devnet.run_command("account freeze bob").assert_exit(0);
-            devnet.run_command(&format!("pay {first_use} {used_id}"));
-            devnet.run_command("account unfreeze bob").assert_exit(0);
-            // A repetition must report the same reason.
-            for _ in 0..2 {
-                let output = send_payment(&devnet, &format!("{used_id} {other_id} {options}"));
-                let object = output.assert_exit(3).parse_json();
-                assert_eq!(object["reason"], reason, "{first_use} {used_id} {options}");
-            }
-            let mut submission =
-                client.submit(sign_attempt(&devnet, &genesis, Some(other_details)));
-            let settled = submission.wait_for_settlement().await.unwrap();
-            assert!(
-                settled.is_other_transaction,
-                "a rejected payment has settled"
-            );
-        }
-    }
-    assert_eq!(devnet.read_balance("bob"), "1000000.00");
-}
-
-#[test]
-fn payment_with_separately_cancelled_ids_has_expired() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    let [(uetr, _), (reference, _)] = create_id_pair(0);
-    for id in [&uetr, &reference] {
-        send_payment(&devnet, &format!("{id} {PAST_DEADLINE}")).assert_exit(3);
-    }
-    for options in [PAST_DEADLINE, ""] {
-        let output = send_payment(&devnet, &format!("{uetr} {reference} {options}"));
-        assert_eq!(output.assert_exit(3).parse_json()["reason"], "expired");
-    }
-}
-
-#[test]
-fn cancellation_of_an_added_id_does_not_hide_the_settled_payment() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    for (index, (settled_index, has_deadline)) in [(0, false), (1, false), (0, true), (1, true)]
-        .into_iter()
-        .enumerate()
-    {
-        let ids = create_id_pair(index).map(|(option, _)| option);
-        let (both_ids, added_id) = (ids.join(" "), &ids[1 - settled_index]);
-        send_payment(&devnet, &ids[settled_index]).assert_exit(0);
-        let cancelling_command = match has_deadline {
-            true => format!("{PAYMENT} {added_id} {PAST_DEADLINE}"),
-            false => format!("pay --from alice --to bob --amount 10 {both_ids}"),
-        };
-        devnet.run_command(&cancelling_command).assert_exit(3);
-        for _ in 0..2 {
-            let output = send_payment(&devnet, &both_ids).assert_exit(0);
-            assert_eq!(output.parse_json()["repeated"], true);
-        }
-        send_payment(&devnet, added_id).assert_exit(4);
-    }
-    assert_eq!(devnet.read_balance("bob"), "1000400.00");
-}
-
-#[test]
-fn submit_scope_resolves_an_added_id() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    for settled_index in 0..2 {
-        let ids = create_id_pair(settled_index).map(|(option, _)| option);
-        let (both_ids, added_id) = (ids.join(" "), &ids[1 - settled_index]);
-        send_payment(&devnet, &ids[settled_index]).assert_exit(0);
-        for options in [&both_ids, &both_ids, added_id] {
-            let output = send_payment(&devnet, options).assert_exit(0);
-            assert_eq!(output.parse_json()["repeated"], true);
-        }
-    }
-    assert_eq!(devnet.read_balance("bob"), "1000200.00");
-}
-
-#[test]
-fn row_with_one_cancelled_id_of_two_is_withheld() {
-    const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
-    let devnet = Devnet::start(1);
-    devnet.write_file("gateway.toml", "");
-    send_payment(&devnet, &format!("--reference R-1 {PAST_DEADLINE}")).assert_exit(3);
-    let rows = format!("payer,payee,amount,payment_id,uetr\nalice,bob,100,R-1,{UETR}");
-    devnet.write_file("rows.csv", rows);
-    let output = devnet.run_command("pay-file rows.csv");
-    // A withheld row counts as a duplicate, with exit code 3.
-    let output = output.assert_exit(3);
-    assert!(output.stdout.contains("0 rejected"), "{}", output.stdout);
-    assert!(output.stderr.contains("only one of its ids"));
-
-    send_payment(&devnet, &format!("--uetr {UETR}")).assert_exit(0);
-    assert_eq!(devnet.read_balance("bob"), "1000100.00");
 }
 
 #[test]

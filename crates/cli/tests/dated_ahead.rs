@@ -52,27 +52,3 @@ fn approvals_and_proposals_are_valid_by_the_time_of_a_log_that_is_dated_ahead() 
     let submit = prepare_change(devnet.get_directory(), options, &members);
     submit_change(devnet.get_directory(), &submit);
 }
-
-/// Every client of the machine keeps its tokens in one directory, as do concurrent tests.
-#[test]
-fn client_with_a_fast_clock_does_not_end_the_run_of_sequences_of_another() {
-    let send_payment = |devnet: &Devnet| {
-        let output = devnet.run_command("pay --from alice --to bob --amount 1 --json");
-        let json = output.assert_exit(0).parse_json();
-        json["sequence"].as_u64().unwrap()
-    };
-    let devnet = Devnet::start(1);
-    let next_sequence = send_payment(&devnet) + 1;
-    let state: toml::Table = devnet.read_file("client.toml.state").parse().unwrap();
-    let chain_id = state["chain_id"].as_str().unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let offset_s = 30 * harness::clock::DAY_S;
-    std::fs::write(directory.path().join("clock-offset"), offset_s.to_string()).unwrap();
-    send_payment(&Devnet::start_in(directory, 1));
-    // The sequence of a second payment would not show this, since a slow lookup also ends a run.
-    let token_path = format!("/dev/shm/vatrena-{chain_id}-{next_sequence}");
-    assert!(
-        std::fs::exists(&token_path).unwrap(),
-        "{token_path} was deleted"
-    );
-}

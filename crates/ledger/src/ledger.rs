@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use vatrena_types::{
     AccountId, CurrencyCode, Directory, Genesis, IdMask, Operation, Outcome, Role, Rules,
-    Transaction, TransactionBody, ValidatorIndex,
+    SequenceRange, Transaction, TransactionBody, ValidatorIndex,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
@@ -241,7 +241,7 @@ impl Ledger {
         used_ids: &mut UsedIds,
     ) {
         if !transaction.has_ids() {
-            return self.consume_sequence(payer, transaction.get_body().sequence);
+            return self.consume_sequences(payer, SequenceRange::from_transaction(transaction));
         }
         let claim = IdClaim {
             date: self.rules.compute_claim_date(transaction, timestamp_ms),
@@ -344,7 +344,7 @@ impl Ledger {
             Err(Outcome::DateOutOfRange)
         } else if uses_sequence
             && !self.members.can_add_range(payer)
-            && !sequences.is_adjacent(body.sequence)
+            && !sequences.is_adjacent(SequenceRange::from_transaction(transaction))
         {
             Err(Outcome::SequenceLimit)
         } else {
@@ -358,10 +358,10 @@ impl Ledger {
         (self.members).exceeds_default_limits(self.get_account(payer), transaction)
     }
 
-    fn consume_sequence(&mut self, payer: AccountIndex, sequence: u64) {
+    fn consume_sequences(&mut self, payer: AccountIndex, range: SequenceRange) {
         let sequences = &mut self.edit_account(payer).sequences;
         let previous_count = sequences.get_range_count();
-        sequences.insert_sequence(sequence);
+        sequences.insert_range(range);
         self.members
             .update_range_count(&self.accounts[payer as usize], previous_count);
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use vatrena_types::{
     AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, MemberRecord, Operation,
-    Outcome, Role, RoutingId, Transaction, ValidatorIndex, decode,
+    Outcome, Role, RoutingId, SequenceRange, Transaction, ValidatorIndex, decode,
 };
 
 use crate::operations::{OperationResult, check_condition};
@@ -118,7 +118,9 @@ impl Members {
                         member,
                         count_accounts(member).max(DEFAULT_MAX_ACCOUNTS),
                     )
-                    && !payer.sequences.is_adjacent(body.sequence)
+                    && !payer
+                        .sequences
+                        .is_adjacent(SequenceRange::from_transaction(transaction))
             }
             _ => false,
         }

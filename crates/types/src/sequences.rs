@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, sequence_pages::Pages};
+use crate::{Digest, Transaction, sequence_pages::Pages};
 
 /// Beyond this count, the lowest gap is retired.
 pub const MAX_SEQUENCE_RANGES: u32 = 65_536;
@@ -17,6 +17,16 @@ const MAX_PAGE_RANGES: usize = 128;
 pub struct SequenceRange {
     pub first: u64,
     pub last: u64,
+}
+
+impl SequenceRange {
+    /// Returns the sequence of `transaction`, and those that it skips.
+    #[inline]
+    pub fn from_transaction(transaction: &Transaction) -> Self {
+        let last = transaction.get_body().sequence;
+        let first = last.saturating_sub(transaction.get_skipped_sequence_count().into());
+        Self { first, last }
+    }
 }
 
 /// Disjoint, non-adjacent ranges of sequences that were consumed or retired. The set only grows.
@@ -53,7 +63,7 @@ impl SequenceSet {
         }
     }
 
-    /// Returns whether a transaction is known to have consumed `sequence`. Below a retired gap, the
+    /// Returns whether a transaction is known to have consumed or skipped `sequence`. Below a retired gap, the
     /// set cannot distinguish consumed sequences from retired ones.
     pub fn is_consumed(&self, sequence: u64) -> bool {
         sequence >= self.retired_below && self.contains_sequence(sequence)
@@ -64,10 +74,26 @@ impl SequenceSet {
         self.paged_range_count + u32::from(self.highest.is_some())
     }
 
-    /// Returns whether inserting `sequence` would extend a range, instead of adding one.
-    pub fn is_adjacent(&self, sequence: u64) -> bool {
-        let neighbors = [sequence.checked_sub(1), sequence.checked_add(1)];
-        (neighbors.into_iter().flatten()).any(|neighbor| self.contains_sequence(neighbor))
+    /// Returns whether [`Self::insert_range`] would extend a range, instead of adding one.
+    pub fn is_adjacent(&self, range: SequenceRange) -> bool {
+        let next = range.last.checked_add(1);
+        self.find_preceding(range.last)
+            .is_some_and(|last| last + 1 >= range.first)
+            || next.is_some_and(|next| self.contains_sequence(next))
+    }
+
+    /// Returns the greatest element below `sequence`, which must not be in the set.
+    fn find_preceding(&self, sequence: u64) -> Option<u64> {
+        let highest = self.highest?;
+        if highest.last < sequence {
+            return Some(highest.last);
+        }
+        let ends_below = |range: &SequenceRange| range.last < sequence;
+        let page_index = self.pages.find_partition(ends_below);
+        (0..=page_index).rev().take(2).find_map(|index| {
+            let ranges = self.pages.get_page(index)?;
+            Some(ranges[..ranges.partition_point(ends_below)].last()?.last)
+        })
     }
 
     /// Iterates in ascending order.
@@ -81,26 +107,38 @@ impl SequenceSet {
 
     /// Adds `sequence`, which must not be in the set.
     pub fn insert_sequence(&mut self, sequence: u64) {
+        self.insert_range(SequenceRange {
+            first: sequence,
+            last: sequence,
+        });
+    }
+
+    /// Adds the sequences of `inserted` from the last one, which must not be in the set, down to the first
+    /// one or to one that is in the set.
+    pub fn insert_range(&mut self, mut inserted: SequenceRange) {
+        let sequence = inserted.last;
         debug_assert!(
             !self.contains_sequence(sequence),
             "sequence {sequence} is already in the set"
         );
-        let mut inserted = SequenceRange {
-            first: sequence,
-            last: sequence,
-        };
+        if inserted.first < sequence
+            && let Some(last) = self.find_preceding(sequence)
+        {
+            inserted.first = inserted.first.max(last + 1);
+        }
         let Some(mut highest) = self.highest else {
             self.highest = Some(inserted);
             return;
         };
         if sequence > highest.last {
-            if sequence - 1 == highest.last {
+            if inserted.first - 1 == highest.last {
                 highest.last = sequence;
             } else {
                 self.insert_paged_range(std::mem::replace(&mut highest, inserted));
             }
         } else {
-            if let Some(below) = sequence
+            if let Some(below) = inserted
+                .first
                 .checked_sub(1)
                 .and_then(|previous| self.remove_paged_range(previous))
             {
@@ -289,5 +327,25 @@ mod tests {
 
         set.insert_sequence(0);
         assert!(set.contains_sequence(5) && !set.is_consumed(5) && !set.is_consumed(2009));
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn skipped_sequences_match_a_reference_set(
+            insertions in proptest::collection::vec((0..20_000u64, 0..20u64), 0..1_500)
+        ) {
+            let (mut set, mut expected) = (SequenceSet::default(), std::collections::BTreeSet::new());
+            for (last, skipped_count) in insertions {
+                if expected.contains(&last) {
+                    continue;
+                }
+                let range = SequenceRange { first: last.saturating_sub(skipped_count), last };
+                let (is_adjacent, range_count) = (set.is_adjacent(range), set.get_range_count());
+                set.insert_range(range);
+                _ = (range.first..=last).rev().all(|sequence| expected.insert(sequence));
+                assert_eq!(is_adjacent, set.get_range_count() <= range_count);
+            }
+            assert!(set.iter_ranges().flat_map(|range| range.first..=range.last).eq(expected));
+        }
     }
 }

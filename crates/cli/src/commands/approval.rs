@@ -70,7 +70,7 @@ pub async fn send_or_approve(
                 key.get_public_key()
             );
             if arguments.sequence.is_none() {
-                body.sequence = session.generate_sequence(instruction, &key).await?;
+                body.sequence = session.generate_sequence(signer)?.sequence;
             }
             body.expires_at_ms = deadline_ms
                 .unwrap_or(session.get_reader().get_ledger_time_ms() + DEFAULT_VALIDITY_MS);

@@ -13,9 +13,10 @@ use super::{LiveCopy, Submission};
 use crate::{
     NodeError, NodeIndex, SubmitError,
     backlog::join_backlog,
-    connection::Connection,
+    connection::{Connection, Event, Inbox},
     probe::start_probe,
     proto::{Refusal, RefusalCause},
+    witnesses::Witnesses,
 };
 
 impl Submission {
@@ -94,6 +95,32 @@ impl Submission {
         let report_count = self.wrong_key_reporters.get_nodes(group).len();
         let is_undecidable = report_count + self.copies.len() < group.get_witness_count();
         (self.lookup_denial.take_if(|_| is_undecidable)).map(SubmitError::AccessDenied)
+    }
+
+    /// Sends the transaction to every validator, and returns whether a quorum reports that its sequence is
+    /// unusable. It serves a credential that cannot read the payer's account.
+    pub async fn confirm_unusable_sequence(&self) -> bool {
+        let (group, now) = (self.client.get_group(), Instant::now());
+        let inbox = Inbox::new(self.inbox.transaction.clone());
+        let send_copy = |index| {
+            group
+                .get_shared_connection(index, now)
+                .send_copy(&inbox, now)
+        };
+        let _copies = Vec::from_iter(group.iter_nodes().map(send_copy));
+        let collect_reports = async {
+            let mut reporters = Witnesses::default();
+            while !reporters.has_quorum(group) {
+                if let (index, Event::NotFinal(Outcome::SequenceUsed | Outcome::SequenceRetired)) =
+                    inbox.receive_event().await
+                {
+                    reporters.add_node(group, index);
+                }
+            }
+        };
+        tokio::time::timeout(self.client.get_timeout(), collect_reports)
+            .await
+            .is_ok()
     }
 
     /// Counts each objection as a lost copy, after the transaction has moved money.
