@@ -27,7 +27,7 @@ from .errors import (
 )
 from .payment import Claim, SequenceClaim
 from .receipt import Outcome, SettlementProof, SettlementReceipt
-from .status import Answer
+from .status import Answer, compute_claim_date
 from .transaction import (
     Transaction,
 )

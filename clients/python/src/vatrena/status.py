@@ -6,7 +6,7 @@ A node selects the receipts. By omitting some it can cause a withheld status, bu
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from datetime import date
+from datetime import date, timedelta
 
 from ._details_codec import convert_to_day
 from ._input import normalize_remittance
