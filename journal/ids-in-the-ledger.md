@@ -73,3 +73,6 @@ The steady median to settlement was 305, 429 and 189 ms, and now 239, 604 and 12
 Under a profiler, the first run took 6.2 s and a rerun 5.2 s. The client's profile is flat.
 Two changes serve reruns, and were not measured separately. A node answers up to 64 transactions of a stream in one turn of its read pool, which charges 50 µs per turn. The client verifies the signatures of the returned transactions in batches.
 It still verifies those of holders one by one.
+
+**Faults.** With three ids, one run each of `local-feeds`, `local-attacks` and `state-transfer` had no violation. Two earlier runs of the last failed, because a wiped node did not start at all; `ab310be0` corrected that.
+A network of 0.5.0 with a retention was upgraded and activated. Its old payments were not made again, its audit passed, and the answers stayed the same after every node had lost its index.

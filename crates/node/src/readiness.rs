@@ -159,8 +159,8 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         // The node votes and certifies despite these, and a change of a quota may be their remedy.
         // `lacks_disk_space` has the case in which it refuses every payment until an operator acts.
         PaymentsNotOrdered | LogDatedAhead | SlowBulk | BulkBackoff | DiskUnreadable
-        | DiskSpace | IndexRepaired | IdFilterMemory | QueueOverflow | ApiFull | ClientsRefused
-        | CredentialExpiry => false,
+        | DiskSpace | IndexRepaired | IdFilterMemory | IdsFillDisk | QueueOverflow | ApiFull
+        | ClientsRefused | CredentialExpiry => false,
     }
 }
 

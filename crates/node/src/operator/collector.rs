@@ -222,6 +222,7 @@ impl StatusCollector {
             bulk_bytes_sent: status.bulk_bytes_sent.get(),
             bulk_bytes_received: status.bulk_bytes_received.get(),
             index: *status.index.lock(),
+            id_window_days: context.genesis.get_rules().id_window_days,
             scan: status.scan.lock().clone(),
             unavailable_archives: self.archive_check.list_failures(),
             api: status.api.get_report(),

@@ -110,6 +110,7 @@ declare_enumeration! {
         IndexRebuild,
         IndexRepaired,
         IdFilterMemory,
+        IdsFillDisk,
         QueueOverflow,
         ApiFull,
         ClientsRefused,

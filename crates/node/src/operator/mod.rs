@@ -9,6 +9,7 @@ mod control_probe;
 mod diagnosis;
 mod disk_reader;
 mod finding;
+mod id_forecast;
 mod log_recovery;
 pub mod logging;
 mod metrics;

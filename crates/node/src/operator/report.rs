@@ -120,6 +120,12 @@ pub struct StatusReport {
     /// The index of payment ids and sequences.
     #[serde(default)]
     pub index: vatrena_storage::sequence_index::IndexReport,
+    /// The id window, or the retention before protocol version 2. It is absent if no id is forgotten.
+    #[serde(default)]
+    pub id_window_days: Option<u16>,
+    /// Without a window: the days until new payment ids have filled the volume of the index, at their recent rate.
+    #[serde(default)]
+    pub days_until_ids_fill_disk: Option<u64>,
     pub api: ApiReport,
     pub queues: Vec<QueueStatistics>,
     /// Counted since the process started. A stage without samples has no entry.

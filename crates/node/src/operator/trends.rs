@@ -7,6 +7,7 @@ use std::{
 
 use vatrena_types::Height;
 
+use super::id_forecast::IdForecast;
 use super::report::{RECENT_SECONDS, StatusReport};
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -14,6 +15,8 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_PAUSE: Duration = Duration::from_secs(2);
 const RECENT_WINDOW: Duration = Duration::from_secs(RECENT_SECONDS);
 pub(super) const VIEW_CHANGE_WINDOW: Duration = Duration::from_secs(60);
+/// A node whose last executed block is older stores ids faster than the network uses them.
+const MAX_CURRENT_AGE_MS: u64 = 600_000;
 /// Bounds a [`Backlog`] that does not drain.
 const MAX_BACKLOG_ENTRIES: usize = 256;
 
@@ -99,6 +102,7 @@ pub(super) struct Trends {
     overload_refusals: RecentCount,
     dropped_queue_items: RecentCount,
     members: Vec<MemberTrends>,
+    ids: IdForecast,
 }
 
 impl Trends {
@@ -145,6 +149,10 @@ impl Trends {
             self.view_change_count +=
                 u64::from(previous_view.is_some_and(|view| view != report.view));
         }
+        let is_catching_up =
+            report.executed.timestamp_ms + MAX_CURRENT_AGE_MS < report.unix_time_ms;
+        let day_count = self.ids.estimate_days(&report.index, is_catching_up, now);
+        report.days_until_ids_fill_disk = day_count.filter(|_| report.id_window_days.is_none());
         self.count_events(report, now);
         let outages = Vec::from_iter(report.iter_control_links().map(|(index, link)| {
             let mut others = link.unlinked_indexes.iter();

@@ -14,6 +14,8 @@ const MIN_LOG_LEAD_MS: u64 = 1_000;
 const CREDENTIAL_WARNING_DAYS: u64 = 14;
 /// At the main workload, this is 15,000 random reads a second.
 const MAX_READS_PER_THOUSAND_IDS: u64 = 50;
+/// The members need time to agree on a change.
+const ID_FORECAST_WARNING_DAYS: u64 = 90;
 const HOUR_MS: u64 = 3_600_000;
 
 impl Diagnosis<'_> {
@@ -179,6 +181,13 @@ impl Diagnosis<'_> {
                     index.repaired_page_count
                 ),
                 "Check the disk. The log names the file.",
+            ));
+        }
+        if let Some(day_count @ ..ID_FORECAST_WARNING_DAYS) = self.report.days_until_ids_fill_disk {
+            self.add_finding(Finding::new_degraded(
+                Code::IdsFillDisk,
+                format!("The network forgets no payment id. At their recent rate, new ids alone fill this node's disk in {day_count} days."),
+                "Have the members set an id window with `vatrena change propose --set id_retention_days=DAYS`, or enlarge the disk.",
             ));
         }
         if index.reads_per_thousand_ids > MAX_READS_PER_THOUSAND_IDS {

@@ -411,3 +411,19 @@ fn restarted_node_reports_the_outage_since_its_last_block() {
         report.findings[0]
     );
 }
+
+#[test]
+fn ids_that_fill_the_disk_are_reported_only_without_a_window() {
+    for (id_window_days, added_count, is_reported) in
+        [(None, 20, true), (None, 10, false), (Some(5), 20, false)]
+    {
+        let (mut report, mut trends) =
+            (create_report(4), crate::operator::trends::Trends::default());
+        (report.id_window_days, report.index.free_bytes) = (id_window_days, 23 * 1_000);
+        for id_count in [0, added_count] {
+            report.index.id_count = id_count;
+            trends.apply_trends(&mut report, std::time::Instant::now());
+        }
+        assert_eq!(list_findings(&mut report) == ["ids_fill_disk"], is_reported);
+    }
+}
