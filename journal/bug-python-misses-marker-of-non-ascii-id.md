@@ -6,7 +6,7 @@
 
 **Cause.** `derive_transfer_marker` hashed Rust's `Debug` text, which escapes characters by the compiler's Unicode tables. Python approximated those with its own, and missed Other_Grapheme_Extend.
 
-**Fix.** The marker has [an explicit encoding](../docs/formats.md#transfer-markers) that escapes only the backslash and the double quote. No other derived reference hashes `Debug` text.
+**Fix.** The marker has an explicit encoding that escapes only the backslash and the double quote. No other derived reference hashes `Debug` text.
 One step still uses each language's Unicode tables: the NFC of a reference, which can differ only for characters that one of the two does not know.
 
 **Tests.** `transfer_markers_match_the_test_vectors` in Rust and `test_transfer_markers` in Python share their vectors. `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed[non-ascii]` runs the reported case.
