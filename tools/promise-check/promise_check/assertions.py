@@ -2,11 +2,19 @@
 
 import bisect
 import collections
+from collections.abc import Iterable
 
 from vatrena.v1 import ledger_pb2
 
 from .certificate import ASSERTION_DOMAIN, read_signature_list, verify_signatures
-from .encoding import decode_value, encode_integer, encode_name, hash_message, require_condition
+from .encoding import (
+    InvalidDataError,
+    decode_value,
+    encode_integer,
+    encode_name,
+    hash_message,
+    require_condition,
+)
 from .history import Entry, History
 from .proofs import ReceiptVerifier
 from .record import UnaryRead
@@ -35,6 +43,11 @@ def _encode_position(position: Position) -> bytes:
     return b"".join(map(encode_integer, position, (8, 4, 4)))
 
 
+def _encode_list(elements: Iterable[bytes]) -> bytes:
+    encoded = list(elements)
+    return encode_integer(len(encoded), 4) + b"".join(encoded)
+
+
 class AssertionChecker:
     def __init__(self, history: History) -> None:
         self._history = history
@@ -46,11 +59,12 @@ class AssertionChecker:
 
     def verify_assertion(
         self, answer: ledger_pb2.Absence | ledger_pb2.FeedRange, predicate: bytes
-    ) -> None:
+    ) -> int:
+        """Return the epoch of the signatures."""
         genesis = self._history.genesis
         statement = encode_integer(answer.height) + encode_integer(answer.timestamp_ms) + predicate
         entries = decode_value(answer.signatures, read_signature_list)
-        verify_signatures(entries, genesis, ASSERTION_DOMAIN, statement)
+        return verify_signatures(entries, genesis, ASSERTION_DOMAIN, statement)
 
     def check_page(self, event: UnaryRead) -> None:
         """Require that the page has exactly the replay's entries, and that those are asserted."""
@@ -73,11 +87,8 @@ class AssertionChecker:
             first, last = (
                 bisect.bisect_left(feed, p, key=lambda e: e.position) for p in (start, end)
             )
-            positions = [_encode_position(entry.position) for entry in feed[first:last]]
-            encoding = encode_integer(len(positions), 4) + b"".join(positions)
-            bounds = _encode_position(start) + _encode_position(end)
-            digest = hash_message("vatrena/4/feed-positions", encoding)
-            self.verify_assertion(item, _FEED_RANGE + encoded_subject + bounds + digest)
+            prefix = _FEED_RANGE + encoded_subject + _encode_position(start) + _encode_position(end)
+            self._verify_range(item, prefix, [entry.position for entry in feed[first:last]])
             expected += feed[first:last]
             start = end
         height = response.ranges[-1].height
@@ -97,6 +108,28 @@ class AssertionChecker:
         )
         self._history.findings.counts["feed pages"] += 1
         self._history.findings.counts["feed entries"] += len(actual)
+
+    def _verify_range(
+        self, item: ledger_pb2.FeedRange, prefix: bytes, positions: list[Position]
+    ) -> None:
+        """Verify the assertion of a range, whose digest covers the results of ended epochs."""
+        history, errors = self._history, []
+        for epoch, ended_height in enumerate([0, *history.boundary_heights]):
+            heights = sorted({height for height, _, _ in positions if height <= ended_height})
+            domain, message = (
+                "vatrena/4/feed-positions",
+                _encode_list(map(_encode_position, positions)),
+            )
+            if heights:
+                domain = "vatrena/5/feed-entries"
+                message += _encode_list(history.result_headers[h].encode_bytes() for h in heights)
+            try:
+                signed_epoch = self.verify_assertion(item, prefix + hash_message(domain, message))
+                require_condition(signed_epoch == epoch, "a range omits results of ended epochs")
+                return
+            except InvalidDataError as error:
+                errors.append(error)
+        raise errors[0]
 
     def _list_subjects(self, entry: Entry) -> set[str | int]:
         transaction = entry.transaction

@@ -19,8 +19,8 @@ RESULT_DOMAIN = "vatrena/1/results"
 STATE_DOMAIN = "vatrena/1/state"
 ASSERTION_DOMAIN = "vatrena/4/assertion"
 
-_EPOCHS = (0, 1)
-"""A scenario has at most one change, which keeps the validators and their keys."""
+_EPOCHS = range(16)
+"""A run has few changes, which keep the validators and their keys."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +43,10 @@ class ExecutionHeader:
     root: bytes
     epoch: int | None = field(default=None, compare=False)
     """The epoch in which its certificate was signed, if it was read from one."""
+
+    def encode_bytes(self) -> bytes:
+        height, timestamp = encode_integer(self.height), encode_integer(self.timestamp_ms)
+        return height + self.block_hash + timestamp + self.root
 
 
 def read_execution_header(reader: Reader) -> ExecutionHeader:

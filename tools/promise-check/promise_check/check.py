@@ -33,6 +33,9 @@ _REQUIRED_COUNTS = [
     "cli calls",
     "outcome settled",
     "outcome sequence_used",
+    "outcome duplicate",
+    "outcome voided",
+    "holders",
 ]
 
 E = TypeVar("E", bound=Event)

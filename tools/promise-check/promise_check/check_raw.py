@@ -12,9 +12,9 @@ from .assertions import AssertionChecker, encode_absence
 from .certificate import verify_commit_certificate
 from .encoding import InvalidDataError, require_condition
 from .history import History, describe_source, verify_log_read
-from .proofs import ReceiptVerifier, verify_account_proof
+from .proofs import ReceiptVerifier, Settlement, verify_account_proof
 from .record import Event, LogRead, SettlementExpected, Submission, SubmitAnswer, UnaryRead
-from .transaction import FIRST_NON_CONSUMING_OUTCOME, Transaction
+from .transaction import FIRST_NON_CONSUMING_OUTCOME, Identity, Transaction, is_duplicate
 
 _RETRYABLE_CAUSES = (ledger_pb2.REFUSAL_CAUSE_OVERLOADED, ledger_pb2.REFUSAL_CAUSE_UNAVAILABLE)
 
@@ -28,8 +28,8 @@ class RawChecker:
             lambda: ReceiptVerifier(history.genesis)
         )
         self._unrefused_copies: collections.Counter[tuple[int, bytes]] = collections.Counter()
-        self._expected_settlements: set[tuple[str, int]] = set()
-        self._settlements: set[tuple[str, int]] = set()
+        self._expected_settlements: set[Identity] = set()
+        self._settlements: set[Identity] = set()
         self.last_commit_times_s: dict[int, float] = collections.defaultdict(float)
         self.last_account_times_s: dict[tuple[int, str], float] = collections.defaultdict(float)
 
@@ -38,7 +38,7 @@ class RawChecker:
             self._submissions[event.client, event.stream, event.tag] = event.transaction
             self._unrefused_copies[event.validator, event.transaction] += 1
         elif isinstance(event, SettlementExpected):
-            key = Transaction.decode_bytes(event.transaction).get_idempotency_key()
+            key = Transaction.decode_bytes(event.transaction).get_identity()
             self._expected_settlements.add(key)
         elif isinstance(event, SubmitAnswer | UnaryRead | LogRead):
             try:
@@ -51,7 +51,7 @@ class RawChecker:
                 self._findings.check_condition(is_byzantine, promise, message)
 
     def finish_check(self) -> None:
-        for key in sorted(self._expected_settlements - self._settlements):
+        for key in sorted(self._expected_settlements - self._settlements, key=repr):
             self._findings.check_condition(False, "progress", f"{key} got no settlement receipt")
         for (validator, data), count in self._unrefused_copies.items():
             if count > 0 or validator in self._history.byzantine:
@@ -125,8 +125,12 @@ class RawChecker:
         elif response.HasField("settlement"):
             settlement = verifier.verify_settlement(response.settlement, submitted)
             self._history.check_settlement(settlement, event)
-            key = settlement.transaction.get_idempotency_key()
-            require_condition(key == submitted.get_idempotency_key(), f"unrelated receipt {key}")
+            holders = list(map(verifier.verify_settlement, response.settlement.holders))
+            for holder in holders:
+                self._history.check_settlement(holder, event)
+            key = settlement.transaction.get_identity()
+            require_condition(key == submitted.get_identity(), f"unrelated receipt {key}")
+            self._check_holders(settlement, holders)
             require_condition(
                 self._find_defect(data) is None, "an invalid transaction was accepted"
             )
@@ -141,6 +145,28 @@ class RawChecker:
                 code >= FIRST_NON_CONSUMING_OUTCOME and any(e.outcome == code for e in executions),
                 f"{submitted.id.hex()} never had non-final outcome {code}",
             )
+
+    def _check_holders(self, own: Settlement, holders: list[Settlement]) -> None:
+        """Require that `own` hides no executed transaction, and has exactly its holders."""
+        ledger, identity = self._history.ledger, own.transaction.get_identity()
+        first = ledger.find_first_execution(own.transaction)
+        copies = [
+            item
+            for item in ledger.executions[own.transaction.id]
+            if (item.height, item.outcome) == (own.header.height, own.outcome)
+        ]
+        # A node need not find a duplicate that has added no claim, and then orders another copy.
+        require_condition(
+            bool(copies and first and (first is copies[0] or is_duplicate(first.outcome))),
+            f"the receipt of {identity} is not that of its executed transaction",
+        )
+        actual_ids = {holder.transaction.id for holder in holders}
+        expected_ids = {holder.transaction.id for holder in ledger.list_holders(copies[0])}
+        self._findings.counts["holders"] += len(holders)
+        require_condition(
+            actual_ids == expected_ids,
+            f"the {len(actual_ids)} holders of {identity} are not the replay's {len(expected_ids)}",
+        )
 
     def _check_log_read(self, event: LogRead) -> None:
         blocks, defect = verify_log_read(event, self._history.genesis)
@@ -212,7 +238,7 @@ class RawChecker:
             return
         settlement = ReceiptVerifier(self._history.genesis).verify_settlement(response.settlement)
         self._history.check_settlement(settlement, event)
-        is_related = settlement.transaction.get_idempotency_key() == key
+        is_related = settlement.transaction.get_identity() == key
         require_condition(is_related, f"the receipt is not for {key}")
 
     def _check_absence(

@@ -14,7 +14,13 @@ from .record import (
     PaymentCall,
     PaymentFileCall,
 )
-from .transaction import Outcome, Transaction
+from .transaction import (
+    FIRST_NON_CONSUMING_OUTCOME,
+    Outcome,
+    Transaction,
+    format_outcome,
+    is_duplicate,
+)
 
 _EXIT_ALL_SETTLED, _EXIT_SOME_REJECTED = 0, 3
 
@@ -65,7 +71,7 @@ class ShippedChecker:
     def _verify_receipt(self, data: bytes, key: tuple[str, int], event: Event) -> Settlement:
         settlement = ReceiptVerifier(self._history.genesis).verify_settlement_file(data)
         self._history.check_settlement(settlement, event)
-        is_related = settlement.transaction.get_idempotency_key() == key
+        is_related = settlement.transaction.get_identity() == key
         self._check_condition(is_related, "reports", event, f"the receipt is not for {key}")
         return settlement
 
@@ -78,7 +84,7 @@ class ShippedChecker:
         key = (instruction.payer, instruction.sequence)
         settlement = self._verify_receipt(call.receipt_file, key, call)
         is_own = _is_instruction(settlement.transaction, instruction)
-        outcome = _format_outcome(settlement.outcome if is_own else Outcome.SEQUENCE_USED)
+        outcome = format_outcome(settlement.outcome if is_own else Outcome.SEQUENCE_USED)
         actual, expected = (call.outcome, call.height), (outcome, settlement.header.height)
         message = f"{instruction} is reported as {actual}, expected {expected}"
         self._check_condition(actual == expected, "reports", call, message)
@@ -88,11 +94,14 @@ class ShippedChecker:
         remittances = {remittance.encode() for remittance in call.remittances}
         rows = [
             execution
-            for execution in self._history.ledger.list_consumers(call.payer)
-            if execution.transaction.remittance in remittances
+            for execution in self._history.ledger.log
+            if execution.transaction.payer == call.payer
+            and execution.transaction.remittance in remittances
+            and execution.outcome < FIRST_NON_CONSUMING_OUTCOME
+            and not is_duplicate(execution.outcome)
         ]
         distinct_count = len({row.transaction.remittance for row in rows})
-        message = f"{len(rows)} sequences were consumed by {distinct_count} rows of a payment file"
+        message = f"{len(rows)} transactions executed for {distinct_count} rows of a payment file"
         self._check_condition(len(rows) == distinct_count, "P6", call, message)
         if call.exit_code not in (_EXIT_ALL_SETTLED, _EXIT_SOME_REJECTED):
             return 0
@@ -141,7 +150,7 @@ class ShippedChecker:
             self._check_condition(height == last_height + 1, "P3", call, message)
             last_height = height
             if self._history.check_block_hash(height, block_hash, call):
-                expected = list(map(_format_outcome, self._history.blocks[height - 1].outcomes))
+                expected = list(map(format_outcome, self._history.blocks[height - 1].outcomes))
                 message = f"block {height} has other outcomes than the final log"
                 self._check_condition(outcomes == expected, "P3", call, message)
         message = f"the log ends at {last_height} after the client saw height {seen_height}"
@@ -149,10 +158,6 @@ class ShippedChecker:
             not call.is_complete or last_height >= seen_height, "P3", call, message
         )
         return last_height if call.blocks else 0
-
-
-def _format_outcome(code: int) -> str:
-    return Outcome(code).name.lower()
 
 
 def _is_instruction(transaction: Transaction, instruction: Instruction) -> bool:

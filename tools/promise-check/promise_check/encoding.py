@@ -54,8 +54,8 @@ class Reader:
     def read_prefixed_bytes(self) -> bytes:
         return self.read_bytes(self.read_integer(4))
 
-    def read_string(self) -> str:
-        return self.read_prefixed_bytes().decode(errors="surrogateescape")
+    def read_string(self, prefix_bytes: int = 4) -> str:
+        return self.read_bytes(self.read_integer(prefix_bytes)).decode(errors="surrogateescape")
 
     def read_option(self, read_value: Callable[[Self], T]) -> T | None:
         return read_value(self) if self.read_bool() else None

@@ -43,6 +43,7 @@ class Genesis:
     accounts_sha256: bytes
     """Empty if the network has no opening accounts."""
     max_clock_skew_ms: int
+    id_retention_days: int | None
     currencies: tuple[Currency, ...]
     validators: tuple[Validator, ...]
 
@@ -84,8 +85,11 @@ class Genesis:
         if "id_retention_days" in parameters:
             fields.append(encode_integer(parameters["id_retention_days"], 2))
         chain_id = hash_message("vatrena/1/genesis", b"".join(fields))
-        skew_ms = parameters["max_clock_skew_ms"]
-        return cls(chain_id, accounts_sha256, skew_ms, currencies, validators)
+        skew_ms, retention_days = (
+            parameters["max_clock_skew_ms"],
+            parameters.get("id_retention_days"),
+        )
+        return cls(chain_id, accounts_sha256, skew_ms, retention_days, currencies, validators)
 
 
 def _parse_validator(row: dict[str, Any], profile: dict[str, Any]) -> Validator:

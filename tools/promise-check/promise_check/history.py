@@ -7,13 +7,15 @@ from dataclasses import dataclass, field
 from vatrena.v1 import ledger_pb2
 
 from .certificate import BlockRef, ExecutionHeader
-from .encoding import InvalidDataError
+from .change import Change
+from .encoding import InvalidDataError, decode_value
 from .genesis import Genesis
 from .ledger import Ledger
 from .log import Block, compute_result_header, verify_stream
+from .payment_ids import IdWindow
 from .proofs import Settlement
 from .record import Event, Expectations, LogRead, Network
-from .transaction import FIRST_NON_CONSUMING_OUTCOME, Transaction
+from .transaction import CHANGE_APPROVALS, FIRST_NON_CONSUMING_OUTCOME, Transaction, format_outcome
 
 
 @dataclass(frozen=True)
@@ -69,7 +71,7 @@ class History:
         self.blocks: list[Block] = []
         self.log_end_ms: dict[int, int] = collections.defaultdict(int)
         """By validator, the last timestamp of its whole log."""
-        self._result_headers: dict[int, ExecutionHeader] = {}
+        self.result_headers: dict[int, ExecutionHeader] = {}
         self._state_roots: dict[int, bytes] = {}
         for read in final_reads:
             assert (read.from_height, read.content) == (1, ledger_pb2.LOG_CONTENT_OUTCOMES)
@@ -80,11 +82,18 @@ class History:
         self.boundary_heights = [b.header.ref.height for b in self.blocks if b.header.change_digest]
         self.entries: list[Entry] = []
         """Each transaction of the log with a final outcome, in log order."""
+        self._windows: list[IdWindow] = []
+        self._retention_days = self.genesis.id_retention_days
         for block in self.blocks:
             self._replay_block(block)
 
     def get_block(self, height: int) -> Block | None:
         return self.blocks[height - 1] if 0 < height <= len(self.blocks) else None
+
+    def find_window(self, timestamp_ms: int) -> IdWindow:
+        """Return the window of the last block up to `timestamp_ms`."""
+        count = bisect.bisect_right(self.blocks, timestamp_ms, key=lambda b: b.header.timestamp_ms)
+        return self._windows[max(count - 1, 0)]
 
     def check_block_hash(self, height: int, block_hash: bytes, event: Event) -> bool:
         """Check that a certified block is in the final log."""
@@ -123,24 +132,34 @@ class History:
         return header.height == 0 or self.check_block_hash(header.height, header.block_hash, event)
 
     def check_settlement(self, settlement: Settlement, event: Event) -> None:
-        """Check that a valid settlement receipt is the replay's one for its payer and sequence."""
+        """Check that a valid settlement receipt is that of an execution of the replay."""
         header, transaction = settlement.header, settlement.transaction
         self.findings.counts["settlement receipts"] += 1
         if not self.check_block_hash(header.height, header.block_hash, event):
             return
-        consumer = self.ledger.find_first_execution(transaction)
-        expected = consumer and (consumer.transaction.id.hex(), consumer.height, consumer.outcome)
-        actual = (transaction.id.hex(), header.height, settlement.outcome)
+        expected = [(item.height, item.outcome) for item in self.ledger.executions[transaction.id]]
+        actual = (header.height, settlement.outcome)
         self.findings.check_condition(
-            actual == expected and header == self._result_headers[header.height],
+            actual in expected and header == self.result_headers[header.height],
             "P6",
-            f"{describe_source(event)}: the receipt of {transaction.get_idempotency_key()} has id, "
-            f"height and outcome {actual}, expected {expected}",
+            f"{describe_source(event)}: the receipt of {transaction.get_identity()} has "
+            f"height and outcome {actual}, expected one of {expected}",
         )
+
+    def _apply_change(self, digest: bytes) -> None:
+        approvals = (
+            decode_value(execution.transaction.remittance, Change.read_from)
+            for execution in self.ledger.log
+            if execution.transaction.operation.kind in CHANGE_APPROVALS
+        )
+        change = next(item for item in approvals if item.digest == digest)
+        self._retention_days = [self._retention_days, *change.retention_days][-1]
 
     def _replay_block(self, block: Block) -> None:
         height, timestamp_ms = block.header.ref.height, block.header.timestamp_ms
         outcomes = bytearray()
+        self.ledger.window = self.ledger.window.advance_to(timestamp_ms, self._retention_days)
+        self._windows.append(self.ledger.window)
         for batch_index, batch in enumerate(block.batches):
             for index, item in enumerate(batch.transactions):
                 self.findings.check_condition(
@@ -150,7 +169,7 @@ class History:
                 )
                 lane = batch.header.lane
                 outcome = self.ledger.execute_transaction(item, height, timestamp_ms, lane)
-                self.findings.counts[f"outcome {outcome.name.lower()}"] += 1
+                self.findings.counts[f"outcome {format_outcome(outcome)}"] += 1
                 outcomes.append(outcome)
                 if outcome < FIRST_NON_CONSUMING_OUTCOME:
                     self.entries.append(Entry((height, batch_index, index), item, outcome))
@@ -161,6 +180,8 @@ class History:
             f"but the replay gives {outcomes.hex()}",
         )
         header = compute_result_header(block.header, block.batches, bytes(outcomes))
-        self._result_headers[height] = header
+        self.result_headers[height] = header
+        if block.header.change_digest:
+            self._apply_change(block.header.change_digest)
         self.findings.counts["blocks"] += 1
         self.findings.counts["transactions"] += len(outcomes)

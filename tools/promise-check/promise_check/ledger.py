@@ -1,7 +1,8 @@
 """A reference ledger that remembers every past state.
 
 It omits the rules that no recorded client reaches: retired sequences, keys of small order, the
-members' limits and account prefixes, changes of the directory, and the validity of a change.
+members' limits and account prefixes, changes of the directory, the validity of a change, and
+protocol version 1.
 """
 
 import bisect
@@ -14,7 +15,20 @@ from decimal import Decimal
 
 from .encoding import require_condition
 from .genesis import Genesis
-from .transaction import FIRST_NON_CONSUMING_OUTCOME, Details, Kind, Operation, Outcome, Transaction
+from .payment_ids import IdClaims, IdWindow
+from .transaction import (
+    CHANGE_APPROVALS,
+    FIRST_NON_CONSUMING_OUTCOME,
+    PAYMENT_ID_VERSION,
+    CanonicalId,
+    Details,
+    Identity,
+    Kind,
+    Operation,
+    Outcome,
+    Transaction,
+    is_duplicate,
+)
 
 _MAX_AMOUNT = 2**63 - 1
 
@@ -41,7 +55,14 @@ class Execution:
     transaction: Transaction
     height: int
     lane: int
-    outcome: Outcome
+    outcome: int
+    index: int
+    """The number of earlier transactions in the log."""
+    window: IdWindow
+
+    def get_claim_date(self) -> int:
+        details = self.transaction.details
+        return self.window.compute_claim_date(details.business_date if details else None)
 
 
 def parse_amount(text: str, decimals: int) -> int:
@@ -50,12 +71,17 @@ def parse_amount(text: str, decimals: int) -> int:
 
 class Ledger:
     def __init__(self, genesis: Genesis, accounts_file: bytes) -> None:
-        self.consumers: dict[str, dict[int, Execution]] = collections.defaultdict(dict)
-        """By payer and sequence, the transaction that consumed the sequence."""
-        self.id_consumers: dict[tuple[int, bytes | str], Execution] = {}
-        """By member and UETR or reference, the transaction that consumed the id."""
+        self.log: list[Execution] = []
+        self.window = IdWindow()
+        """That of the block that is being executed."""
         self.executions: dict[bytes, list[Execution]] = collections.defaultdict(list)
         """By transaction id, every occurrence in the log."""
+        self._first_executions: dict[Identity, Execution] = {}
+        self._sequences: dict[str, list[tuple[int, int, int]]] = collections.defaultdict(list)
+        """By payer, the first and the last of the sequences that a height has used."""
+        self._skipped_ranges: dict[str, list[range]] = collections.defaultdict(list)
+        self._claims = IdClaims()
+        self._holders: dict[CanonicalId, list[Execution]] = collections.defaultdict(list)
         self._versions: dict[str, list[tuple[int, Account]]] = {}
         self._height = 0
         self._routing_ids = [validator.routing_ids for validator in genesis.validators]
@@ -78,58 +104,86 @@ class Ledger:
         return versions[index - 1][1] if index > 0 else None
 
     def find_consumer(self, payer: str, sequence: int) -> Execution | None:
-        return self.consumers[payer].get(sequence)
+        return self._first_executions.get((payer, sequence))
 
     def find_first_execution(self, transaction: Transaction) -> Execution | None:
-        """Return the execution that consumed the sequence, or one of the ids, of `transaction`."""
-        if ids := transaction.list_ids():
-            return next(filter(None, map(self.id_consumers.get, ids)), None)
-        return self.find_consumer(transaction.payer, transaction.sequence)
+        """Return the first final execution with the identity of `transaction`."""
+        return self._first_executions.get(transaction.get_identity())
 
-    def list_consumers(self, payer: str) -> list[Execution]:
-        """Return every execution in which `payer` consumed a sequence or an id."""
-        by_id = {
-            item.transaction.id: item
-            for item in self.id_consumers.values()
-            if item.transaction.payer == payer
-        }
-        return [*self.consumers[payer].values(), *by_id.values()]
+    def list_holders(self, execution: Execution) -> list[Execution]:
+        """Return the executed transactions because of which `execution` is a duplicate."""
+        return [
+            holder
+            for payment_id in execution.transaction.get_canonical_ids().values()
+            for holder in self._holders[payment_id]
+            if holder.index < execution.index
+            and holder.get_claim_date() >= execution.window.horizon
+        ]
 
     def list_used_ranges(self, payer: str, height: int) -> list[tuple[int, int]]:
         ranges: list[tuple[int, int]] = []
-        used = (key for key, item in self.consumers[payer].items() if item.height <= height)
-        for sequence in sorted(used):
-            first = ranges.pop()[0] if ranges and ranges[-1][1] + 1 == sequence else sequence
-            ranges.append((first, sequence))
+        for first, last, _ in sorted(item for item in self._sequences[payer] if item[2] <= height):
+            if ranges and ranges[-1][1] + 1 >= first:
+                ranges[-1] = (ranges[-1][0], max(ranges[-1][1], last))
+            else:
+                ranges.append((first, last))
         return ranges
 
     def execute_transaction(
         self, transaction: Transaction, height: int, timestamp_ms: int, lane: int
-    ) -> Outcome:
+    ) -> int:
         self._height = height
-        payer = self._find_account(transaction.payer)
-        details, ids = transaction.details, transaction.list_ids()
-        if payer is None:
-            outcome = Outcome.UNKNOWN_PAYER
-        elif details and (payer.role, payer.member) != (Role.CUSTOMER, details.member):
-            outcome = Outcome.WRONG_MEMBER
-        elif self.find_first_execution(transaction):
-            outcome = Outcome.ID_USED if ids else Outcome.SEQUENCE_USED
-        elif transaction.key != payer.key:
-            outcome = Outcome.WRONG_KEY
-        elif timestamp_ms > transaction.expires_at_ms:
-            outcome = Outcome.EXPIRED
-        else:
-            outcome = self._apply_operation(
-                transaction.payer, payer, transaction.operation, details
-            )
-        execution = Execution(transaction, height, lane, outcome)
+        outcome = self._decide_outcome(transaction, timestamp_ms)
+        execution = Execution(transaction, height, lane, outcome, len(self.log), self.window)
+        self.log.append(execution)
         self.executions[transaction.id].append(execution)
-        if outcome < FIRST_NON_CONSUMING_OUTCOME and ids:
-            self.id_consumers |= dict.fromkeys(ids, execution)
-        elif outcome < FIRST_NON_CONSUMING_OUTCOME:
-            self.consumers[transaction.payer][transaction.sequence] = execution
+        if outcome >= FIRST_NON_CONSUMING_OUTCOME:
+            return outcome
+        self._first_executions.setdefault(transaction.get_identity(), execution)
+        ids, last = transaction.get_canonical_ids(), transaction.sequence
+        if not ids:
+            first = self._find_first_skipped(transaction)
+            self._sequences[transaction.payer].append((first, last, height))
+            if first < last:
+                self._skipped_ranges[transaction.payer].append(range(first, last))
+        elif not is_duplicate(outcome):
+            for payment_id in ids.values():
+                self._holders[payment_id].append(execution)
         return outcome
+
+    def _decide_outcome(self, transaction: Transaction, timestamp_ms: int) -> int:
+        payer = self._find_account(transaction.payer)
+        details, has_ids = transaction.details, bool(transaction.get_canonical_ids())
+        if payer is None:
+            return Outcome.UNKNOWN_PAYER
+        if has_ids and transaction.version != PAYMENT_ID_VERSION:
+            return Outcome.INACTIVE_VERSION
+        if details and (payer.role, payer.member) != (Role.CUSTOMER, details.member):
+            return Outcome.WRONG_MEMBER
+        if not has_ids and self._is_sequence_used(transaction.payer, transaction.sequence):
+            return Outcome.SEQUENCE_USED
+        if transaction.key != payer.key:
+            return Outcome.WRONG_KEY
+        if timestamp_ms > transaction.expires_at_ms:
+            return Outcome.EXPIRED
+        if details and has_ids:
+            if not self.window.accepts_date(details.business_date):
+                return Outcome.DATE_OUT_OF_RANGE
+            if mask := self._claims.claim_ids(details, self.window):
+                return Outcome.DUPLICATE + mask
+        if transaction.operation.kind is Kind.VOID:
+            return Outcome.VOIDED
+        return self._apply_operation(transaction.payer, payer, transaction.operation, details)
+
+    def _find_first_skipped(self, transaction: Transaction) -> int:
+        """Return the lowest sequence that `transaction` uses. Skipping ends at a used one."""
+        last, count = transaction.sequence, transaction.skipped_sequence_count
+        used = self._sequences[transaction.payer] if count else []
+        return max(last - count, 0, *(end + 1 for _, end, _ in used if end < last))
+
+    def _is_sequence_used(self, payer: str, sequence: int) -> bool:
+        is_skipped = any(sequence in item for item in self._skipped_ranges[payer])
+        return is_skipped or self.find_consumer(payer, sequence) is not None
 
     def _apply_operation(
         self, signer_name: str, signer: Account, operation: Operation, details: Details | None
@@ -140,9 +194,7 @@ class Ledger:
             return Outcome.PAYER_FROZEN
         if operation.kind is Kind.OPEN_ACCOUNT:
             return self._open_account(signer, operation)
-        if operation.kind is Kind.RESERVE_ID:
-            return Outcome.SETTLED
-        if operation.kind in (Kind.REVOKE_CREDENTIAL, Kind.APPROVE_CHANGE):
+        if operation.kind in (Kind.REVOKE_CREDENTIAL, *CHANGE_APPROVALS):
             return Outcome.SETTLED if signer.role is Role.MEMBER else Outcome.NOT_PERMITTED
         if target is None:
             return Outcome.UNKNOWN_ACCOUNT

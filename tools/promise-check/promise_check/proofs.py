@@ -15,6 +15,7 @@ from .certificate import (
     verify_commit_certificate,
     verify_result_certificate,
 )
+from .change import Change
 from .encoding import MerklePath, Reader, decode_value, hash_message, require_condition
 from .genesis import Genesis
 from .ledger import Account, Role
@@ -23,7 +24,6 @@ from .transaction import FIRST_NON_CONSUMING_OUTCOME, Transaction
 
 _SETTLEMENT_FILE_PREFIX = b"VATRENA-RECEIPT\x01\x01"
 _LATER_EPOCH_FILE_PREFIX = b"VATRENA-RECEIPT\x02\x01"
-_SET_PARAMETER_ACTION = 6
 
 
 @dataclass(frozen=True)
@@ -110,20 +110,14 @@ class ReceiptVerifier:
 
 
 def _read_certified_change(reader: Reader, genesis: Genesis) -> int:
-    """Verify a change that only sets parameters, and return the height of its boundary block."""
-    start = reader.offset
-    chain_id, epoch, _ = reader.read_digest(), reader.read_integer(), reader.read_integer()
-    for _ in range(reader.read_integer(4)):
-        tag = reader.read_integer(1)
-        require_condition(tag == _SET_PARAMETER_ACTION, f"unsupported action tag {tag}")
-        reader.read_integer(1), reader.read_integer()
-    digest = hash_message("vatrena/4/change", reader.get_bytes_since(start))
+    """Verify a change, and return the height of its boundary block."""
+    change = Change.read_from(reader)
     boundary = BlockHeader.read_from(reader)
     results = read_execution_certificate(reader, genesis, RESULT_DOMAIN)
     require_condition(
-        (chain_id, digest) == (genesis.chain_id, boundary.change_digest)
-        and (results.epoch, results.block_hash) == (epoch - 1, boundary.ref.hash),
-        f"the change to epoch {epoch} is not certified",
+        (change.chain_id, change.digest) == (genesis.chain_id, boundary.change_digest)
+        and (results.epoch, results.block_hash) == (change.epoch - 1, boundary.ref.hash),
+        f"the change to epoch {change.epoch} is not certified",
     )
     return boundary.ref.height
 

@@ -20,7 +20,7 @@ from .encoding import InvalidDataError
 from .genesis import Genesis, Validator
 from .proofs import ReceiptVerifier
 from .record import LogRead, RecordWriter, SettlementExpected, Submission, SubmitAnswer, UnaryRead
-from .transaction import Transaction
+from .transaction import Identity, Transaction
 
 _CONNECT_TIMEOUT_S = 2.0
 _RECONNECT_INTERVAL_S = 0.05
@@ -82,7 +82,7 @@ class RawClient:
         self._writer = writer
         self._counter = itertools.count()
         self._streams: dict[int, _Stream] = {}
-        self._pending: dict[tuple[str, int], _PendingTransaction] = {}
+        self._pending: dict[Identity, _PendingTransaction] = {}
         self._is_closed = False
         self._threads = [
             threading.Thread(target=self._run_streams, args=(validator,), daemon=True)
@@ -115,10 +115,10 @@ class RawClient:
     def submit_transaction(
         self, data: bytes, copy_count: int = 1, pinned_validator: int | None = None
     ) -> None:
-        """Send `data` now, and again from `resend_overdue` until its sequence has a receipt."""
+        """Send `data` now, and again from `resend_overdue` until it has a receipt."""
         self._writer.write_event(SettlementExpected(data))
         pending = _PendingTransaction(data, pinned_validator)
-        self._pending[Transaction.decode_bytes(data).get_idempotency_key()] = pending
+        self._pending[Transaction.decode_bytes(data).get_identity()] = pending
         self._send_pending(pending, copy_count)
 
     def resend_overdue(self) -> None:
@@ -212,5 +212,8 @@ class RawClient:
             self.last_committed = submitted
         elif response.HasField("settlement"):
             settlement = verifier.verify_settlement(response.settlement, submitted)
+            # A holder can carry a certificate that later answers omit.
+            for holder in response.settlement.holders:
+                verifier.verify_settlement(holder)
             self._raise_high_water_mark(settlement.header.height)
-            self._pending.pop(settlement.transaction.get_idempotency_key(), None)
+            self._pending.pop(settlement.transaction.get_identity(), None)

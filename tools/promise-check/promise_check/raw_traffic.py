@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,8 +11,9 @@ from vatrena.v1 import ledger_pb2
 
 from .encoding import InvalidDataError, derive_public_key
 from .log import verify_stream
+from .payment_ids import DAY_MS
 from .raw_client import RawClient
-from .transaction import Kind, Operation
+from .transaction import CANCELLATION, Details, Kind, Operation
 from .wallet import OPENING_BALANCE, Wallet
 
 _WHOLE_LOG_CONTENTS = ["LOG_CONTENT_HEADERS", "LOG_CONTENT_TRANSACTIONS", "LOG_CONTENT_OUTCOMES"]
@@ -23,6 +25,7 @@ _READER_THREADS = 2
 _LOG_STREAM_TIMEOUT_S = 0.5
 _REMITTANCE_SIZES = [0, 16, 300, 4_000, 65_000]
 _REMITTANCE_WEIGHTS = [40, 40, 18, 1.8, 0.2]
+_IDS_PER_SECOND = 24
 _MAX_AMOUNT = OPENING_BALANCE // 2
 """Large enough that outcomes depend on the order of execution."""
 
@@ -36,7 +39,8 @@ class RawTraffic:
         self._currency = wallet.genesis.currencies[0]
         self._sent_payments: list[bytes] = []
         self._actions: dict[Callable[[str], None], int] = {
-            self._send_payment: 45,
+            self._send_payment: 25,
+            self._send_payment_with_ids: 30,
             self._send_duplicates: 10,
             self._send_conflicting_payments: 10,
             self._send_old_payment: 8,
@@ -52,6 +56,7 @@ class RawTraffic:
         readers = [self._read_state] * _READER_THREADS + [self._read_log, self._read_feeds]
         with ThreadPoolExecutor(len(readers)) as executor:
             futures = [executor.submit(reader, end_time_s) for reader in readers]
+            self._send_competing_voids(self._payers[-1])
             while time.time() < end_time_s:
                 [action] = random.choices(list(self._actions), list(self._actions.values()))
                 action(random.choice(self._payers))
@@ -81,6 +86,41 @@ class RawTraffic:
         for _ in range(random.randint(2, 3)):
             data = self._wallet.sign_operation(payer, self._build_payment(), sequence=sequence)
             self._sent_payments.append(data)
+            self._client.submit_transaction(data)
+
+    def _send_payment_with_ids(self, payer: str) -> None:
+        """Send up to three of the few ids that all raw clients use in this second and the last."""
+
+        def choose_uuid() -> uuid.UUID:
+            number = int((time.time() - 2 * random.random()) * _IDS_PER_SECOND)
+            return uuid.UUID(int=self._wallet.run_id << 96 | number, version=4)
+
+        def choose_text() -> str:
+            value = choose_uuid()
+            spellings = [str(value), value.hex.upper(), value.urn, f"{{{value}}}"]
+            return random.choice([*spellings, f"ID-{value}", f"id-{value}"])
+
+        today, mask = int(time.time() * 1000) // DAY_MS, random.randint(1, 7)
+        is_dated = self._wallet.genesis.id_retention_days is not None or random.randrange(3)
+        details = Details(
+            member=0,
+            uetr=choose_uuid().bytes if mask & 1 else None,
+            reference=choose_text() if mask & 2 else None,
+            instruction_id=choose_text() if mask & 4 else None,
+            business_date=today + random.randrange(2) if is_dated else None,
+        )
+        for _ in range(random.choice([1, 1, 2])):
+            operation = self._build_payment() if random.randrange(5) else CANCELLATION
+            data = self._wallet.sign_operation(payer, operation, details=details)
+            self._sent_payments.append(data)
+            self._client.submit_transaction(data, random.choice([1, 1, 3]))
+
+    def _send_competing_voids(self, payer: str) -> None:
+        """Send two voids with a common id, so that every record has a duplicate with a holder."""
+        uetr, today = uuid.uuid4().bytes, int(time.time() * 1000) // DAY_MS
+        for reference in (None, uetr.hex()):
+            details = Details(0, uetr, reference, business_date=today)
+            data = self._wallet.sign_operation(payer, CANCELLATION, details=details)
             self._client.submit_transaction(data)
 
     def _send_old_payment(self, _payer: str) -> None:
@@ -157,7 +197,7 @@ class RawTraffic:
             height = random.choice([0, self._client.high_water_mark, self._client.high_water_mark])
             sequence = self._wallet.get_next_sequence(payer) - int(random.expovariate(0.03))
             if last_committed is not None and random.randrange(2):
-                payer, sequence = last_committed.get_idempotency_key()
+                payer, sequence = last_committed.payer, last_committed.sequence
             lookup = ledger_pb2.GetSettlementRequest(
                 payer=payer, sequence=max(sequence, 0), minimum_height=height
             )

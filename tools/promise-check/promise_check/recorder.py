@@ -176,13 +176,13 @@ def _collect_final_state(
     writer.write_event(FinalCollection(accounts, end_ms, time_s=start_time_s))
     # Threads would share one core, on which gRPC delivers only about 3,000 items a second.
     with _create_process_pool(min(len(validators), _MAX_LOG_PROCESSES)) as pool:
-        futures = [pool.submit(_read_whole_log, wallet, v, end_ms, timeout_s) for v in validators]
+        futures = [pool.submit(read_whole_log, wallet, v, end_ms, timeout_s) for v in validators]
         while futures:
             for read in futures.pop().result():
                 writer.write_event(read)
 
 
-def _read_whole_log(wallet: Wallet, validator: int, end_ms: int, timeout_s: float) -> list[LogRead]:
+def read_whole_log(wallet: Wallet, validator: int, end_ms: int, timeout_s: float) -> list[LogRead]:
     """Return every attempt to read the log from height 1 through the first block after `end_ms`."""
     request = ledger_pb2.ReadLogRequest(from_height=1, content=ledger_pb2.LOG_CONTENT_OUTCOMES)
     deadline_s = max(end_ms / 1000, time.time()) + timeout_s

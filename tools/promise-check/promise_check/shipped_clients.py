@@ -17,6 +17,7 @@ import vatrena
 from .keys import KEY_FILE_PREFIX
 from .ledger import parse_amount
 from .record import BalanceCall, Instruction, LogCall, LookupCall, PaymentCall, PaymentFileCall
+from .transaction import format_outcome
 from .wallet import Wallet
 
 _TIMEOUTS_S = [1, 4]
@@ -85,7 +86,7 @@ class LibraryClient:
         deadline_s = time.monotonic() + _MAX_FOLLOW_TIME_S
         try:
             for block in self._client.follow_log(from_height):
-                outcomes = [outcome.name.lower() for _, outcome in block.results]
+                outcomes = [format_outcome(outcome) for _, outcome in block.results]
                 blocks.append([block.height, block.hash, outcomes])
                 if len(blocks) == _MAX_FOLLOWED_BLOCKS or time.monotonic() > deadline_s:
                     break

@@ -1,13 +1,14 @@
 """The accounts of one recording, and the sequences that one client process uses."""
 
 import hashlib
+import random
 import time
 from dataclasses import dataclass, field
 from decimal import Decimal
 from pathlib import Path
 
 from .genesis import Genesis
-from .transaction import Operation, sign_transaction
+from .transaction import Details, Operation, sign_transaction
 
 OPENING_BALANCE = 100_000
 _VALIDITY_MS = 3_600_000
@@ -54,13 +55,17 @@ class Wallet:
         validity_ms: int = _VALIDITY_MS,
         secret_key: bytes = b"",
         chain_id: bytes = b"",
+        details: Details | None = None,
     ) -> bytes:
+        if sequence is None:
+            sequence = random.getrandbits(64) if details else self.take_sequence(payer)
         return sign_transaction(
             chain_id or self.genesis.chain_id,
             secret_key or self.get_secret_key(payer),
             payer,
-            self.take_sequence(payer) if sequence is None else sequence,
+            sequence,
             int(time.time() * 1000) + validity_ms,
             operation,
             remittance,
+            details,
         )

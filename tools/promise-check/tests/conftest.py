@@ -1,4 +1,4 @@
-"""Records one short run against real validators, which every test shares."""
+"""Records two short runs against real validators, which the tests share."""
 
 import contextlib
 import os
@@ -8,11 +8,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from planting import EditedRecord
 
+from payment_check.campaign import Campaign, CampaignScenario
+from payment_check.oracle import Oracle
 from promise_check.campaign import CampaignOptions, run_scenario
 from promise_check.scenarios import build_scenario
 
 _DEFAULT_BINARY = Path(__file__).parents[3] / "target" / "debug" / "vatrena"
+_BINARY = Path(os.environ.get("VATRENA_BINARY", _DEFAULT_BINARY)).resolve()
 _SLOT_BASE_PORTS = range(24_000, 32_000, 32)
 
 
@@ -32,10 +36,23 @@ def reserve_port_slot() -> Iterator[int]:
 @pytest.fixture(scope="session")
 def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The directory of a run in which one validator is wiped and then all are killed."""
-    binary = Path(os.environ.get("VATRENA_BINARY", _DEFAULT_BINARY))
-    options = CampaignOptions(binary.parent, background_rate=10, recorded_rate=10)
+    options = CampaignOptions(_BINARY.parent, background_rate=10, recorded_rate=10)
     directory = tmp_path_factory.mktemp("promise-check") / "run"
     scenario = build_scenario("smoke:4", seed=1, duration_s=10)
     with reserve_port_slot() as base_port:
         run_scenario(scenario, directory, base_port, options)
     return directory
+
+
+@pytest.fixture
+def record(run_directory: Path) -> EditedRecord:
+    return EditedRecord(run_directory)
+
+
+@pytest.fixture(scope="session")
+def oracle(tmp_path_factory: pytest.TempPathFactory) -> Oracle:
+    """What the programs reported in a short campaign of payments with ids, and its log."""
+    scenario = CampaignScenario(_BINARY, seed=1, phase_count=2, phase_duration_s=5)
+    directory = tmp_path_factory.mktemp("payment-check") / "run"
+    with reserve_port_slot() as base_port:
+        return Campaign(scenario, directory, base_port).record_run()

@@ -91,8 +91,7 @@ class EditedRecord:
         return statement + encode_integer(len(signatures), 4) + b"".join(signatures)
 
     def certify_execution(self, domain: str, header: ExecutionHeader) -> bytes:
-        height, timestamp = encode_integer(header.height), encode_integer(header.timestamp_ms)
-        return self.certify_statement(domain, height + header.block_hash + timestamp + header.root)
+        return self.certify_statement(domain, header.encode_bytes())
 
     def append_block(self, transaction: bytes, outcome: int) -> None:
         """Extend the longest final log by a certified block with `transaction` in lane 0."""

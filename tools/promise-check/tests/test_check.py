@@ -35,11 +35,6 @@ SINGLE_LEAF_PATH = encode_integer(0, 4) + encode_integer(1, 4) + encode_integer(
 BALANCE_OFFSET_FROM_END = 8 + 8 + 1 + 32
 
 
-@pytest.fixture
-def record(run_directory: Path) -> EditedRecord:
-    return EditedRecord(run_directory)
-
-
 def sign_payment(record: EditedRecord, amount: int = 1, secret_key: bytes = b"") -> bytes:
     """Sign a payment of a recorded account under a sequence that it has not used."""
     *_, payee, payer, _ = record.find_last(FinalCollection).accounts
@@ -129,9 +124,8 @@ def test_stale_account_proof_is_reported(record: EditedRecord) -> None:
 
 
 def test_false_absences_are_reported(record: EditedRecord) -> None:
-    payer, sequence = record.find_transaction(
-        record.find_answer("settlement")[0]
-    ).get_idempotency_key()
+    instruction = find_final_payment(record).instruction
+    payer, sequence = instruction.payer, instruction.sequence
     head = record.blocks[-1].header
     absence = ledger_pb2.Absence(height=head.ref.height, timestamp_ms=head.timestamp_ms)
     lookup = ledger_pb2.GetSettlementRequest(payer=payer, sequence=sequence)
@@ -234,7 +228,8 @@ def test_unhealthy_validator_is_reported(
 
 
 def test_double_debit_is_reported(record: EditedRecord) -> None:
-    record.append_block(record.find_last(SettlementExpected).transaction, Outcome.SETTLED)
+    event = record.find_last(SettlementExpected, lambda event: event.client == COLLECTOR)
+    record.append_block(event.transaction, Outcome.SETTLED)
     record.assert_violation("P6", "outcomes 00, but the replay gives 80")
 
 
@@ -267,7 +262,7 @@ def test_contradictory_settlement_receipt_is_reported(record: EditedRecord) -> N
     )
     response = ledger_pb2.GetSettlementResponse(settlement=settlement)
     record.add_read("GetSettlement", request, response)
-    record.assert_violation("P6", "expected None")
+    record.assert_violation("P6", "expected one of []")
 
 
 def test_created_money_is_reported(record: EditedRecord) -> None:
@@ -298,7 +293,7 @@ def test_payment_file_row_that_is_paid_twice_is_reported(record: EditedRecord) -
     payer = record.find_last(FinalCollection).accounts[-2]
     record.events.append(PaymentFileCall(payer, [""], exit_code=4))
     record.events.append(PaymentFileCall(payer, ["never sent"], exit_code=0))
-    record.assert_violation("P6", "consumed by 1 rows")
+    record.assert_violation("P6", "executed for 1 rows")
     record.assert_violation("reports", "pay-file exited with 0")
 
 

@@ -1,0 +1,1 @@
+"""Black-box checks that no payment with an id is made twice or gets a false status."""

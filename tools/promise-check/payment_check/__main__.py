@@ -1,0 +1,62 @@
+"""Tries to get a double payment or a false status. Exits with 3 on a violation."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from promise_check.check import format_findings
+
+from .campaign import Campaign, CampaignScenario
+from .upgrade import UpgradeCheck, UpgradeScenario
+
+_EXIT_VIOLATION = 3
+
+
+def _resolve_path(text: str) -> Path:
+    return Path(text).resolve(strict=True)
+
+
+def _build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser("payment_check", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    campaign = commands.add_parser("campaign", help="send random versions of payments")
+    campaign.add_argument("--seed", type=int, default=1)
+    campaign.add_argument("--phase-count", type=int, default=10, help="each is on a later day")
+    campaign.add_argument("--phase-duration-s", type=float, default=10)
+    upgrade = commands.add_parser("upgrade", help="rerun the files of released programs")
+    upgrade.add_argument("old_programs", type=_resolve_path, nargs="+", metavar="OLD_PROGRAM")
+    upgrade.add_argument("--retention-days", type=int, help="id_retention_days of the network")
+    upgrade.add_argument("--idle-days", type=int, default=0, help="the days before the upgrade")
+    for command in (campaign, upgrade):
+        command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
+        command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
+        command.add_argument("--base-port", type=int, default=24_000)
+    return parser
+
+
+def _create_check(arguments: argparse.Namespace, directory: Path) -> Campaign | UpgradeCheck:
+    if arguments.command == "campaign":
+        campaign = CampaignScenario(
+            arguments.program, arguments.seed, arguments.phase_count, arguments.phase_duration_s
+        )
+        return Campaign(campaign, directory, arguments.base_port)
+    upgrade = UpgradeScenario(
+        tuple(arguments.old_programs),
+        arguments.program,
+        arguments.retention_days,
+        arguments.idle_days,
+    )
+    return UpgradeCheck(upgrade, directory, arguments.base_port)
+
+
+if __name__ == "__main__":
+    parsed_arguments = _build_parser().parse_args()
+    root = Path(tempfile.mkdtemp(prefix="payment-check-", dir=parsed_arguments.dir))
+    print(f"running in {root}", flush=True)
+    findings = _create_check(parsed_arguments, root / "network").run_check()
+    print(format_findings(findings))
+    if findings.violations:
+        sys.exit(_EXIT_VIOLATION)
+    shutil.rmtree(root)

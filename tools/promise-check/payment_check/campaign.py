@@ -1,0 +1,186 @@
+"""Sends random versions of payments through real programs, while nodes fail and days pass."""
+
+import contextlib
+import datetime
+import itertools
+import pickle
+import random
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from promise_check import record
+from promise_check.genesis import Genesis
+from promise_check.history import Findings, History
+from promise_check.recorder import read_whole_log
+from promise_check.wallet import Wallet
+
+from .instructions import Channel, get_member, send_instruction
+from .library import send_with_library
+from .network import FOLLOWER, MEMBERS, Network
+from .oracle import Lookup, Oracle, Sending
+from .workload import OPENING_BALANCES, Workload
+
+_SENDER_COUNT = 12
+_SCOPES = {"all": "submit,read-all", "own": "submit,read-own", "submit": "submit"}
+_RETENTION_DAYS = (None, 1, 1, 2, 3)
+
+
+@dataclass(frozen=True)
+class CampaignScenario:
+    program: Path
+    seed: int
+    phase_count: int
+    phase_duration_s: float
+
+
+class Campaign:
+    def __init__(self, scenario: CampaignScenario, directory: Path, base_port: int) -> None:
+        self._scenario, self._random = scenario, random.Random(scenario.seed)
+        self._network = Network(directory, scenario.program, base_port)
+        self._workload = Workload(random.Random(scenario.seed))
+        self._sendings: list[Sending] = []
+        self._lookups: list[Lookup] = []
+        self._findings = Findings()
+
+    def run_check(self) -> Findings:
+        findings = self.record_run().check_answers()
+        findings.counts += self._findings.counts
+        return findings
+
+    def record_run(self) -> Oracle:
+        network, retention_days = self._network, self._random.choice(_RETENTION_DAYS)
+        network.directory.mkdir()
+        try:
+            self._launch_network(retention_days)
+            for phase in range(self._scenario.phase_count):
+                if phase > 0:
+                    self._advance_clock()
+                with self._run_senders():
+                    next_days = self._random.choice([*_RETENTION_DAYS, *[retention_days] * 6])
+                    if next_days != retention_days:
+                        retention_days = next_days
+                        network.make_change(f"--set=id_retention_days={next_days or 'unlimited'}")
+                        self._findings.counts["changes of the window"] += 1
+                    self._inject_fault()
+                network.wait_until_ready()
+            return self._collect_log()
+        finally:
+            network.stop_nodes()
+
+    def _launch_network(self, retention_days: int | None) -> None:
+        network = self._network
+        network.launch_members(retention_days)
+        follower_setting = network.add_follower()
+        network.start_nodes()
+        for account, balance in OPENING_BALANCES.items():
+            network.open_account(account, get_member(account), balance)
+        for member in MEMBERS[:2]:
+            network.open_account(f"{member}.EUR", member, 0)
+        for member, name in itertools.product(MEMBERS[:2], [*_SCOPES, FOLLOWER]):
+            directory = network.directory / f"{member}-{name}"
+            ignored = shutil.ignore_patterns(f"{member}.key", "issuer-*")
+            shutil.copytree(network.directory / member / "keys", directory / "keys", ignore=ignored)
+            shutil.copy(network.directory / "genesis.toml", directory)
+            options = ("--scope", _SCOPES.get(name, "read-own"), "--out", directory / "client.pem")
+            network.require_success("credential", "issue", name, *options, client=member)
+            settings = 'credential = "client.pem"\nid_fields = ["uetr", "tx_id", "instr_id"]\n'
+            (directory / "client.toml").write_text(settings + follower_setting * (name == FOLLOWER))
+
+    def _advance_clock(self) -> None:
+        """Move to a later day, or to just before its end, so that the phase spans midnight."""
+        instant = self._network.get_time() + datetime.timedelta(
+            self._random.choice([1, 1, 1, 2, 4])
+        )
+        if self._random.randrange(2):
+            instant = instant.replace(hour=12)
+        else:
+            instant = instant.replace(hour=0, minute=0, second=0) - datetime.timedelta(seconds=5)
+        self._network.restart_nodes(max(instant, self._network.get_time()))
+
+    def _inject_fault(self) -> None:
+        network, third_s = self._network, self._scenario.phase_duration_s / 3
+        fault = self._random.choice(["none", "kill", "kill", "pause", "wipe"])
+        count = {"none": 0, "wipe": 1}.get(fault, self._random.randint(1, len(network.nodes)))
+        nodes = self._random.sample(network.nodes, count)
+        self._findings.counts[f"nodes with fault {fault}"] += count
+        time.sleep(third_s)
+        for node in nodes:
+            if fault == "pause":
+                network.processes[node].send_signal(signal.SIGSTOP)
+            else:
+                network.kill_node(node)
+        time.sleep(self._random.uniform(0, third_s))
+        for node in nodes:
+            if fault == "wipe":
+                network.wipe_disk(node)
+            if fault == "pause":
+                network.processes[node].send_signal(signal.SIGCONT)
+            else:
+                network.start_node(node)
+        time.sleep(third_s)
+
+    @contextlib.contextmanager
+    def _run_senders(self) -> Iterator[None]:
+        has_ended = threading.Event()
+
+        def run_sender() -> None:
+            while not has_ended.is_set():
+                self._send_instruction()
+
+        with ThreadPoolExecutor(_SENDER_COUNT) as executor:
+            futures = [executor.submit(run_sender) for _ in range(_SENDER_COUNT)]
+            try:
+                yield
+            finally:
+                has_ended.set()
+            for future in futures:
+                future.result()
+
+    def _send_instruction(self) -> None:
+        network, start_time = self._network, self._network.get_time()
+        instruction = self._workload.build_instruction(start_time)
+        row = instruction.rows[0]
+        member = get_member(row.payer)
+        is_file = instruction.channel in (Channel.PACS008, Channel.CSV)
+        client = f"{member}-{random.choice(list(_SCOPES)[: 2 if is_file else 3])}"
+        interruption = random.uniform(0, 0.3), random.choice([signal.SIGKILL, signal.SIGINT])
+        if instruction.channel is Channel.PYTHON:
+            answers = [send_with_library(network, instruction, client)]
+        else:
+            is_interrupted = random.randrange(8) == 0
+            answers = send_instruction(
+                network, instruction, client, interruption if is_interrupted else None
+            )
+        period = start_time, network.get_time()
+        self._findings.counts[f"{instruction.channel} calls"] += 1
+        self._sendings += [
+            Sending(row, instruction.channel, instruction.options, client, answer, *period)
+            for row, answer in zip(instruction.rows, answers, strict=True)
+        ]
+        if random.randrange(3) == 0:
+            payment_id = random.choice(
+                [text for text in (row.uetr, row.tx_id, row.instr_id) if text]
+            )
+            option = "--uetr" if payment_id == row.uetr else "--reference"
+            client = f"{member}-{random.choice(['all', 'own', FOLLOWER])}"
+            arguments = ("lookup", "--json", "--timeout=3", "--member", member, option, payment_id)
+            result = network.run_command(*arguments, client=client)
+            self._lookups.append(Lookup(member, payment_id, result, period[1], network.get_time()))
+
+    def _collect_log(self) -> Oracle:
+        directory = self._network.directory
+        genesis_toml = (directory / "genesis.toml").read_text()
+        credential_path = directory / f"{MEMBERS[0]}-all" / "client.pem"
+        wallet = Wallet(Genesis.parse_toml(genesis_toml), {}, credential_path, 0, 0)
+        end_ms = int(self._network.get_time().timestamp() * 1000)
+        reads = read_whole_log(wallet, 0, end_ms, timeout_s=120)
+        arguments = record.Network(genesis_toml, b""), reads, record.Expectations()
+        with (directory / "record.pickle").open("wb") as file:
+            pickle.dump((arguments, self._sendings, self._lookups), file)
+        return Oracle(History(*arguments), self._sendings, self._lookups)

@@ -1,0 +1,222 @@
+"""Members that are launched as docs/launch.md says, on loopback and with a movable clock."""
+
+import datetime
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+import urllib.request
+from dataclasses import dataclass, field
+from pathlib import Path
+
+MEMBERS = ("bank-a", "bank-b", "bank-c", "bank-d")
+BICS = dict(zip(MEMBERS, ("BANKAAAA", "BANKBBBB", "BANKCCCC", "BANKDDDD"), strict=True))
+FOLLOWER = "follower"
+PORTS_PER_NODE = 4
+PORT_COUNT = PORTS_PER_NODE * (len(MEMBERS) + 1)
+
+_DELTA_MS = 100
+_COMMAND_TIMEOUT_S = 180
+_READY_TIMEOUT_S = 90
+_POLL_INTERVAL_S = 0.1
+_HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+Result = subprocess.CompletedProcess[str]
+
+
+def _reap_process(process: subprocess.Popen[str] | subprocess.Popen[bytes]) -> None:
+    """Wait for `process`, and delete what libfaketime leaves after `_exit` or a signal."""
+    process.wait()
+    for prefix in ("faketime_shm", "sem.faketime_sem"):
+        Path(f"/dev/shm/{prefix}_{process.pid}").unlink(missing_ok=True)
+
+
+@dataclass
+class Network:
+    directory: Path
+    program: Path
+    base_port: int
+    clock_offset_s: int = 0
+    nodes: list[str] = field(default_factory=lambda: list(MEMBERS))
+    processes: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
+
+    def get_time(self) -> datetime.datetime:
+        return datetime.datetime.fromtimestamp(time.time() + self.clock_offset_s, datetime.UTC)
+
+    def set_time(self, instant: datetime.datetime) -> None:
+        """Set the clock of every process that starts from now on."""
+        self.clock_offset_s = round(instant.timestamp() - time.time())
+
+    def build_environment(self, time_zone: str = "UTC") -> dict[str, str]:
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+        if library is None:
+            raise FileNotFoundError("libfaketimeMT.so.1 is missing; install Debian's faketime")
+        return os.environ | {
+            "LD_PRELOAD": str(library),
+            "FAKETIME": f"{self.clock_offset_s:+}",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            "TZ": time_zone,
+            "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
+        }
+
+    def run_command(
+        self,
+        *arguments: object,
+        client: str = MEMBERS[0],
+        interruption: tuple[float, signal.Signals] | None = None,
+        time_zone: str = "UTC",
+        program: str = "",
+    ) -> Result:
+        """Run `vatrena` or `program` as `client`. `interruption` is (delay_s, signal)."""
+        command = list(map(str, (program or self.program, *arguments)))
+        config = {"VATRENA_CONFIG": f"{client}/client.toml"}
+        with subprocess.Popen(
+            command,
+            cwd=self.directory,
+            env=self.build_environment(time_zone) | config,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as process:
+            delay_s, signal_number = interruption or (_COMMAND_TIMEOUT_S, signal.SIGKILL)
+            try:
+                output = process.communicate(timeout=delay_s)
+            except subprocess.TimeoutExpired:
+                process.send_signal(signal_number)
+                if interruption is None:
+                    raise
+                output = process.communicate(timeout=_COMMAND_TIMEOUT_S)
+        _reap_process(process)
+        return Result(command, process.returncode, *output)
+
+    def require_success(self, *arguments: object, client: str = MEMBERS[0]) -> str:
+        result = self.run_command(*arguments, client=client)
+        if result.returncode != 0:
+            raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
+        return result.stdout
+
+    def has_option(self, command: str, option: str) -> bool:
+        return option in self.require_success(*command.split(), "--help").split()
+
+    def launch_members(self, retention_days: int | None) -> None:
+        has_directory = self.has_option("member init", "--routing-id")
+        for member in MEMBERS:
+            self.require_success(
+                *("member", "init", "--dir", member, "--name", member, "--host", "127.0.0.1"),
+                *("--base-port", self._get_base_port(member)),
+                *(("--routing-id", BICS[member]) if has_directory else ()),
+                *(("--issue", "EUR:2") if member == MEMBERS[0] else ()),
+            )
+        chain_id = self.require_success(
+            *("genesis", "assemble", "--name", "check", "--delta-ms", _DELTA_MS),
+            *(() if retention_days is None else ("--id-retention-days", retention_days)),
+            *(f"{member}/descriptor.toml" for member in MEMBERS),
+        ).split()[-1]
+        for member in MEMBERS:
+            options = ("--dir", member, "--genesis", "genesis.toml", "--chain-id", chain_id)
+            self.require_success("member", "join", *options)
+
+    def add_follower(self) -> str:
+        """Create the follower, and return the line of `client.toml` that selects it."""
+        self.nodes.append(FOLLOWER)
+        port = self._get_base_port(FOLLOWER)
+        output = self.require_success(
+            *("follower", "init", "--dir", FOLLOWER, "--genesis", "genesis.toml"),
+            *("--listen", "127.0.0.1", "--base-port", port),
+            *(f"--upstream={member}" for member in MEMBERS),
+        )
+        key = next(word for word in output.replace('"', " ").split() if len(word) == 64)
+        for member in MEMBERS:
+            self.set_option(f"{member}/node.toml", "followers", [key])
+        return f'followers = [{{ key = "{key}", api_address = "127.0.0.1:{port + 2}" }}]\n'
+
+    def set_option(self, file_name: str, key: str, value: object) -> None:
+        path = self.directory / file_name
+        lines = [line for line in path.read_text().splitlines() if line.split(" = ")[0] != key]
+        path.write_text("\n".join([f"{key} = {json.dumps(value)}", *lines, ""]))
+
+    def get_option(self, file_name: str, key: str) -> object:
+        return tomllib.loads((self.directory / file_name).read_text()).get(key)
+
+    def open_account(self, name: str, member: str, balance: int) -> None:
+        self.require_success("account", "open", name, client=member)
+        if balance > 0:
+            self.require_success("issue", name, "--amount", balance)
+
+    def start_node(self, node: str) -> None:
+        with (self.directory / f"{node}.log").open("ab") as log:
+            self.processes[node] = subprocess.Popen(
+                [self.program, "node", "--dir", node],
+                cwd=self.directory,
+                env=self.build_environment(),
+                stdout=log,
+                stderr=log,
+            )
+
+    def kill_node(self, node: str) -> None:
+        process = self.processes.pop(node)
+        process.kill()
+        _reap_process(process)
+
+    def wipe_disk(self, node: str) -> None:
+        shutil.rmtree(self.directory / node / "data")
+
+    def start_nodes(self) -> None:
+        for node in self.nodes:
+            self.start_node(node)
+        self.wait_until_ready()
+
+    def stop_nodes(self) -> None:
+        for process in self.processes.values():
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+        while self.processes:
+            _reap_process(self.processes.popitem()[1])
+
+    def restart_nodes(self, instant: datetime.datetime) -> None:
+        """Stop all nodes, and start them with their clocks at `instant`."""
+        self.stop_nodes()
+        self.set_time(instant)
+        if self.has_option("member", "confirm-clock"):
+            for member in MEMBERS:
+                self.require_success("member", "confirm-clock", "--dir", member)
+        self.start_nodes()
+
+    def wait_until_ready(self) -> None:
+        deadline_s = time.monotonic() + _READY_TIMEOUT_S
+        for node, process in list(self.processes.items()):
+            while not self._is_ready(node):
+                if process.poll() is not None or time.monotonic() > deadline_s:
+                    log = (self.directory / f"{node}.log").read_text()[-1000:]
+                    raise RuntimeError(f"{node} is not ready (exit code {process.poll()}): {log}")
+                time.sleep(_POLL_INTERVAL_S)
+
+    def make_change(self, *options: object) -> None:
+        name = f"change-{time.monotonic_ns()}"
+        approvals = [f"{name}.{member}" for member in MEMBERS]
+        self.require_success("change", "propose", *options, "--output", name)
+        for member, approval in zip(MEMBERS, approvals, strict=True):
+            self.require_success("change", "list", client=member)
+            self.require_success("change", "approve", name, "--output", approval, client=member)
+        # `submit` refuses a change until the validators have reported their state to each other.
+        deadline_s = time.monotonic() + _READY_TIMEOUT_S
+        while (result := self.run_command("change", "submit", name, *approvals)).returncode != 0:
+            if time.monotonic() > deadline_s:
+                raise RuntimeError(f"the change {options} failed: {result.stderr}")
+            time.sleep(1)
+        self.wait_until_ready()
+
+    def _get_base_port(self, node: str) -> int:
+        return self.base_port + PORTS_PER_NODE * self.nodes.index(node)
+
+    def _is_ready(self, node: str) -> bool:
+        try:
+            with _HTTP.open(f"http://127.0.0.1:{self._get_base_port(node) + 3}/ready", timeout=5):
+                return True
+        except OSError:
+            return False
