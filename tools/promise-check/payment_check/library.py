@@ -2,10 +2,12 @@
 
 import datetime
 import json
+import select
 import sys
 import uuid
 from dataclasses import asdict
 from pathlib import Path
+from unittest import mock
 
 import vatrena
 
@@ -64,4 +66,6 @@ def _get_status(directory: Path, request: dict[str, str]) -> tuple[Status, str]:
 
 
 if __name__ == "__main__":
-    print(json.dumps(_get_status(Path(sys.argv[1]), json.loads(sys.argv[2]))))
+    # libfaketime shifts the monotonic deadline of `time.sleep`, which then fails with EINVAL.
+    with mock.patch("time.sleep", lambda duration_s: select.select([], [], [], duration_s)):
+        print(json.dumps(_get_status(Path(sys.argv[1]), json.loads(sys.argv[2]))))
