@@ -3,7 +3,7 @@
 use std::{thread::JoinHandle, time::Duration};
 
 use anyhow::{Result, ensure};
-use rand::{random_bool, random_range};
+use rand::{random_bool, random_range, seq::SliceRandom as _};
 use tracing::info;
 use vatrena_bench::random::Stream;
 use vatrena_client::{Client, ClientOptions};
@@ -16,7 +16,7 @@ use vatrena_types::{
 
 use crate::{
     cluster::Cluster,
-    inspection::POLL_INTERVAL,
+    inspection::{POLL_INTERVAL, wait_until},
     network::{
         MAX_MEMBER_COUNT, NODE_DIRECTORY, PERMANENT_MEMBER_COUNT, choose_value, connect_group,
         create_runtime, describe_validator, format_member_name, get_disk, get_key, run_on_host,
@@ -27,7 +27,7 @@ const MIN_VOTER_COUNT: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum ChangeKind {
+pub enum ChangeKind {
     Parameter,
     VotingKey,
     TransportKey,
@@ -49,15 +49,8 @@ pub struct PlannedChange {
 impl PlannedChange {
     /// Returns a valid change under which the Byzantine validators stay within the fault limit.
     pub fn generate(cluster: &Cluster, byzantine_count: usize) -> Self {
-        let candidates = std::iter::repeat_with(|| Self::draw_candidate(cluster)).flatten();
-        { candidates }
-            .find(|change| change.fault_limit >= byzantine_count)
-            .expect("the candidates never end")
-    }
-
-    fn draw_candidate(cluster: &Cluster) -> Option<Self> {
         use ChangeKind::*;
-        let kind = choose_value(&[
+        let kinds = [
             Parameter,
             VotingKey,
             TransportKey,
@@ -66,13 +59,24 @@ impl PlannedChange {
             Suspension,
             Resumption,
             Resumption,
+            Resumption,
             Removal,
-        ]);
-        let (genesis, member, new_key) = (
-            &cluster.genesis,
-            choose_value(&cluster.list_honest_members()),
-            SecretKey::generate(),
-        );
+        ];
+        loop {
+            let (kind, mut members) = (choose_value(&kinds), cluster.list_honest_members());
+            members.shuffle(&mut rand::rng());
+            let mut candidates = members
+                .iter()
+                .filter_map(|&member| Self::new(cluster, kind, member));
+            if let Some(change) = candidates.find(|change| change.fault_limit >= byzantine_count) {
+                return change;
+            }
+        }
+    }
+
+    /// Returns `None` if the members would refuse the change.
+    pub fn new(cluster: &Cluster, kind: ChangeKind, member: usize) -> Option<Self> {
+        let (genesis, new_key) = (&cluster.genesis, SecretKey::generate());
         let change = Change {
             chain_id: genesis.compute_chain_id(),
             epoch: genesis.get_epoch() + 1,
@@ -123,6 +127,19 @@ impl PlannedChange {
         })?;
         Ok(vatrena_storage::write_atomically(&destination, &content)?)
     }
+}
+
+/// Waits for the result of [`PlannedChange::start_approval`], and installs the node of any new member.
+pub fn wait_for_change(cluster: &mut Cluster, approval: JoinHandle<Result<Genesis>>) -> Result<()> {
+    wait_until(cluster, "the change is in force", |_| {
+        ensure!(
+            approval.is_finished(),
+            "its client is in the previous epoch"
+        );
+        Ok(())
+    })?;
+    cluster.genesis = approval.join().expect("a panic ends the run")?;
+    cluster.install_new_members()
 }
 
 fn list_actions(

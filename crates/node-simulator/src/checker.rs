@@ -36,6 +36,10 @@ fn find_account_index(account: &AccountId) -> Result<usize> {
 }
 
 impl Log {
+    pub fn get_height(&self) -> Height {
+        Height(self.0.len() as u64)
+    }
+
     pub fn check_history(&self, history: &History) -> Result<()> {
         self.check_receipts(history)?;
         self.check_orders(history)?;

@@ -1,6 +1,7 @@
 //! The nodes of a run, and the service manager that restarts them.
 
 use std::{
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,8 +22,12 @@ use vatrena_simulated_kernel::{Crash, ProcessId, access_kernel, get_elapsed_time
 use vatrena_types::{Genesis, MemberStatus, ValidatorIndex, ValidatorSet};
 
 use crate::{
+    archives::Archiver,
     history::SharedHistory,
-    network::{KEY_SEED, choose_value, get_node_directory, get_node_host, install_node},
+    network::{
+        DATA_DIRECTORY, KEY_SEED, MIN_FREE_DISK_BYTES, get_disk, get_node_directory, get_node_host,
+        install_node,
+    },
     report::exit_with_report,
     votes::VoteRecorder,
 };
@@ -39,6 +44,9 @@ pub struct Coalition {
 #[derive(Default)]
 pub struct Node {
     pub process: Option<ProcessId>,
+    pub archiver: Archiver,
+    /// Whether a fault has ever corrupted a copy of the manifest. Only then may a start need its removal.
+    pub has_corrupt_manifest: bool,
     /// The node is not started before this time.
     pub stopped_until: Duration,
     /// Whether its present process may exit with an error.
@@ -52,17 +60,28 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub coalition: Option<Coalition>,
     pub history: SharedHistory,
+    /// Whether each operator runs `vatrena archive` regularly.
+    pub has_archives: bool,
     snapshot_interval_blocks: u64,
+    scheduled_actions: Vec<(Duration, Action)>,
 }
 
+type Action = Box<dyn FnOnce(&mut Cluster)>;
+
 impl Cluster {
-    pub fn new(genesis: Genesis, coalition: Option<Coalition>) -> Result<Self> {
+    pub fn new(
+        genesis: Genesis,
+        coalition: Option<Coalition>,
+        snapshot_interval_blocks: u64,
+    ) -> Result<Self> {
         let mut cluster = Self {
             genesis,
             nodes: Vec::new(),
             coalition,
             history: SharedHistory::default(),
-            snapshot_interval_blocks: choose_value(&[8, 32, 4_096]),
+            has_archives: false,
+            scheduled_actions: Vec::new(),
+            snapshot_interval_blocks,
         };
         cluster.install_new_members()?;
         Ok(cluster)
@@ -101,14 +120,41 @@ impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
         let end = get_elapsed_time() + duration;
         while let Some(remaining) = end.checked_sub(get_elapsed_time()) {
-            (0..self.nodes.len()).for_each(|member| self.start_if_due(member));
+            let now = get_elapsed_time();
+            for (_, action) in Vec::from_iter(
+                self.scheduled_actions
+                    .extract_if(.., |(time, _)| *time <= now),
+            ) {
+                action(self);
+            }
+            for member in 0..self.nodes.len() {
+                self.start_if_due(member);
+                if self.has_archives {
+                    self.nodes[member].archiver.start_if_due(member);
+                }
+            }
             std::thread::sleep(remaining.min(SUPERVISION_INTERVAL) + Duration::from_nanos(1));
         }
+    }
+
+    pub fn schedule_action(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
+        self.scheduled_actions
+            .push((get_elapsed_time() + delay, Box::new(action)));
     }
 
     pub fn crash_node(&mut self, member: usize, crash: Crash, downtime: Duration) {
         access_kernel(|kernel| kernel.crash_host(get_node_host(member), crash));
         self.nodes[member].stopped_until = get_elapsed_time() + downtime;
+    }
+
+    /// Kills the node, and keeps it down until [`Self::start_node`].
+    pub fn stop_node(&mut self, member: usize) {
+        self.crash_node(member, Crash::Kill, Duration::ZERO);
+        self.nodes[member].stopped_until = Duration::MAX;
+    }
+
+    pub fn start_node(&mut self, member: usize) {
+        self.nodes[member].stopped_until = Duration::ZERO;
     }
 
     fn start_if_due(&mut self, member: usize) {
@@ -130,7 +176,14 @@ impl Cluster {
         if !is_due {
             return;
         }
+        let free_bytes = get_disk(member).get_path("/").measure_free_bytes();
+        node.may_fail = Arc::new(
+            free_bytes
+                .is_ok_and(|bytes| bytes < MIN_FREE_DISK_BYTES)
+                .into(),
+        );
         let (history, may_fail) = (self.history.clone(), node.may_fail.clone());
+        let has_corrupt_manifest = node.has_corrupt_manifest;
         node.process = Some(spawn_process(host, move |root| {
             let directory = get_node_directory(&root);
             let result = match coalition {
@@ -142,6 +195,13 @@ impl Cluster {
                 ),
             };
             match result {
+                Err(error)
+                    if format!("{error:#}").contains("both copies of the manifest")
+                        && has_corrupt_manifest =>
+                {
+                    info!("the operator removes a damaged manifest");
+                    _ = get_disk(member).remove_tree(Path::new(DATA_DIRECTORY).join("manifest"));
+                }
                 Err(error) if may_fail.load(Relaxed) => {
                     info!(error = format!("{error:#}"), "the node has exited")
                 }

@@ -1,6 +1,7 @@
 //! The faults of hosts, links and disks.
 
 use std::{
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::atomic::Ordering::Relaxed,
     time::Duration,
@@ -9,30 +10,33 @@ use std::{
 use anyhow::Result;
 use rand::{random, random_bool, random_range, seq::IndexedRandom as _};
 use tracing::info;
-use vatrena_simulated_kernel::{Crash, CrashTrigger, access_kernel, get_elapsed_time};
+use vatrena_simulated_kernel::{Crash, CrashTrigger, Host, access_kernel, get_elapsed_time};
 use vatrena_testkit::MemoryDisk;
 
 use crate::{
-    cluster::Cluster,
+    archives::unmount_archive,
+    cluster::{Cluster, Node},
     network::{
-        CLIENT_COUNT, DATA_DIRECTORY, NODE_DIRECTORY, choose_value, get_client_host, get_disk,
-        get_node_host, iter_hosts,
+        CLIENT_COUNT, DATA_DIRECTORY, DISK_BYTES, MIN_FREE_DISK_BYTES, NODE_DIRECTORY,
+        choose_value, get_client_host, get_disk, get_node_host, iter_hosts,
     },
 };
 
+/// With this free space, a node accepts payments, but pauses its backfill and its repairs.
+pub const LOW_FREE_BYTES: u64 = MIN_FREE_DISK_BYTES * 3 / 2;
 /// The directories that the manual lets every operator delete at once.
 const DERIVED_DIRECTORIES: [&str; 4] = ["results", "snapshots", "sequence-index", "feed-index"];
-/// The files before whose mutations a crash is triggered, each with the most mutations that it skips.
-const CRASH_POINTS: [(&str, u64); 9] = [
-    ("", 10),
-    ("", 300),
-    ("changes", 12),
-    ("wal", 30),
-    ("manifest", 10),
-    ("checkpoint", 10),
-    ("snapshots", 6),
-    ("results", 20),
-    ("index", 10),
+/// The files before whose mutations a crash is triggered, each with the numbers of mutations that it may skip.
+const CRASH_POINTS: [(&str, RangeInclusive<u64>); 9] = [
+    ("", 0..=10),
+    ("", 0..=300),
+    ("changes", 0..=12),
+    ("wal", 0..=30),
+    ("manifest", 0..=10),
+    ("checkpoint", 0..=10),
+    ("snapshots", 0..=6),
+    ("results", 0..=20),
+    ("index", 0..=10),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +50,8 @@ pub enum Fault {
     ThreadStall,
     SlowDisk,
     FullDisk,
+    LowDiskSpace,
+    UnmountedArchive,
     DeletedDerivedData,
     EmptyDisk,
     OldDisk,
@@ -65,6 +71,8 @@ impl Fault {
         Self::ThreadStall,
         Self::SlowDisk,
         Self::FullDisk,
+        Self::LowDiskSpace,
+        Self::UnmountedArchive,
         Self::DeletedDerivedData,
     ];
     /// These make a validator forget what it has confirmed.
@@ -87,14 +95,17 @@ impl Fault {
         match self {
             Self::TriggeredCrash => arm_crash(victims, choose_value(&CRASH_POINTS), duration),
             Self::Partition => partition_hosts(victims, duration),
-            Self::SlowDisk => slow_disks(cluster, victims, duration),
-            Self::FullDisk => fill_disks(cluster, victims, duration),
             _ => {
                 let mut derived_directories = DERIVED_DIRECTORIES.to_vec();
                 derived_directories.retain(|_| random_bool(0.6));
                 for &member in victims {
                     self.interrupt_node(cluster, member, duration);
-                    self.damage_disk(member, &derived_directories, &backups[member])?;
+                    self.damage_disk(
+                        &mut cluster.nodes[member],
+                        member,
+                        &derived_directories,
+                        &backups[member],
+                    )?;
                 }
             }
         }
@@ -116,6 +127,10 @@ impl Fault {
             (Self::PowerLoss, _) => {
                 cluster.crash_node(member, Crash::PowerLoss { downtime: duration }, duration)
             }
+            (Self::SlowDisk, _) => delay_syncs(cluster, member, duration),
+            (Self::FullDisk, _) => fill_disk(cluster, member, random_range(0..50_000), duration),
+            (Self::LowDiskSpace, _) => fill_disk(cluster, member, LOW_FREE_BYTES, duration),
+            (Self::UnmountedArchive, _) => unmount_archive(cluster, member, duration),
             (Self::CorruptSectors, _) if random_bool(0.5) => {}
             _ => cluster.crash_node(member, Crash::Kill, duration),
         }
@@ -123,6 +138,7 @@ impl Fault {
 
     fn damage_disk(
         self,
+        node: &mut Node,
         member: usize,
         derived_directories: &[&str],
         backup: &MemoryDisk,
@@ -136,9 +152,12 @@ impl Fault {
             }
             Self::EmptyDisk => delete_path(&disk, Path::new(DATA_DIRECTORY))?,
             Self::OldDisk => restore_data_directory(member, backup)?,
-            Self::CorruptSectors => choose_files(&disk, 5)
-                .iter()
-                .for_each(|path| corrupt_file(&disk, path)),
+            Self::CorruptSectors => {
+                for path in choose_files(&disk, 5) {
+                    node.has_corrupt_manifest |= path.iter().any(|name| name == "manifest");
+                    corrupt_file(&disk, &path);
+                }
+            }
             Self::DeletedFiles => {
                 for file in choose_files(&disk, 3) {
                     let paths = file
@@ -155,12 +174,12 @@ impl Fault {
 
 pub fn arm_crash(
     victims: &[usize],
-    (path_part, max_skipped_count): (&str, u64),
+    (path_part, skipped_counts): (&str, RangeInclusive<u64>),
     downtime: Duration,
 ) {
     let trigger = CrashTrigger {
         path_part: path_part.to_owned(),
-        skipped_count: random_range(0..max_skipped_count),
+        skipped_count: random_range(skipped_counts),
         victims: victims.iter().copied().map(get_node_host).collect(),
         crash: if random_bool(0.8) {
             Crash::PowerLoss { downtime }
@@ -196,39 +215,25 @@ pub fn partition_hosts(victims: &[usize], duration: Duration) {
     }
 }
 
-fn slow_disks(cluster: &mut Cluster, victims: &[usize], duration: Duration) {
-    let replace_delays = |member, delays| {
-        access_kernel(|kernel| {
-            std::mem::replace(
-                &mut kernel.get_host(get_node_host(member)).sync_delays,
-                delays,
-            )
-        })
+fn delay_syncs(cluster: &mut Cluster, member: usize, duration: Duration) {
+    let set_delays = move |delays| {
+        access_kernel(|kernel| kernel.get_host(get_node_host(member)).sync_delays = delays)
     };
-    let previous_delays = Vec::from_iter(
-        victims
-            .iter()
-            .map(|&member| replace_delays(member, Duration::ZERO..=duration / 3)),
-    );
-    cluster.run_for(duration);
-    for (&member, delays) in victims.iter().zip(previous_delays) {
-        replace_delays(member, delays);
-    }
+    set_delays(Duration::ZERO..=duration / 3);
+    cluster.schedule_action(duration, move |_| set_delays(Host::DEFAULT_SYNC_DELAYS));
 }
 
-fn fill_disks(cluster: &mut Cluster, victims: &[usize], duration: Duration) {
-    let capacity_bytes = get_disk(victims[0]).get_capacity_bytes();
-    for &member in victims {
+fn fill_disk(cluster: &mut Cluster, member: usize, free_bytes: u64, duration: Duration) {
+    if free_bytes < MIN_FREE_DISK_BYTES {
         cluster.nodes[member].may_fail.store(true, Relaxed);
-        let disk = get_disk(member);
-        disk.set_capacity(disk.measure_used_bytes() + random_range(0..50_000));
     }
-    cluster.run_for(duration);
-    for &member in victims {
-        // The running process keeps the previous flag, since it may already be stopping.
-        cluster.nodes[member].may_fail = Default::default();
-        get_disk(member).set_capacity(capacity_bytes);
-    }
+    set_free_bytes(member, free_bytes);
+    cluster.schedule_action(duration, move |_| set_free_bytes(member, DISK_BYTES));
+}
+
+pub fn set_free_bytes(member: usize, free_bytes: u64) {
+    let disk = get_disk(member);
+    disk.set_capacity(disk.measure_used_bytes() + free_bytes);
 }
 
 fn choose_files(disk: &MemoryDisk, max_count: usize) -> Vec<PathBuf> {
@@ -240,7 +245,7 @@ fn choose_files(disk: &MemoryDisk, max_count: usize) -> Vec<PathBuf> {
 }
 
 /// Deletes a file or a directory, or only the content of a directory.
-fn delete_path(disk: &MemoryDisk, path: &Path) -> Result<()> {
+pub fn delete_path(disk: &MemoryDisk, path: &Path) -> Result<()> {
     info!(?path, "deleting a path");
     let path = disk.get_path(path);
     match path.list_directory() {
@@ -271,7 +276,7 @@ fn corrupt_file(disk: &MemoryDisk, path: &Path) {
 }
 
 /// Replaces the data directory with that of `backup`, and keeps the keys and the other files beside it.
-fn restore_data_directory(member: usize, backup: &MemoryDisk) -> Result<()> {
+pub fn restore_data_directory(member: usize, backup: &MemoryDisk) -> Result<()> {
     let (current, restored) = (get_disk(member), backup.copy_disk(random()));
     restored.lose_power();
     for path in current.list_files(NODE_DIRECTORY) {

@@ -27,8 +27,10 @@ use crate::{
 };
 
 /// Exceeds the halt of 66 s that can follow long stalls of a quorum.
-pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Per node, spread over the log.
+const MAX_LOOKUP_COUNT: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node makes its indexes durable about once a second, and an audit reads only those.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
@@ -47,10 +49,15 @@ async fn fetch_status(member: usize) -> Result<StatusReport> {
     Ok(serde_json::from_str(body)?)
 }
 
+pub fn read_status(member: usize) -> Result<StatusReport> {
+    create_runtime()
+        .block_on(async { tokio::time::timeout(STATUS_TIMEOUT, fetch_status(member)).await? })
+}
+
 /// Fails unless `member` is correct again, and has certified the block at `height`.
-async fn check_recovery(cluster: &Cluster, member: usize, height: Height) -> Result<()> {
+fn check_recovery(cluster: &Cluster, member: usize, height: Height) -> Result<()> {
     use FindingCode::{DamagedData, DataLost, IncompleteLog, IndexRebuild, StateTransfer};
-    let status = tokio::time::timeout(STATUS_TIMEOUT, fetch_status(member)).await??;
+    let status = read_status(member)?;
     let findings = Vec::from_iter(status.findings.iter().map(|finding| finding.code));
     let phase = status.control.as_ref().map(|control| control.phase);
     let expected_phase =
@@ -77,24 +84,39 @@ async fn check_recovery(cluster: &Cluster, member: usize, height: Height) -> Res
 
 /// Waits until a client has a new receipt, and every honest node has recovered and has that block.
 pub fn wait_for_recovery(cluster: &mut Cluster) -> Result<()> {
-    let (runtime, deadline) = (create_runtime(), get_elapsed_time() + RECOVERY_TIMEOUT);
     let height = cluster.history.lock().settled_height + 1;
+    wait_until(cluster, "every honest node has recovered", |cluster| {
+        for member in cluster.list_honest_members() {
+            check_recovery(cluster, member, height).with_context(|| format!("node {member}"))?;
+        }
+        ensure!(
+            cluster.history.lock().settled_height >= height,
+            "no payment settles"
+        );
+        Ok(())
+    })
+}
+
+/// A validator that has lost data is faulty until the acknowledgements that it sent before have expired.
+pub fn wait_for_expired_acknowledgements(cluster: &mut Cluster) -> Result<()> {
+    cluster.run_for(Duration::from_millis(
+        cluster.genesis.parameters.availability_ttl_ms,
+    ));
+    wait_for_recovery(cluster)
+}
+
+/// Repeats `check` until it succeeds, for at most [`RECOVERY_TIMEOUT`].
+pub fn wait_until<T>(
+    cluster: &mut Cluster,
+    description: &str,
+    check: impl Fn(&Cluster) -> Result<T>,
+) -> Result<T> {
+    let deadline = get_elapsed_time() + RECOVERY_TIMEOUT;
     loop {
         cluster.run_for(POLL_INTERVAL);
-        let result = runtime.block_on(async {
-            for member in cluster.list_honest_members() {
-                check_recovery(cluster, member, height)
-                    .await
-                    .with_context(|| format!("node {member}"))?;
-            }
-            ensure!(
-                cluster.history.lock().settled_height >= height,
-                "no payment settles"
-            );
-            Ok(())
-        });
+        let result = check(cluster);
         if result.is_ok() || get_elapsed_time() > deadline {
-            return result.with_context(|| format!("no recovery within {RECOVERY_TIMEOUT:?}"));
+            return result.with_context(|| format!("timeout while waiting until {description}"));
         }
     }
 }
@@ -153,22 +175,30 @@ async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
     }
     log.check_feed(account, &feed)?;
 
-    for receipt in feed.iter().step_by(3) {
-        let claim = receipt.transaction.get_claim();
-        let settled = client
-            .get_settlement_by_claim(claim.clone())
-            .await
-            .context("lookup")?;
-        ensure!(
-            settled.is_some_and(|settled| settled.receipt.transaction == receipt.transaction),
-            "its lookup of {claim} differs from the log"
-        );
-    }
-    Ok(())
+    let lookups = feed
+        .iter()
+        .step_by(1 + feed.len() / MAX_LOOKUP_COUNT)
+        .map(async |receipt| {
+            let claim = receipt.transaction.get_claim();
+            let settled = client
+                .get_settlement_by_claim(claim.clone())
+                .await
+                .context("lookup")?;
+            ensure!(
+                settled.is_some_and(|settled| settled.receipt.transaction == receipt.transaction),
+                "its lookup of {claim} differs from the log"
+            );
+            Ok(())
+        });
+    futures_util::future::try_join_all(lookups).await.map(drop)
 }
 
-/// Checks the history against what each honest node serves. Returns the height of the checked log.
-pub async fn check_served_data(cluster: &Cluster) -> Result<Height> {
+/// Reads every balance and the whole log, and checks that each honest node serves that log.
+pub fn check_served_data(cluster: &Cluster) -> Result<Log> {
+    create_runtime().block_on(read_and_check_log(cluster))
+}
+
+async fn read_and_check_log(cluster: &Cluster) -> Result<Log> {
     let client = connect_group(&cluster.genesis).create_client(ClientOptions::default());
     let settled_height = cluster.history.lock().settled_height;
     let reads = (0..ACCOUNT_COUNT).map(|index| client.get_account(format_account_id(index)));
@@ -181,13 +211,13 @@ pub async fn check_served_data(cluster: &Cluster) -> Result<Height> {
     }
     let height = client.get_head_height().await?;
     let log = read_log(&client, height).await?;
-    log.check_history(&cluster.history.lock())?;
+
     for member in cluster.list_honest_members() {
         check_node(cluster, member, &log)
             .await
             .with_context(|| format!("node {member}"))?;
     }
-    Ok(Height(height))
+    Ok(log)
 }
 
 /// Stops the nodes, and replays the files of each honest one against the certified results and state roots.

@@ -3,6 +3,7 @@
 //!
 //! The kernel also answers `getrandom`, so the thread-local generators of `rand` follow from the seed.
 
+mod archives;
 mod changes;
 mod checker;
 mod clients;
@@ -13,6 +14,7 @@ mod inspection;
 mod network;
 mod report;
 mod run;
+mod scenarios;
 mod seeds;
 mod votes;
 
@@ -23,6 +25,8 @@ use clap::Parser;
 /// Simulates whole nodes and their clients under faults. Exits with 1 if a seed violates a promise.
 #[derive(Parser)]
 struct Arguments {
+    #[arg(long, value_enum, default_value_t)]
+    scenario: scenarios::Scenario,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// Number of consecutive seeds.
@@ -45,7 +49,7 @@ struct Arguments {
 fn main() -> anyhow::Result<ExitCode> {
     let arguments = Arguments::parse();
     if arguments.is_child {
-        report::exit_with_report(run::run_seed(arguments.first_seed));
+        report::exit_with_report(run::run_seed(arguments.scenario, arguments.first_seed));
     }
     seeds::run_seeds(&arguments)
 }

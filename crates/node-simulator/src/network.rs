@@ -37,7 +37,8 @@ pub const NODE_DIRECTORY: &str = "node";
 pub const DATA_DIRECTORY: &str = "node/data";
 const BASE_PORT: u16 = 7_400;
 const DELTA_MS: u64 = 50;
-const DISK_BYTES: u64 = 64 << 30;
+pub const DISK_BYTES: u64 = 64 << 30;
+pub const MIN_FREE_DISK_BYTES: u64 = 1 << 30;
 
 /// Host 0 runs the scenario, the next ones run the nodes, and the last ones the clients.
 pub fn get_node_host(member: usize) -> HostId {
@@ -150,8 +151,7 @@ fn build_accounts_file() -> (Vec<u8>, vatrena_types::Digest) {
     writer.finish_file()
 }
 
-pub fn generate_genesis() -> Result<Genesis> {
-    let validator_count = choose_value(&[3, 3, 4, 5]);
+pub fn generate_genesis(validator_count: usize) -> Result<Genesis> {
     let mut parameters = Parameters {
         block_interval_ms: choose_value(&[50, 100]),
         max_clock_skew_ms: 500,
@@ -176,6 +176,7 @@ pub fn generate_genesis() -> Result<Genesis> {
         epoch: Default::default(),
     };
     genesis.validate_fields()?;
+    tracing::info!(?parameters, "validators: {validator_count}");
     Ok(genesis)
 }
 
@@ -183,6 +184,7 @@ pub fn install_node(member: usize, genesis: &Genesis, snapshot_interval_blocks: 
     let config = NodeConfig {
         operator_listen: (Ipv4Addr::UNSPECIFIED, OPERATOR_PORT).into(),
         api_threads: 1,
+        min_free_disk_mib: Some(MIN_FREE_DISK_BYTES >> 20),
         batch_cache_mib: 1,
         segment_mib: 1,
         scan_interval_s: 2,

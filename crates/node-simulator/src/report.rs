@@ -37,6 +37,18 @@ impl<S: Subscriber> Layer<S> for Logger {
             crate::network::describe_host(host)
         );
         eprint!("{line}");
+        if !event
+            .metadata()
+            .target()
+            .starts_with(env!("CARGO_CRATE_NAME"))
+        {
+            // The values in a node's message would make it unique.
+            message.truncate(
+                message
+                    .find(|character: char| character == ':' || character.is_ascii_digit())
+                    .unwrap_or(message.len()),
+            );
+        }
         MESSAGES.lock().insert(message);
     }
 }

@@ -2,26 +2,29 @@
 
 use std::{
     collections::BTreeMap,
-    os::unix::process::CommandExt as _,
+    fs::File,
+    os::{fd::AsRawFd as _, unix::process::CommandExt as _},
     process::{Command, ExitCode},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result};
+use clap::ValueEnum as _;
 use rayon::prelude::*;
+use rustix::fs::{MemfdFlags, memfd_create};
 use vatrena_simulated_kernel::remove_entropy_sources;
 
 use crate::{Arguments, report::Report};
 
 pub fn run_seeds(arguments: &Arguments) -> Result<ExitCode> {
-    let started_at = Instant::now();
+    let (started_at, program) = (Instant::now(), copy_program()?);
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.job_count.unwrap_or(0))
         .build()?;
     let seeds = (0..arguments.seed_count).map(|offset| arguments.first_seed.wrapping_add(offset));
     let runs = seeds
         .par_bridge()
-        .map(|seed| run_child(seed, arguments.is_traced));
+        .map(|seed| run_child(&program, seed, arguments));
     let reports: Vec<Report> = pool.install(|| runs.collect::<Result<_>>())?;
     if arguments.prints_coverage {
         let mut seed_counts = BTreeMap::<&str, u64>::new();
@@ -45,13 +48,35 @@ pub fn run_seeds(arguments: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(failure_count > 0)))
 }
 
-fn run_child(seed: u64, is_traced: bool) -> Result<Report> {
-    // This path stays valid while the program is rebuilt.
-    let output = remove_entropy_sources(&mut Command::new("/proc/self/exe"))
-        .arg0(env!("CARGO_PKG_NAME"))
-        .args(["--child", "--first-seed", &seed.to_string()])
-        .output()
-        .context("cannot start a process without address randomization")?;
+/// Returns a copy of this program in memory. Its path would otherwise affect the heap addresses of a run.
+fn copy_program() -> Result<File> {
+    let mut copy = File::from(memfd_create(env!("CARGO_PKG_NAME"), MemfdFlags::CLOEXEC)?);
+    std::io::copy(&mut File::open("/proc/self/exe")?, &mut copy)?;
+    Ok(copy)
+}
+
+fn run_child(program: &File, seed: u64, arguments: &Arguments) -> Result<Report> {
+    let (scenario, is_traced) = (
+        arguments
+            .scenario
+            .to_possible_value()
+            .expect("no scenario is hidden"),
+        arguments.is_traced,
+    );
+    let output = remove_entropy_sources(&mut Command::new(format!(
+        "/proc/self/fd/{}",
+        program.as_raw_fd()
+    )))
+    .arg0(env!("CARGO_PKG_NAME"))
+    .args([
+        "--child",
+        "--scenario",
+        scenario.get_name(),
+        "--first-seed",
+        &seed.to_string(),
+    ])
+    .output()
+    .context("cannot start a process without address randomization")?;
     let log = String::from_utf8_lossy(&output.stderr);
     if is_traced {
         print!("{log}");

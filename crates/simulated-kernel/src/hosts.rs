@@ -66,10 +66,13 @@ pub(crate) struct Process {
 }
 
 impl Host {
+    pub const DEFAULT_SYNC_DELAYS: RangeInclusive<Duration> =
+        Duration::from_micros(200)..=Duration::from_millis(2);
+
     pub(crate) fn new(disk: MemoryDisk, wall_clock_origin: Duration) -> Self {
         Self {
             disk,
-            sync_delays: Duration::from_micros(200)..=Duration::from_millis(2),
+            sync_delays: Self::DEFAULT_SYNC_DELAYS,
             wall_clock_origin,
             crash_trigger: None,
             unpowered_until: Duration::ZERO,

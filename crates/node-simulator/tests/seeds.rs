@@ -1,0 +1,103 @@
+//! Fixed seeds of every scenario. A change of the code changes their schedules, so a new failure may
+//! show an older bug.
+
+use std::process::Command;
+
+/// Asserts that every seed passes, and returns the output.
+#[track_caller]
+fn run_simulator(arguments: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vatrena-node-simulator"));
+    let output = command.args(arguments.split(' ')).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success(), "{arguments}:\n{text}");
+    text
+}
+
+#[track_caller]
+fn assert_coverage(arguments: &str, expected_messages: &[&str]) {
+    let coverage = run_simulator(&format!("{arguments} --coverage"));
+    for message in expected_messages {
+        assert!(
+            coverage.contains(message),
+            "no seed has logged {message:?}:\n{coverage}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_reproduces_every_system_call_and_log_line() {
+    let trace_seed = |seed| run_simulator(&format!("--first-seed {seed} --trace"));
+    let traces = std::thread::scope(|scope| {
+        let threads = [1, 1, 2, 2].map(|seed| scope.spawn(move || trace_seed(seed)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    // The summary has the real time.
+    let traces = traces
+        .each_ref()
+        .map(|trace| trace.split_once("1 seeds passed").unwrap().0);
+    assert!(traces[0].contains("has the trace digest"));
+    assert!(
+        traces[0] == traces[1] && traces[2] == traces[3],
+        "a seed has two traces"
+    );
+    assert!(traces[0] != traces[2], "two seeds have one trace");
+}
+
+#[test]
+fn random_faults_and_changes_break_no_promise() {
+    assert_coverage(
+        "--seeds 64",
+        &[
+            "a crash was triggered, and a power loss has dropped writes",
+            "archived segments",
+            "behavior: ",
+            "change: Admission",
+            "change: TransportKey",
+            "change: VotingKey",
+            "fetched the whole log below the transferred snapshot",
+            "following the log up to the last boundary block before voting",
+            "outcome: duplicate",
+            "outcome: voided",
+            "rebuilt the index of the ordered batches",
+            "skipping a corrupt region",
+            "stored a corrupt batch again",
+            "the node has exited",
+        ],
+    );
+}
+
+#[test]
+fn crash_of_all_hosts_at_each_step_of_a_change_loses_nothing() {
+    assert_coverage(
+        "--scenario boundary-crashes --seeds 32",
+        &["the change has ended before the step of the crash"],
+    );
+}
+
+#[test]
+fn validator_that_misses_a_change_and_loses_its_disk_votes_again() {
+    run_simulator("--scenario missed-change --seeds 4");
+}
+
+#[test]
+fn quorum_with_restored_data_directories_stays_in_the_new_epoch() {
+    run_simulator("--scenario restored-quorum --seeds 4");
+}
+
+#[test]
+fn each_lost_file_is_fetched_or_rebuilt_before_and_after_a_change() {
+    run_simulator("--scenario lost-files --seeds 2");
+}
+
+#[test]
+fn each_loss_during_a_backfill_is_repaired() {
+    run_simulator("--scenario lost-files-during-backfill --seeds 2");
+}
+
+#[test]
+fn indexes_that_every_validator_lost_are_rebuilt() {
+    assert_coverage(
+        "--scenario lost-indexes --seeds 4",
+        &["rebuilt the index of the ordered batches"],
+    );
+}
