@@ -45,15 +45,18 @@ impl Archiver {
 
 fn archive_segments(root: &Path, is_mounted: bool) -> Result<()> {
     let (node, directory) = (get_node_directory(root), root.join(MOUNT_POINT));
-    let segments = plan_archive(&node, 0)?.segments;
-    if segments.is_empty() {
-        return Ok(());
-    }
+
+    // Like the command, it needs a node that has started.
+    node.get_batches_directory().metadata()?;
     create_directory(&directory)?;
     let archive = match is_mounted {
         true => Archive::initialize(node.get_data_directory(), directory)?,
         false => Archive::open(node.get_data_directory(), directory)?,
     };
+    let segments = plan_archive(&node, 0)?.segments;
+    if segments.is_empty() {
+        return Ok(());
+    }
     let failure_count = archive.move_readable_segments(segments.iter())?.len();
     info!(
         segment_count = segments.len(),

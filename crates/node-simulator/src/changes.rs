@@ -1,6 +1,10 @@
 //! Changes of the parameters, keys and members, and their approval through the client API.
 
-use std::{thread::JoinHandle, time::Duration};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    thread::JoinHandle,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use rand::{random_bool, random_range, seq::SliceRandom as _};
@@ -10,8 +14,8 @@ use vatrena_client::{Client, ClientOptions};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_simulated_kernel::HostId;
 use vatrena_types::{
-    Change, ChangeAction, Genesis, MemberStatus, Outcome, ParameterName, SecretKey, Transaction,
-    TransactionBody, encode,
+    Change, ChangeAction, Genesis, MemberStatus, Outcome, ParameterName, ProtocolVersion,
+    SecretKey, Transaction, TransactionBody, VersionedAction, encode,
 };
 
 use crate::{
@@ -23,8 +27,12 @@ use crate::{
     },
 };
 
+const VALIDITY_MS: u64 = 3_600_000;
 const MIN_VOTER_COUNT: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+static NEXT_SEQUENCES: [AtomicU64; MAX_MEMBER_COUNT] =
+    [const { AtomicU64::new(1) }; MAX_MEMBER_COUNT];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ChangeKind {
@@ -35,6 +43,10 @@ pub enum ChangeKind {
     Suspension,
     Resumption,
     Removal,
+    /// Of the next protocol version.
+    Activation {
+        min_ready_count: u16,
+    },
 }
 
 pub struct PlannedChange {
@@ -50,6 +62,13 @@ impl PlannedChange {
     /// Returns a valid change under which the Byzantine validators stay within the fault limit.
     pub fn generate(cluster: &Cluster, byzantine_count: usize) -> Self {
         use ChangeKind::*;
+        let min_ready_count = cluster.genesis.build_committee().get_quorum() as u16;
+        if cluster.genesis.get_rules().protocol_version < ProtocolVersion::LATEST
+            && random_bool(0.7)
+            && let Some(change) = Self::new(cluster, Activation { min_ready_count }, 0)
+        {
+            return change;
+        }
         let kinds = [
             Parameter,
             VotingKey,
@@ -64,6 +83,7 @@ impl PlannedChange {
         ];
         loop {
             let (kind, mut members) = (choose_value(&kinds), cluster.list_honest_members());
+
             members.shuffle(&mut rand::rng());
             let mut candidates = members
                 .iter()
@@ -80,7 +100,8 @@ impl PlannedChange {
         let change = Change {
             chain_id: genesis.compute_chain_id(),
             epoch: genesis.get_epoch() + 1,
-            expires_at_ms: u64::MAX,
+            // A repeated proposal gets another digest, so that earlier approvals do not count for it.
+            expires_at_ms: vatrena_node::get_unix_time_ms() + VALIDITY_MS,
             actions: list_actions(cluster, kind, member, &new_key)?,
         };
         let next = genesis.preview_change(&change).ok()?;
@@ -161,6 +182,18 @@ fn list_actions(
         },
         ChangeKind::VotingKey => ChangeAction::SetValidatorKey { member, key },
         ChangeKind::TransportKey => ChangeAction::SetTransportKey { member, key },
+        ChangeKind::Activation { min_ready_count } => {
+            let version = cluster
+                .genesis
+                .get_rules()
+                .protocol_version
+                .select_ready_version(true);
+            VersionedAction::SetProtocolVersion {
+                version,
+                min_ready_count,
+            }
+            .into()
+        }
         ChangeKind::Suspension => set_status(MemberStatus::Suspended)?,
         ChangeKind::Resumption => set_status(MemberStatus::Active)?,
         ChangeKind::Removal => set_status(MemberStatus::Removed)?,
@@ -220,7 +253,7 @@ async fn approve_change(client: &Client, change: &Change, member: usize) -> Resu
         chain_id: change.chain_id,
         key: key.get_public_key(),
         payer: format_member_name(member),
-        sequence: change.epoch,
+        sequence: NEXT_SEQUENCES[member].fetch_add(1, Relaxed),
         expires_at_ms: change.expires_at_ms,
         operation: change.select_operation(),
     };

@@ -136,7 +136,13 @@ impl Workload {
             payer,
             payee: (payer + random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT,
             amount: random_range(1..INITIAL_BALANCE as u64 / 3),
-            has_ids: random_bool(0.8),
+            has_ids: random_bool(0.8)
+                && self
+                    .client
+                    .get_group()
+                    .get_genesis()
+                    .get_rules()
+                    .has_payment_ids(),
             remittance_bytes: random_range(0..self.max_remittance_bytes),
         };
         history.orders.push(order);
@@ -149,7 +155,9 @@ impl Workload {
             .orders
             .rchunks(choose_value(&[5, usize::MAX]))
             .next()?;
-        Some(choose_value(recent_orders))
+        // This client may not know of the activation yet.
+        let rules = self.client.get_group().get_genesis().get_rules();
+        Some(choose_value(recent_orders)).filter(|order| !order.has_ids || rules.has_payment_ids())
     }
 
     fn record_settlement(&self, order: Order, receipt: &SettlementReceipt) {

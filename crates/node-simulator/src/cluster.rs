@@ -46,7 +46,7 @@ pub struct Node {
     pub process: Option<ProcessId>,
     pub archiver: Archiver,
     /// Whether a fault has ever corrupted a copy of the manifest. Only then may a start need its removal.
-    pub has_corrupt_manifest: bool,
+    pub has_corrupt_manifest: Arc<AtomicBool>,
     /// The node is not started before this time.
     pub stopped_until: Duration,
     /// Whether its present process may exit with an error.
@@ -183,7 +183,7 @@ impl Cluster {
                 .into(),
         );
         let (history, may_fail) = (self.history.clone(), node.may_fail.clone());
-        let has_corrupt_manifest = node.has_corrupt_manifest;
+        let has_corrupt_manifest = node.has_corrupt_manifest.clone();
         node.process = Some(spawn_process(host, move |root| {
             let directory = get_node_directory(&root);
             let result = match coalition {
@@ -197,7 +197,7 @@ impl Cluster {
             match result {
                 Err(error)
                     if format!("{error:#}").contains("both copies of the manifest")
-                        && has_corrupt_manifest =>
+                        && has_corrupt_manifest.load(Relaxed) =>
                 {
                     info!("the operator removes a damaged manifest");
                     _ = get_disk(member).remove_tree(Path::new(DATA_DIRECTORY).join("manifest"));

@@ -101,7 +101,7 @@ impl Fault {
                 for &member in victims {
                     self.interrupt_node(cluster, member, duration);
                     self.damage_disk(
-                        &mut cluster.nodes[member],
+                        &cluster.nodes[member],
                         member,
                         &derived_directories,
                         &backups[member],
@@ -138,7 +138,7 @@ impl Fault {
 
     fn damage_disk(
         self,
-        node: &mut Node,
+        node: &Node,
         member: usize,
         derived_directories: &[&str],
         backup: &MemoryDisk,
@@ -154,7 +154,8 @@ impl Fault {
             Self::OldDisk => restore_data_directory(member, backup)?,
             Self::CorruptSectors => {
                 for path in choose_files(&disk, 5) {
-                    node.has_corrupt_manifest |= path.iter().any(|name| name == "manifest");
+                    node.has_corrupt_manifest
+                        .fetch_or(path.iter().any(|name| name == "manifest"), Relaxed);
                     corrupt_file(&disk, &path);
                 }
             }

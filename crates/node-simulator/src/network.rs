@@ -20,9 +20,7 @@ use vatrena_node::{
 };
 use vatrena_simulated_kernel::{HostId, access_kernel, spawn_process};
 use vatrena_testkit::MemoryDisk;
-use vatrena_types::{
-    AccountId, Currency, GENESIS_VERSION, Genesis, Parameters, SecretKey, Validator,
-};
+use vatrena_types::{AccountId, Currency, Genesis, Parameters, SecretKey, Validator};
 
 pub const MAX_MEMBER_COUNT: usize = 6;
 pub const CLIENT_COUNT: usize = 3;
@@ -151,7 +149,7 @@ fn build_accounts_file() -> (Vec<u8>, vatrena_types::Digest) {
     writer.finish_file()
 }
 
-pub fn generate_genesis(validator_count: usize) -> Result<Genesis> {
+pub fn generate_genesis(validator_count: usize, version: u32) -> Result<Genesis> {
     let mut parameters = Parameters {
         block_interval_ms: choose_value(&[50, 100]),
         max_clock_skew_ms: 500,
@@ -161,7 +159,7 @@ pub fn generate_genesis(validator_count: usize) -> Result<Genesis> {
     // The margin allows the changes of the parameters.
     parameters.availability_ttl_ms = parameters.get_min_availability_ttl_ms() + 1_000;
     let genesis = Genesis {
-        version: GENESIS_VERSION,
+        version,
         name: "simulation".into(),
         accounts_sha256: Some(build_accounts_file().1),
         parameters,

@@ -69,7 +69,7 @@ fn random_faults_and_changes_break_no_promise() {
 #[test]
 fn crash_of_all_hosts_at_each_step_of_a_change_loses_nothing() {
     assert_coverage(
-        "--scenario boundary-crashes --seeds 32",
+        "--scenario boundary-crashes --seeds 48",
         &["the change has ended before the step of the crash"],
     );
 }
@@ -85,8 +85,18 @@ fn quorum_with_restored_data_directories_stays_in_the_new_epoch() {
 }
 
 #[test]
-fn each_lost_file_is_fetched_or_rebuilt_before_and_after_a_change() {
-    run_simulator("--scenario lost-files --seeds 2");
+fn each_part_of_the_log_is_fetched_again_before_and_after_a_change() {
+    run_simulator("--scenario lost-log --seeds 2");
+}
+
+#[test]
+fn each_derived_file_is_rebuilt_after_a_change() {
+    run_simulator("--scenario lost-derived-files --seeds 2");
+}
+
+#[test]
+fn activation_needs_readiness_and_survives_a_false_one_and_a_crash() {
+    run_simulator("--scenario upgrade --seeds 4");
 }
 
 #[test]

@@ -16,8 +16,8 @@ use crate::{
 };
 
 const CHANGES_PER_SEED: u64 = 8;
-/// Exceeds the disk operations of one node from the approval of a change to the first payment after it.
-const STEP_COUNT: u64 = 256;
+/// Exceeds the disk operations of one node from the approval of a change to the first answer in the next epoch.
+const STEP_COUNT: u64 = 384;
 const DOWNTIME: Duration = Duration::from_millis(100);
 
 pub fn apply_change(cluster: &mut Cluster, kind: ChangeKind, member: usize) -> Result<()> {
@@ -35,7 +35,7 @@ pub fn crash_at_boundaries(cluster: &mut Cluster, seed: u64) -> Result<()> {
         let kind = choose_value(&[ChangeKind::Parameter, ChangeKind::VotingKey]);
         apply_change(cluster, kind, choose_value(&victims))
             .with_context(|| format!("step {step}"))?;
-        wait_for_recovery(cluster).with_context(|| format!("step {step}"))?;
+
         if access_kernel(|kernel| {
             kernel
                 .get_host(get_node_host(victims[0]))
@@ -44,6 +44,7 @@ pub fn crash_at_boundaries(cluster: &mut Cluster, seed: u64) -> Result<()> {
         }) {
             info!(step, "the change has ended before the step of the crash");
         }
+        wait_for_recovery(cluster).with_context(|| format!("step {step}"))?;
         disarm_crashes();
     }
     wait_for_recovery(cluster)

@@ -41,13 +41,15 @@ const LOG_LOSSES: [Loss; 5] = [
     (&["wal"], true),
 ];
 
-pub fn lose_each_file(cluster: &mut Cluster) -> Result<()> {
-    check_losses(cluster, &LOG_LOSSES)?;
-    apply_change(cluster, ChangeKind::Parameter, VICTIM)?;
-    wait_for_recovery(cluster)?;
+pub fn lose_log(cluster: &mut Cluster, has_change: bool) -> Result<()> {
+    check_losses(cluster, has_change, &LOG_LOSSES)
+}
+
+pub fn lose_derived_files(cluster: &mut Cluster) -> Result<()> {
     check_losses(
         cluster,
-        &[&LOG_LOSSES[..], &DERIVED_LOSSES, &INDEX_LOSSES].concat(),
+        true,
+        &[&DERIVED_LOSSES[..], &INDEX_LOSSES].concat(),
     )
 }
 
@@ -91,7 +93,11 @@ pub fn lose_all_indexes(cluster: &mut Cluster) -> Result<()> {
     wait_for_recovery(cluster)
 }
 
-fn check_losses(cluster: &mut Cluster, losses: &[Loss]) -> Result<()> {
+fn check_losses(cluster: &mut Cluster, has_change: bool, losses: &[Loss]) -> Result<()> {
+    if has_change {
+        apply_change(cluster, ChangeKind::Parameter, VICTIM)?;
+        wait_for_recovery(cluster)?;
+    }
     losses.iter().try_for_each(|&loss| {
         restart_with_loss(cluster, loss)?;
         wait_for_recovery(cluster)?;

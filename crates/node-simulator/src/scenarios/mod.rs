@@ -3,13 +3,20 @@
 mod epochs;
 mod lost_files;
 mod random;
+mod upgrade;
 
 use anyhow::Result;
+use vatrena_types::GENESIS_VERSION;
 
 use crate::{
     cluster::Cluster,
     network::{choose_value, generate_genesis},
 };
+
+/// In every scripted scenario.
+const VALIDATOR_COUNT: usize = 3;
+/// The last version of the genesis file whose network starts in the first protocol version.
+const OLD_GENESIS_VERSION: u32 = 4;
 
 /// The seed varies the timing, the load and the configuration of every scenario.
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
@@ -23,8 +30,12 @@ pub enum Scenario {
     MissedChange,
     /// A quorum restores its data directories from before a change.
     RestoredQuorum,
-    /// A validator loses each part of its data directory, before and after a change.
-    LostFiles,
+    /// Validators upgrade and roll back, and all hosts crash during an activation with a false readiness.
+    Upgrade,
+    /// A validator loses each part of its log. With an odd seed, a change precedes that.
+    LostLog,
+    /// A validator loses each derived file after a change.
+    LostDerivedFiles,
     /// A validator loses each part of its data directory while it lacks the log below its snapshot.
     LostFilesDuringBackfill,
     /// Every validator loses its index of batches, before and after the replacement of a key.
@@ -34,12 +45,21 @@ pub enum Scenario {
 impl Scenario {
     pub fn create_cluster(self) -> Result<Cluster> {
         if self != Self::Random {
-            return Cluster::new(generate_genesis(3)?, None, choose_value(&[1, 2, 8]));
+            return Cluster::new(
+                generate_genesis(VALIDATOR_COUNT, GENESIS_VERSION)?,
+                None,
+                choose_value(&[1, 2, 8]),
+            );
         }
         let validator_count = choose_value(&[3, 3, 4, 5]);
         let coalition = random::generate_coalition(validator_count);
+        let version = if rand::random_bool(0.2) {
+            OLD_GENESIS_VERSION
+        } else {
+            GENESIS_VERSION
+        };
         let mut cluster = Cluster::new(
-            generate_genesis(validator_count)?,
+            generate_genesis(validator_count, version)?,
             coalition,
             choose_value(&[8, 32, 4_096]),
         )?;
@@ -53,7 +73,9 @@ impl Scenario {
             Self::BoundaryCrashes => epochs::crash_at_boundaries(cluster, seed),
             Self::MissedChange => epochs::miss_change(cluster),
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
-            Self::LostFiles => lost_files::lose_each_file(cluster),
+            Self::Upgrade => upgrade::upgrade_validators(cluster),
+            Self::LostLog => lost_files::lose_log(cluster, seed % 2 == 1),
+            Self::LostDerivedFiles => lost_files::lose_derived_files(cluster),
             Self::LostFilesDuringBackfill => lost_files::lose_files_during_backfill(cluster),
             Self::LostIndexes => lost_files::lose_all_indexes(cluster),
         }
