@@ -43,6 +43,7 @@ const QUOTA_RETRY_AFTER: Duration = Duration::from_millis(250);
 const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 
 const STARTING_MESSAGE: &str = "the validator is starting";
+const STOPPING_MESSAGE: &str = "the validator is stopping";
 const DISK_SHARE_MESSAGE: &str = "the validator's lane has used its share of the disks; submit to another validator, or run vatrena archive on all validators";
 
 /// Refuses a transaction that no validator can accept.
@@ -171,10 +172,16 @@ impl AdmissionController {
             ordering_bytes: load.backlog.ordering_bytes,
             bulk_round_trip: load.bulk_round_trip,
         };
+        let (drain, refusal) = (&api.context.drain, load.find_refusal(&api.context.timing));
+        let (is_draining, can_settle) = (drain.is_requested(), refusal.is_none());
         *api.admission.limits.write() = Limits {
-            refusal: load.find_refusal(&api.context.timing),
+            refusal: is_draining
+                .then(|| refuse_as_unavailable(STOPPING_MESSAGE))
+                .or(refusal),
             windows: self.window.update_limits(self.origin.elapsed(), &lane),
         };
+        // Tickets are created under that lock, so the total has every admitted transaction.
+        drain.set_busy(can_settle && (!is_draining || totals.in_flight_bytes.load(Relaxed) > 0));
     }
 }
 

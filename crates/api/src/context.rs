@@ -12,7 +12,7 @@ use vatrena_runtime::{
 use vatrena_storage::FinalizedLog;
 use vatrena_types::{Committee, FinalizedBlock, Genesis, Parameters, SecretKey};
 
-use crate::{ApiMetrics, Freshness, OwnLane, SocketBudget};
+use crate::{ApiMetrics, Drain, Freshness, OwnLane, SocketBudget};
 
 /// The API's settings from `node.toml`.
 pub struct ApiConfig {
@@ -43,6 +43,7 @@ pub struct ApiContext {
     pub enter_epoch: vatrena_execution::EnterEpoch,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
+    pub drain: Arc<Drain>,
     pub link_budget: LinkBudget,
     pub freshness: Arc<Freshness>,
     /// In ascending height, possibly with gaps.

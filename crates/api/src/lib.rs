@@ -18,6 +18,7 @@ mod changes;
 mod commits;
 mod connection;
 mod context;
+mod drain;
 mod fair_pool;
 mod feed;
 mod filter;
@@ -63,6 +64,7 @@ use self::{
 };
 pub use self::{
     context::{ApiConfig, ApiContext},
+    drain::Drain,
     filter::ApiFilter,
     freshness::{Freshness, FreshnessInput, FreshnessQueues},
     listener::SocketBudget,

@@ -19,6 +19,7 @@ mod identity;
 mod lost_disk;
 mod node;
 pub mod operator;
+pub mod planned_stop;
 pub mod protocol;
 mod readiness;
 pub mod recovery;

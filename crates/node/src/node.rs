@@ -11,7 +11,7 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
 };
-use vatrena_api::SocketBudget;
+use vatrena_api::{Drain, SocketBudget};
 use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{
     BatchStore, BlockStore, FinalizedLog, StorageError, disk::PinnedDirectories, read_checksummed,
@@ -32,6 +32,7 @@ use crate::{
     fork::{ChainForked, ensure_no_fork},
     identity::Identity,
     lost_disk::mark_lost_stores,
+    planned_stop::drain_clients,
     signals::StopSignals,
     status::Status,
     transfer::mark_empty_log,
@@ -51,6 +52,7 @@ pub struct Node {
     status: Arc<Status>,
     identity: Identity,
     restart: Restart,
+    drain: Arc<Drain>,
     log: Weak<FinalizedLog>,
     blocks: BlockStore,
     pinned_directories: Arc<PinnedDirectories>,
@@ -90,7 +92,8 @@ impl Node {
         ensure_no_fork(directory)?;
         let stores = open_stores(&identity)?;
         let supervisor = Supervisor::default();
-        let node = Self {
+        let mut node = Self {
+            drain: Arc::default(),
             status: Arc::new(Status::new(identity.committee.get_size())),
             restart: Restart::new(supervisor.clone()),
             log: Arc::downgrade(&stores.log),
@@ -101,7 +104,7 @@ impl Node {
         };
         node.watch_directories()?;
         let identity = &node.identity;
-        if let Err(error) = start_subsystems(
+        match start_subsystems(
             &node.supervisor,
             &node.status,
             identity,
@@ -110,8 +113,8 @@ impl Node {
             hooks,
             &node.restart,
         ) {
-            node.stop_threads()?;
-            return Err(error);
+            Ok(drain) => node.drain = drain,
+            Err(error) => return node.stop_threads().and(Err(error)),
         }
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
@@ -341,6 +344,14 @@ pub fn run_node(
                 () = node.supervisor.wait_for_stop() => false,
             }
         });
+        if is_signaled {
+            runtime.block_on(async {
+                tokio::select! {
+                    () = drain_clients(&node.drain) => {}
+                    () = node.supervisor.wait_for_stop() => {}
+                }
+            });
+        }
         let stop = signals.run_stop(is_signaled, move || node.finish_run());
         let is_signaled;
         (next_epoch, is_signaled) = runtime.block_on(stop)?;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use vatrena_api::{
-    ApiConfig, ApiContext, Freshness, FreshnessQueues, OfferListener, OwnLane, SocketBudget,
+    ApiConfig, ApiContext, Drain, Freshness, FreshnessQueues, OfferListener, OwnLane, SocketBudget,
 };
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::{LinkBudget, UsageMeter};
@@ -62,7 +62,7 @@ pub(crate) fn start_subsystems(
     socket_budget: SocketBudget,
     hooks: Hooks,
     restart: &Restart,
-) -> Result<()> {
+) -> Result<Arc<Drain>> {
     let Identity {
         directory,
         config,
@@ -260,7 +260,9 @@ pub(crate) fn start_subsystems(
     let blocks = log.get_block_store().clone();
     let is_unmarked = mark_inactive_member(supervisor, identity, blocks, finalized_height.clone())?;
     let readiness_reader = Arc::new(ReadinessReader::new(identity, config, is_unmarked));
+    let drain = Arc::<Drain>::default();
     let api_context = Arc::new(ApiContext {
+        drain: drain.clone(),
         enter_epoch: execution_context.enter_epoch.clone(),
         supervisor: supervisor.clone(),
         config: ApiConfig {
@@ -358,5 +360,5 @@ pub(crate) fn start_subsystems(
         status: status.clone(),
     }))?;
     readiness_reader.set_collector(collector);
-    Ok(())
+    Ok(drain)
 }

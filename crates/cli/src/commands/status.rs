@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Print the node's whole report as JSON
     #[arg(long)]
     json: bool,
+    /// Only tell whether the network tolerates a stop of this node now, and exit with 1 if not
+    #[arg(long, conflicts_with = "json")]
+    check_stop: bool,
 }
 
 #[derive(clap::Args)]
@@ -70,7 +73,11 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
             )
         })?;
     }
-    if arguments.json {
+    if arguments.check_stop {
+        vatrena_node::planned_stop::check_planned_stop(&report)?;
+        print_line(format_args!("{} can stop now", get_own_name(&report)))?;
+        return Ok(Exit::Success);
+    } else if arguments.json {
         print_line(document)?;
     } else {
         print_summary(&report)?;

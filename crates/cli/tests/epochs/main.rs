@@ -2,6 +2,7 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+mod planned_stops;
 mod upgrades;
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use vatrena_client::{
 use vatrena_keys::file::read_secret_key;
 use vatrena_node::config::read_genesis;
 use vatrena_types::testing::{get_euro, parse_account};
-use vatrena_types::{Operation, Outcome, Transaction, TransactionBody};
+use vatrena_types::{Digest, Operation, Outcome, SecretKey, Transaction, TransactionBody};
 
 const PAYER_COUNT: u64 = 8;
 
@@ -147,6 +148,22 @@ impl Drop for Network {
     }
 }
 
+fn sign_cent_payment(chain_id: Digest, sequence: u64, key: &SecretKey) -> Transaction {
+    let body = TransactionBody {
+        chain_id,
+        key: key.get_public_key(),
+        payer: parse_account("alice"),
+        sequence,
+        expires_at_ms: u64::MAX,
+        operation: Operation::Pay {
+            payee: parse_account("bob"),
+            currency: get_euro(),
+            amount: 1,
+        },
+    };
+    Transaction::sign_body(body, &[], key).unwrap()
+}
+
 /// Clients of the Rust library that know only the first genesis file, and pay 0.01 to bob until stopped.
 struct Payers {
     settled_count: Arc<AtomicU64>,
@@ -175,21 +192,10 @@ impl Payers {
                 });
                 let mut longest_wait = Duration::ZERO;
                 while !stop.load(Relaxed) {
-                    let body = TransactionBody {
-                        chain_id,
-                        key: key.get_public_key(),
-                        payer: parse_account("alice"),
-                        sequence: next_sequence.fetch_add(1, Relaxed),
-                        expires_at_ms: u64::MAX,
-                        operation: Operation::Pay {
-                            payee: parse_account("bob"),
-                            currency: get_euro(),
-                            amount: 1,
-                        },
-                    };
+                    let payment =
+                        sign_cent_payment(chain_id, next_sequence.fetch_add(1, Relaxed), &key);
                     let started_at = Instant::now();
-                    let mut submission =
-                        client.submit(Transaction::sign_body(body, &[], &key).unwrap());
+                    let mut submission = client.submit(payment);
                     let settled = submission.wait_for_settlement().await.unwrap().clone();
                     longest_wait = longest_wait.max(started_at.elapsed());
                     assert_eq!(settled.get_outcome(), Outcome::Settled);

@@ -1,0 +1,61 @@
+//! Whether a validator can stop without harm, and what it finishes first; see `docs/upgrades.md`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::{sleep, timeout};
+use vatrena_api::Drain;
+
+use crate::{
+    control::Phase,
+    operator::{MemberState, StatusReport},
+};
+
+/// With the stop of the threads, it stays below the service's `TimeoutStopSec`.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The time for the API's threads to write the last receipts to their sockets.
+const FLUSH_DELAY: Duration = Duration::from_millis(20);
+
+/// Refuses new transactions, and returns once the admitted ones have their receipts, or after [`DRAIN_TIMEOUT`].
+pub(crate) async fn drain_clients(drain: &Drain) {
+    drain.request_drain();
+    let wait_for_completion = async {
+        while !drain.is_complete() {
+            sleep(POLL_INTERVAL).await;
+        }
+        sleep(FLUSH_DELAY).await;
+    };
+    if timeout(DRAIN_TIMEOUT, wait_for_completion).await.is_err() {
+        tracing::warn!(
+            "transactions are still open after {DRAIN_TIMEOUT:?}; their clients send them again"
+        );
+    }
+}
+
+/// Fails if more than f validators would be faulty without the node of `report`.
+pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
+    let Some(tolerance) = &report.tolerance else {
+        return Ok(());
+    };
+    let is_changing = report
+        .control
+        .as_ref()
+        .is_some_and(|control| control.boundary_age_ms.is_some());
+    ensure!(
+        !is_changing && !report.is_entering_epoch && report.get_phase() != Some(Phase::Starting),
+        "do not stop this validator now: it is starting or entering an epoch, so it cannot count the faults yet"
+    );
+    let members = report.members.iter().enumerate();
+    let faulty_count = members
+        .filter(|&(index, member)| {
+            report.is_own_index(index) || member.state != MemberState::Timely
+        })
+        .count();
+    ensure!(
+        faulty_count <= tolerance.tolerated_count,
+        "do not stop this validator now: {faulty_count} would be faulty, and the network tolerates {}",
+        tolerance.tolerated_count
+    );
+    Ok(())
+}
