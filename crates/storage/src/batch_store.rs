@@ -183,7 +183,7 @@ impl BatchStore {
             replay_from,
             |location, record| shared.recover_batch(&mut recovered, location, record),
         )?;
-        segments.defer_edit(StoreEdit::SetAssembledHeight(recovered.assembled_height));
+        segments.defer_edit(StoreEdit::SetCompleteHeight(recovered.assembled_height));
         segments.commit_deferred(None)?;
         let shared = Arc::new(shared);
         let pending = recovered

@@ -1,7 +1,8 @@
 //! A durable map from heights to byte strings, for data that grows with the chain.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+mod reindex;
+
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use crate::error::{Result, StorageError};
 use crate::files::{
     DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
 };
-use crate::index::{DamagedRange, LocationIndex};
+use crate::index::LocationIndex;
 use crate::manifest::StoreEdit;
 use crate::record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
@@ -35,9 +36,6 @@ const MAX_CORRUPT_HEIGHTS: usize = 4096;
 
 /// The values of an unavailable archive that are requested together.
 const REPAIR_WINDOW_COUNT: u64 = 256;
-
-/// The records of damaged index entries are sought in this many segments at each end of their range.
-const SEARCHED_SEGMENT_COUNT: usize = 3;
 
 const HEIGHT_BYTES: usize = size_of::<u64>();
 
@@ -60,6 +58,8 @@ pub struct HeightStore {
     index: LocationIndex,
     heights: Mutex<HeightSet>,
     cuts: Vec<Cut>,
+    /// How far [`Self::is_complete_beyond`] has checked the index.
+    indexed_height: Mutex<Height>,
     /// See [`LogGap::get_base_height`](crate::LogGap::get_base_height).
     base_height: Mutex<Option<Height>>,
     corrupt_heights: Mutex<BTreeSet<Height>>,
@@ -98,53 +98,19 @@ impl HeightStore {
             .iter()
             .any(|cut| replay_from.segment < cut.first_segment);
         store.log = Some(Mutex::new(log));
+        if has_rebuilt_index {
+            store.list_absent_as_damaged();
+        }
         if has_rebuilt_index || has_new_cut {
             store.sync_log(0)?;
         }
+        let height = store.heights.lock().get_contiguous_height();
+        store
+            .reader
+            .segments
+            .try_commit([StoreEdit::SetCompleteHeight(height)])?;
         store.index_restored_records()?;
         Ok(store)
-    }
-
-    /// Reads the segments that were absent, partial or damaged when the index was built, and indexes the records
-    /// that it lacks. It replaces no entry, and does nothing if the manifest lists no such segment.
-    pub fn index_restored_records(&self) -> Result<()> {
-        let (mut edits, mut has_new_entries) = (Vec::new(), false);
-        for number in self.reader.segments.list_unindexed() {
-            let index_if_absent = |location, record: &[u8]| {
-                // The lock excludes `put_record`, whose newer entry must stay.
-                let _log = self.log.as_ref().map(Mutex::lock);
-                if let Some(height) = self.read_kept_height(location, record)?
-                    && !self.contains_height(height)
-                {
-                    self.index_record(height, location);
-                    has_new_entries = true;
-                }
-                Ok(())
-            };
-            // The status reports an unavailable archive, and the next call tries again.
-            if self.is_complete_beyond(number)
-                || self
-                    .reader
-                    .scan_single_segment(number, index_if_absent)
-                    .unwrap_or(false)
-            {
-                edits.push(StoreEdit::MarkIndexed(number));
-            }
-        }
-        if self.log.is_some() && (has_new_entries || !edits.is_empty()) {
-            self.sync_log(0)?;
-            self.reader.segments.try_commit(edits)?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether no height is absent, up to a value more than one segment after `number`.
-    fn is_complete_beyond(&self, number: u32) -> bool {
-        let highest_height = self.heights.lock().get_highest_height();
-        self.contains_prefix(highest_height)
-            && self
-                .find_segment(highest_height)
-                .is_ok_and(|segment| segment > Some(number + 1))
     }
 
     /// Opens the store of a stopped node without modifying any file.
@@ -348,52 +314,6 @@ impl HeightStore {
                 .is_err_and(|error| error.is_corruption())
     }
 
-    /// Returns the consecutive damaged index entries around `height`, or `None` if that entry is intact or
-    /// [`Self::restore_entries`] cannot locate their records. It reads no segment.
-    pub fn find_damaged_entries(&self, height: Height) -> Option<RangeInclusive<Height>> {
-        let heights = self.find_damaged_range(height).ok()??.heights;
-        Some(Height(*heights.start())..=Height(*heights.end()))
-    }
-
-    fn find_damaged_range(&self, height: Height) -> Result<Option<DamagedRange>> {
-        let last_segment = self.lock_log()?.get_end().segment;
-        let last_height = self.heights.lock().get_highest_height();
-        Ok((self.index).find_damaged_range((0, height.0), last_height.0, last_segment))
-    }
-
-    /// Restores the damaged index entries that begin at `first_height` from the segments near their
-    /// neighbors' records. It does nothing for a later one of them, so a caller in ascending height
-    /// reads those segments once. If one cannot be read, it restores the entries of the others, and fails.
-    pub fn restore_entries(&self, first_height: Height) -> Result<()> {
-        let range = self.find_damaged_range(first_height)?;
-        let Some(range) = range.filter(|range| *range.heights.start() == first_height.0) else {
-            return Ok(());
-        };
-        let numbers = (range.segments.clone().take(SEARCHED_SEGMENT_COUNT))
-            .chain(range.segments.rev().take(SEARCHED_SEGMENT_COUNT));
-        let (mut locations, mut search_result) = (BTreeMap::new(), Ok(()));
-        for number in BTreeSet::from_iter(numbers) {
-            let result = self.reader.scan_single_segment(number, |location, record| {
-                let height = self.read_kept_height(location, record)?.map(u64::from);
-                if let Some(height) = height.filter(|height| range.heights.contains(height)) {
-                    locations.insert(height, location);
-                }
-                Ok(())
-            });
-            search_result = search_result.and(result.map(drop));
-        }
-        // The lock excludes `put_record`, whose newer entry must stay.
-        let log = self.lock_log()?;
-        for (height, location) in locations {
-            if self.index.get_entry(0, height).is_err() {
-                self.index.insert_entry(0, height, location);
-                self.corrupt_heights.lock().remove(&Height(height));
-            }
-        }
-        drop(log);
-        self.sync_log(0).and(search_result)
-    }
-
     pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {
         self.contains_height(height).then_some(())?;
         let record = reader.read_indexed(&self.index, &self.reader, (0, u64::from(height)))?;
@@ -422,8 +342,10 @@ impl HeightStore {
                 replay_from: log.get_end(),
                 heights: self.get_heights(),
             });
+        let edit = StoreEdit::SetCompleteHeight(self.heights.lock().get_contiguous_height());
         drop(log);
         pending_sync.complete_sync()?;
+        latch.guard_write(|| self.reader.segments.commit_deferred(Some(edit)))?;
         let Some(checkpoint) = checkpoint else {
             return Ok(());
         };
@@ -511,6 +433,7 @@ impl HeightStore {
             base_height: Mutex::new(Some(Height(0))),
             corrupt_heights: Mutex::default(),
             required_heights: Mutex::default(),
+            indexed_height: Mutex::default(),
             damage: Vec::new(),
             checkpoint_mutex: Mutex::default(),
             _lock: lock,

@@ -117,14 +117,15 @@ pub fn commit_recovery(
     };
     let manifest = &batches.manifest;
     let index = manifest.get_state().recoveries.len() as u32;
-    let assembled_height = batches.read_state(|state| state.assembled_height.min(kept_height));
-    manifest.commit_edits(&[
-        Edit::SetRecovery(index, recovery),
-        Edit::Store(
-            batches.name.clone(),
-            StoreEdit::SetAssembledHeight(assembled_height),
-        ),
-    ])?;
+    let mut edits = vec![Edit::SetRecovery(index, recovery)];
+    for store in [&blocks, &batches, &results] {
+        let height = store.read_state(|state| state.complete_height.min(kept_height));
+        edits.push(Edit::Store(
+            store.name.clone(),
+            StoreEdit::SetCompleteHeight(height),
+        ));
+    }
+    manifest.commit_edits(&edits)?;
     finish_recoveries(manifest)?;
     Ok(summary)
 }

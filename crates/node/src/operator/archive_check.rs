@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use vatrena_runtime::spawn_thread;
-use vatrena_storage::{SEGMENT_DIRECTORY, SegmentMonitor, SegmentReport};
+use vatrena_storage::{FinalizedLog, SEGMENT_DIRECTORY, SegmentMonitor, SegmentReport};
 
 use super::finding::Party;
 
@@ -28,8 +28,12 @@ struct CheckResult {
 pub(super) struct ArchiveCheck(Arc<Mutex<CheckResult>>);
 
 impl ArchiveCheck {
-    pub fn start_thread(store_directories: [PathBuf; 3]) -> Result<Self> {
-        let mut monitors = [const { None }; 3];
+    pub fn start_thread(store_directories: [PathBuf; 3], log: &FinalizedLog) -> Result<Self> {
+        let mut monitors = [
+            Some(log.get_batch_reader().create_monitor()),
+            Some(log.get_block_store().create_monitor()),
+            None,
+        ];
         let result = Arc::<Mutex<CheckResult>>::default();
         let weak_result = Arc::downgrade(&result);
         spawn_thread("archive-check", move || {

@@ -102,7 +102,10 @@ pub(crate) struct StatusCollector {
 impl StatusCollector {
     pub fn new(context: Arc<OperatorContext>) -> Result<Self> {
         Ok(Self {
-            archive_check: ArchiveCheck::start_thread(context.directory.list_log_directories())?,
+            archive_check: ArchiveCheck::start_thread(
+                context.directory.list_log_directories(),
+                &context.log,
+            )?,
             disk_reader: DiskReader::start_thread(Arc::downgrade(&context))?,
             control_probe: ControlProbe::new(&context),
             context,

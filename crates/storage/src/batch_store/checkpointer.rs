@@ -41,7 +41,7 @@ impl CheckpointTask {
         // The latch hands a failure to the writer's next call.
         let _ = self.latch.guard_write(|| {
             write_checkpoint(index, &checkpoint)?;
-            let edit = StoreEdit::SetAssembledHeight(checkpoint.assembled_height);
+            let edit = StoreEdit::SetCompleteHeight(checkpoint.assembled_height);
             records.segments.commit_deferred(Some(edit))
         });
         let first_cached = find_first_cached_segment(checkpoint.replay_from);

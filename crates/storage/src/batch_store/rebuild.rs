@@ -90,7 +90,7 @@ fn read_known_height(segments: &SegmentStore) -> Result<Height> {
     let has_local_segments = !segments.files.list_numbers()?.is_empty();
     Ok(segments.read_state(|state| {
         match has_local_segments || state.iter_copies().next().is_some() {
-            true => state.assembled_height,
+            true => state.complete_height,
             false => Height(0),
         }
     }))

@@ -47,8 +47,8 @@ pub(crate) struct StoreState {
     pub segments: BTreeMap<u32, SegmentEntry>,
     /// The segments that may have records which the index lacks.
     pub unindexed_numbers: BTreeSet<u32>,
-    /// The store has had every batch up to this height, so an absent one is damage.
-    pub assembled_height: Height,
+    /// The store has had the records of every block up to this height, so an absent one is damage.
+    pub complete_height: Height,
     pub quarantined_batches: BTreeMap<Location, SignedBatchHeader>,
 }
 
@@ -90,7 +90,7 @@ pub(crate) enum StoreEdit {
     ArchiveSegment(u32, ArchivedCopy),
     MarkUnindexed(u32),
     MarkIndexed(u32),
-    SetAssembledHeight(Height),
+    SetCompleteHeight(Height),
     QuarantineBatch(Location, SignedBatchHeader),
 }
 
@@ -115,7 +115,7 @@ impl StoreState {
             }
             StoreEdit::MarkUnindexed(number) => _ = self.unindexed_numbers.insert(number),
             StoreEdit::MarkIndexed(number) => _ = self.unindexed_numbers.remove(&number),
-            StoreEdit::SetAssembledHeight(height) => self.assembled_height = height,
+            StoreEdit::SetCompleteHeight(height) => self.complete_height = height,
             StoreEdit::QuarantineBatch(location, header) => {
                 self.quarantined_batches.insert(location, header);
             }
@@ -123,7 +123,7 @@ impl StoreState {
     }
 
     fn list_edits(&self) -> Vec<StoreEdit> {
-        let mut edits = vec![StoreEdit::SetAssembledHeight(self.assembled_height)];
+        let mut edits = vec![StoreEdit::SetCompleteHeight(self.complete_height)];
         for (&number, entry) in &self.segments {
             edits.push(match entry.size_bytes {
                 Some(size_bytes) => StoreEdit::SealSegment { number, size_bytes },

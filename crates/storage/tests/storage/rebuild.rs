@@ -210,9 +210,11 @@ fn a_rebuild_of_a_height_index_requires_the_archive() {
     // A file that a mounted archive has lost is damage, which peers repair.
     fs::rename(&unmounted, &archive).unwrap();
     fs::remove_file(&copies[1]).unwrap();
-    let heights = HeightStore::open(&directory).unwrap().get_heights();
-    assert!(heights.contains_height(Height(1)));
-    assert_eq!(heights.iter_gaps(Height(2_000)).count(), 1);
+    let store = HeightStore::open(&directory).unwrap();
+    assert_eq!(store.get_contiguous_height(), 2_000);
+    let mut is_corrupt = Vec::from_iter((1..=2_000).map(|height| store.is_corrupt(Height(height))));
+    is_corrupt.dedup();
+    assert_eq!(is_corrupt, [false, true, false]);
 }
 
 /// Assembly skips the blocks below a transferred snapshot, so only the backfill indexes their batches.

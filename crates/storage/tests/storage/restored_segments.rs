@@ -25,11 +25,12 @@ fn create_archived_store(directory: &Path) -> (PathBuf, Vec<u8>) {
     (path, contents)
 }
 
+/// Returns the height up to which the index locates every value.
 fn read_contiguous_height(directory: &Path) -> u64 {
-    HeightStore::open(directory)
-        .unwrap()
-        .get_contiguous_height()
-        .0
+    let store = HeightStore::open(directory).unwrap();
+    (1..)
+        .take_while(|&height| matches!(store.find_segment(Height(height)), Ok(Some(_))))
+        .count() as u64
 }
 
 #[test]
@@ -138,6 +139,11 @@ fn files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart() {
                 node.recovered.pending.len()
             ),
             (BLOCK_COUNT, 0)
+        );
+        // Likewise, absent headers are damage, and no gap that catch-up would fill at any cost.
+        assert_eq!(
+            node.log.get_block_store().get_contiguous_height(),
+            BLOCK_COUNT
         );
         assert!(!node.has_blocks(&chain));
         let mut reindexer = BatchReindexer::new(&node.log, &NETWORK.committee);
