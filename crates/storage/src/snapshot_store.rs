@@ -305,8 +305,10 @@ fn replace_files(
             std::thread::sleep(WRITE_PAUSE);
         }
     }
-    if current.try_exists()? {
-        current.rename_file(&previous)?;
+    // The scan may delete a corrupt snapshot at any time.
+    match current.rename_file(&previous) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        result => result?,
     }
     temporary.rename_file(&current)
 }

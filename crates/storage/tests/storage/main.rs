@@ -10,6 +10,7 @@ mod quarantine;
 mod rebuild;
 mod record_log;
 mod restored_segments;
+mod snapshots;
 mod wal;
 
 use std::fs::{self, File};
