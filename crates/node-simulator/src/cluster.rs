@@ -45,6 +45,8 @@ pub struct Coalition {
 pub struct Node {
     pub process: Option<ProcessId>,
     pub archiver: Archiver,
+    /// Whether a fault has ever corrupted one of its files.
+    pub has_corrupt_files: bool,
     /// Whether a fault has ever corrupted a copy of the manifest. Only then may a start need its removal.
     pub has_corrupt_manifest: Arc<AtomicBool>,
     /// The node is not started before this time.

@@ -101,7 +101,7 @@ impl Fault {
                 for &member in victims {
                     self.interrupt_node(cluster, member, duration);
                     self.damage_disk(
-                        &cluster.nodes[member],
+                        &mut cluster.nodes[member],
                         member,
                         &derived_directories,
                         &backups[member],
@@ -138,7 +138,7 @@ impl Fault {
 
     fn damage_disk(
         self,
-        node: &Node,
+        node: &mut Node,
         member: usize,
         derived_directories: &[&str],
         backup: &MemoryDisk,
@@ -153,6 +153,7 @@ impl Fault {
             Self::EmptyDisk => delete_path(&disk, Path::new(DATA_DIRECTORY))?,
             Self::OldDisk => restore_data_directory(member, backup)?,
             Self::CorruptSectors => {
+                node.has_corrupt_files = true;
                 for path in choose_files(&disk, 5) {
                     node.has_corrupt_manifest
                         .fetch_or(path.iter().any(|name| name == "manifest"), Relaxed);

@@ -7,6 +7,7 @@ use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     net::TcpStream,
 };
+use tracing::info;
 use vatrena_bench::identity::format_account_id;
 use vatrena_client::{Client, ClientGroup, ClientOptions, LogContent};
 use vatrena_execution::audit::audit_log;
@@ -14,7 +15,7 @@ use vatrena_node::{
     control::Phase,
     operator::{FindingCode, StatusReport},
 };
-use vatrena_simulated_kernel::{Crash, get_elapsed_time};
+use vatrena_simulated_kernel::get_elapsed_time;
 use vatrena_types::{FeedCursor, FeedSubject, Genesis, Height, MemberStatus};
 
 use crate::{
@@ -222,27 +223,63 @@ async fn read_and_check_log(cluster: &Cluster) -> Result<Log> {
 
 /// Stops the nodes, and replays the files of each honest one against the certified results and state roots.
 pub fn audit_nodes(cluster: &mut Cluster, height: Height) -> Result<()> {
+    let mut damaged_members = cluster.list_honest_members();
+    damaged_members.retain(|&member| cluster.nodes[member].has_corrupt_files);
+    damaged_members
+        .iter()
+        .try_for_each(|&member| wait_for_scan(cluster, member))?;
     cluster.run_for(CHECKPOINT_DELAY);
     for member in 0..cluster.nodes.len() {
-        cluster.crash_node(member, Crash::Kill, Duration::ZERO);
+        cluster.stop_node(member);
     }
     for member in cluster.list_honest_members() {
-        let genesis = cluster.genesis.clone();
-        let summary = run_on_host(get_node_host(member), move |root| {
-            audit_log(
-                &genesis,
-                &get_node_directory(&root),
-                NonZeroUsize::MIN,
-                |_| {},
-            )
-        });
-        let audited_height = summary
-            .with_context(|| format!("the audit of node {member} has failed"))?
-            .height;
-        ensure!(
-            audited_height >= height,
-            "the audit of node {member} ends at height {audited_height}, expected {height}"
-        );
+        let mut result = audit_node(cluster, member, height);
+        // An audit cannot see that damage after a store's last checkpoint is repaired, and advises this.
+        if damaged_members.contains(&member)
+            && result
+                .as_ref()
+                .is_err_and(|error| format!("{error:#}").contains("run the node"))
+        {
+            info!(member, "the audit needs a restart of the node");
+            cluster.start_node(member);
+            cluster.run_for(CHECKPOINT_DELAY);
+            cluster.stop_node(member);
+            result = audit_node(cluster, member, height);
+        }
+        result.with_context(|| format!("the audit of node {member} has failed"))?;
     }
     Ok(())
+}
+
+fn audit_node(cluster: &Cluster, member: usize, height: Height) -> Result<()> {
+    let genesis = cluster.genesis.clone();
+    let summary = run_on_host(get_node_host(member), move |root| {
+        audit_log(
+            &genesis,
+            &get_node_directory(&root),
+            NonZeroUsize::MIN,
+            |_| {},
+        )
+    })?;
+    ensure!(
+        summary.height >= height,
+        "it ends at height {}, expected {height}",
+        summary.height
+    );
+    Ok(())
+}
+
+/// Waits until the background scan has made one whole pass, and has repaired what it found.
+fn wait_for_scan(cluster: &mut Cluster, member: usize) -> Result<()> {
+    let pass_count = read_status(member)?.scan.pass_count;
+    wait_until(cluster, "the scan has repaired all damage", |_| {
+        let status = read_status(member)?;
+        ensure!(
+            status.scan.pass_count > pass_count + 1
+                && status.get_finding(FindingCode::DamagedData).is_none(),
+            "node {member} reports {:?}",
+            status.scan
+        );
+        Ok(())
+    })
 }
