@@ -28,6 +28,6 @@ So `docs/epochs.md` states it as assumption H2, and the code makes sure that the
 | Refusing to run with a read-only directory | It would halt such a network at its next change. Without an exposed epoch, the record is not needed for f faults, so the node warns. With one, it refuses to start |
 | Limiting each step | 3, 4, 5 exposes epoch 0 as well |
 
-**Tests.** `quorum_with_restored_data_directories_stays_in_the_new_epoch`, `three_grow_to_five_only_with_two_new_keys` and `exposed_epoch_of_an_older_network_is_listed_until_its_key_is_replaced` in `crates/cli/tests/epoch_recovery`, and `crates/simulator/tests/ended_epochs.rs`.
+**Tests.** `quorum_with_restored_data_directories_stays_in_the_new_epoch` in `crates/node-simulator/tests/seeds.rs`, `three_grow_to_five_only_with_two_new_keys` and `exposed_epoch_of_an_older_network_is_listed_until_its_key_is_replaced` in `crates/cli/tests/epoch_recovery`, and `crates/simulator/tests/ended_epochs.rs`.
 
 **Cost.** A small committee must replace keys to grow, also when it resumes suspended members. One more file, and one more sync per change.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code.
 
 **Fix.** Before it opens the stores, a validator that has run writes the mark if either has no segment.
 
-**Test.** `each_part_of_the_log_is_fetched_again_in_the_first_epoch` and the other tests of `crates/cli/tests/lost_paths.rs`, which delete each path after a change, during a backfill and without the archive.
+**Test.** `each_part_of_the_log_is_fetched_again_before_and_after_a_change` and `each_loss_during_a_backfill_is_repaired` in `crates/node-simulator/tests/seeds.rs`.
 
 **Cost.** None. An older copy of one store still does not count as a fault. The loss of only some segments [does now](bug-lost-segments-not-counted.md).

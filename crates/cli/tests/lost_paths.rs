@@ -1,4 +1,4 @@
-//! The rows of "The data directory" in `docs/storage.md`, in each state of a validator.
+//! Lost files of a validator without peers, disk space or its archive. The node simulator has the other cases.
 
 mod harness;
 
@@ -16,28 +16,14 @@ const DAMAGED: &str = "validator-0";
 const ENTRY_BYTES: usize = 20;
 const OLD_PAYMENT: &str = "pay --from alice --to member-0.EUR --amount 10 --reference OLD";
 
-/// The paths under `data/` that are deleted together, and whether the validator then counts as faulty.
-type Loss = (&'static [&'static str], bool);
-
-const DERIVED_LOSSES: [Loss; 3] = [
-    (&["results"], false),
-    (&["snapshots", "sequence-index", "feed-index"], false),
-    (&["changes", "chain-id", "scan", "batches/reserve"], false),
-];
-/// A rebuild of these waits for the archive.
-const INDEX_LOSSES: [Loss; 2] = [
-    (&["batches/0000000000.index", "blocks/checkpoint"], false),
-    (&["batches/checkpoint", "blocks/0000000000.index"], false),
-];
-const LOG_LOSSES: [Loss; 5] = [
-    (&["batches"], true),
-    (&["blocks"], true),
-    (&["batches/segments"], true),
-    (&["blocks/segments"], true),
-    (&["wal"], true),
+/// The paths under `data/` that are deleted together.
+const DERIVED_LOSSES: [&[&str]; 3] = [
+    &["results"],
+    &["snapshots", "sequence-index", "feed-index"],
+    &["changes", "chain-id", "scan", "batches/reserve"],
 ];
 
-fn start_cluster(has_change: bool) -> Cluster {
+fn start_cluster() -> Cluster {
     let mut cluster = Cluster::create_stopped(3);
     for name in cluster.list_validators() {
         cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 2);
@@ -45,12 +31,10 @@ fn start_cluster(has_change: bool) -> Cluster {
     cluster.start_validators();
     cluster.run_command(OLD_PAYMENT).assert_exit(0);
     cluster.send_payments(150);
-    if has_change {
-        let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
-        let directory = cluster.get_path("");
-        let submit = prepare_change(&directory, "--quota member-0=32", &members);
-        submit_change(&directory, &submit);
-    }
+    let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
+    let directory = cluster.get_path("");
+    let submit = prepare_change(&directory, "--quota member-0=32", &members);
+    submit_change(&directory, &submit);
     wait_for_execution(&mut cluster);
     cluster
 }
@@ -65,13 +49,12 @@ fn wait_for_execution(cluster: &mut Cluster) {
     });
 }
 
-/// Kills the validator, deletes the paths of `loss`, and waits until it executes again.
-fn restart_with_loss(cluster: &mut Cluster, (paths, is_faulty): Loss) {
+/// Kills the validator, deletes `paths`, and waits until it executes again.
+fn restart_with_loss(cluster: &mut Cluster, paths: &[&str]) {
     eprintln!("deleting {paths:?}");
     cluster.stop_node(DAMAGED, Signal::KILL);
     let data_directory = cluster.get_path(DAMAGED).join("data");
-    // An earlier loss may have left the mark.
-    for path in paths.iter().chain(&["lost-disk"]) {
+    for path in paths {
         match data_directory.join(path) {
             path if path.is_dir() => fs::remove_dir_all(path).unwrap(),
             path if path.exists() => fs::remove_file(path).unwrap(),
@@ -81,12 +64,7 @@ fn restart_with_loss(cluster: &mut Cluster, (paths, is_faulty): Loss) {
     cluster.start_node(DAMAGED);
     cluster.wait_for_report(DAMAGED, "its start", |_| true);
     let has_mark = data_directory.join("lost-disk").exists();
-    assert_eq!(has_mark, is_faulty, "the mark after the loss of {paths:?}");
-    if is_faulty {
-        cluster.wait_for_report(DAMAGED, "an incomplete log", |report| {
-            (report.findings.iter()).any(|finding| finding.code == FindingCode::IncompleteLog)
-        });
-    }
+    assert!(!has_mark, "the mark after the loss of {paths:?}");
     wait_for_execution(cluster);
 }
 
@@ -97,67 +75,16 @@ fn assert_serves_log(cluster: &Cluster) {
     cluster.run_command(&lookup).assert_exit(0);
 }
 
-fn check_losses(has_change: bool, losses: impl IntoIterator<Item = Loss>) {
-    let mut cluster = start_cluster(has_change);
-    for loss in losses {
-        restart_with_loss(&mut cluster, loss);
-        assert_serves_log(&cluster);
-    }
-    cluster.assert_passes_audit(DAMAGED);
-}
-
-#[test]
-fn each_part_of_the_log_is_fetched_again_in_the_first_epoch() {
-    check_losses(false, LOG_LOSSES);
-}
-
-#[test]
-fn each_part_of_the_log_is_fetched_again_after_a_change() {
-    check_losses(true, LOG_LOSSES);
-}
-
-#[test]
-fn each_derived_file_is_rebuilt_after_a_change() {
-    check_losses(true, DERIVED_LOSSES.into_iter().chain(INDEX_LOSSES));
-}
-
-#[test]
-fn each_loss_during_a_backfill_is_repaired() {
-    let mut cluster = start_cluster(true);
-    cluster.stop_node(DAMAGED, Signal::KILL);
-    fs::remove_dir_all(cluster.get_path(DAMAGED).join("data")).unwrap();
-    // The backfill pauses while the disk seems nearly full.
-    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
-    let height = cluster.read_status("validator-1").unwrap().finalized.height;
-    for peer in cluster.processes.keys() {
-        cluster.wait_for_report(peer, "a snapshot", |report| {
-            report.snapshot_height > height + 2
-        });
-    }
-    cluster.start_node(DAMAGED);
-    cluster.wait_for_report(DAMAGED, "a transferred state", |report| {
-        report.certified_height > height && report.missing_heights.is_some()
-    });
-    wait_for_execution(&mut cluster);
-    for loss in INDEX_LOSSES.into_iter().chain(LOG_LOSSES.into_iter().rev()) {
-        restart_with_loss(&mut cluster, loss);
-    }
-    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1));
-    restart_with_loss(&mut cluster, (&[], false));
-    assert_serves_log(&cluster);
-    cluster.assert_passes_audit(DAMAGED);
-}
-
 #[test]
 fn each_derived_file_is_rebuilt_without_the_archive() {
-    let mut cluster = start_cluster(true);
+    let mut cluster = start_cluster();
     cluster.cover_payments(DAMAGED);
     cluster.archive_segments(DAMAGED, "archive");
     assert!(cluster.is_first_segment_archived("validator-0"));
     fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
     for loss in DERIVED_LOSSES {
         restart_with_loss(&mut cluster, loss);
-        let pay = OLD_PAYMENT.replace("OLD", loss.0[0]);
+        let pay = OLD_PAYMENT.replace("OLD", loss[0]);
         cluster.run_command(&pay).assert_exit(0);
     }
     fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();

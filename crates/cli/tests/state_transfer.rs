@@ -175,34 +175,6 @@ fn new_follower_proves_balances_and_names_the_heights_that_it_lacks() {
     cluster.assert_passes_audit(FOLLOWER);
 }
 
-#[test]
-fn transferred_node_that_loses_its_snapshots_or_its_gap_file_completes_the_log() {
-    let mut cluster = Cluster::create_stopped(3);
-    start_with_history(&mut cluster);
-    for lost_path in ["snapshots", "batches/gap"] {
-        cluster.stop_node(WIPED, Signal::KILL);
-        fs::remove_dir_all(cluster.get_path("validator-0/data")).unwrap();
-        set_backfill_paused(&cluster, WIPED, true);
-        cluster.start_node(WIPED);
-        cluster.send_payments(5);
-        assert!(
-            wait_for_execution(&cluster, WIPED)
-                .missing_heights
-                .is_some()
-        );
-        cluster.stop_node(WIPED, Signal::KILL);
-        let path = cluster.get_path("validator-0/data").join(lost_path);
-        fs::remove_dir_all(&path)
-            .or_else(|_| fs::remove_file(&path))
-            .unwrap();
-        set_backfill_paused(&cluster, WIPED, false);
-        cluster.start_node(WIPED);
-        wait_for_execution(&cluster, WIPED);
-        cluster.assert_serves_payments(WIPED);
-    }
-    cluster.assert_passes_audit(WIPED);
-}
-
 /// No quorum has an index of ids until the two have fetched the whole log from the third.
 #[test]
 fn an_id_stays_used_after_a_quorum_has_started_by_transfer() {

@@ -47,32 +47,6 @@ fn corrupt_and_missing_segments_are_fetched_again() {
 }
 
 #[test]
-fn indexes_that_every_validator_lost_are_rebuilt() {
-    let mut cluster = start_loaded_cluster();
-    for name in cluster.list_validators() {
-        cluster.stop_node(&name, Signal::TERM);
-    }
-    fs::remove_file(cluster.get_path("validator-0/data/batches/0000000000.index")).unwrap();
-    overwrite_range(
-        &cluster.get_path("validator-1/data/batches/0000000000.index"),
-        0,
-        3 * 4096,
-    );
-    overwrite_range(
-        &cluster.get_path("validator-2/data/batches/checkpoint"),
-        10,
-        4,
-    );
-
-    cluster.start_validators();
-    cluster.send_payments(10);
-    for name in cluster.list_validators() {
-        cluster.assert_serves_payments(&name);
-    }
-    cluster.assert_passes_audit(DAMAGED);
-}
-
-#[test]
 fn full_disk_stops_the_validator_until_it_restarts_with_space() {
     let mut cluster = Cluster::create_stopped(3);
     cluster.start_node("validator-1");

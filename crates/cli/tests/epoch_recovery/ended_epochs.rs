@@ -13,35 +13,6 @@ use vatrena_types::{
 use super::harness::{PORTS_PER_NODE, reserve_ports};
 use super::*;
 
-#[test]
-fn quorum_with_restored_data_directories_stays_in_the_new_epoch() {
-    let mut cluster = start_cluster(3);
-    let names = ["validator-0", "validator-1"];
-    let get_paths = |cluster: &Cluster, name| {
-        [format!("{name}/data"), format!("backup-{name}")].map(|path| cluster.get_path(path))
-    };
-    stop_nodes(&mut cluster);
-    for name in names {
-        let [data, backup] = get_paths(&cluster, name);
-        copy_directory(&data, &backup);
-    }
-    cluster.start_validators();
-    apply_change(&cluster, "--quota member-0=32");
-    for name in cluster.list_validators() {
-        wait_for_voter(&cluster, &name, 1);
-    }
-    stop_nodes(&mut cluster);
-    for name in names {
-        let [data, backup] = get_paths(&cluster, name);
-        copy_directory(&backup, &data);
-        cluster.start_node(name);
-    }
-    for name in names {
-        let report = cluster.wait_for_report(name, "its epoch", |_| true);
-        assert_eq!(report.epoch, 1, "{name} has reopened an ended epoch");
-    }
-}
-
 /// Follows "Growing a small committee" in `docs/epochs.md`.
 #[test]
 fn three_grow_to_five_only_with_two_new_keys() {

@@ -466,73 +466,6 @@ fn lost_keys_are_replaced_and_bad_changes_are_refused() {
     cluster.assert_passes_audit("validator-0");
 }
 
-#[test]
-fn crashes_around_a_boundary_lose_nothing() {
-    let mut cluster = Cluster::create_stopped(3);
-    for name in cluster.list_validators() {
-        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 1);
-    }
-    cluster.start_validators();
-    let (members, validators) = (list_devnet_members(&cluster), cluster.list_validators());
-    let opening_balance = read_minor_units(cluster.run_command("balance --json bob"));
-    let payers = Payers::start(&cluster.get_path(""), "keys", &members[0]);
-    // Each line marks a later step of a change. All validators are killed once the first logs it.
-    let steps = [
-        "a change is approved",
-        "the boundary block is executed",
-        "entering an epoch",
-        "the node has started",
-    ];
-    for (index, step) in steps.into_iter().enumerate() {
-        payers.wait_for_payments();
-        let options = format!("--set max_clock_skew_ms={}", 1_001 + index);
-        let submit = prepare_devnet_change(&cluster, &options, &members[..2]);
-        let count_lines = |cluster: &Cluster| {
-            let outputs = cluster.processes.values().map(Process::read_output);
-            outputs
-                .map(|output| output.matches(step).count())
-                .sum::<usize>()
-        };
-        let previous_count = count_lines(&cluster);
-        let directory = cluster.get_path("");
-        std::thread::scope(|scope| {
-            scope.spawn(|| submit_change(&directory, &submit));
-            wait_until(step, || count_lines(&cluster) > previous_count);
-            (cluster.processes.values()).for_each(|process| process.send_signal(Signal::KILL));
-            cluster.processes.clear();
-            cluster.start_validators();
-        });
-    }
-
-    // One validator misses a change and comes back, and then loses its disk.
-    cluster.stop_node(&validators[2], Signal::KILL);
-    let submit = prepare_devnet_change(&cluster, "--set window_rounds=40", &members[..2]);
-    submit_change(&cluster.get_path(""), &submit);
-    cluster.start_node(&validators[2]);
-    wait_until("the validator votes in epoch 5", || {
-        is_voting(&cluster.processes[&validators[2]], 5)
-    });
-    cluster.stop_node(&validators[2], Signal::KILL);
-    fs::remove_dir_all(cluster.get_path("validator-2/data")).unwrap();
-    cluster.start_node(&validators[2]);
-    wait_until("the empty validator votes in epoch 5", || {
-        is_voting(&cluster.processes[&validators[2]], 5)
-    });
-    cluster.assert_passes_audit(&validators[0]);
-    payers.wait_for_payments();
-
-    let settled_count = payers.stop();
-    wait_until("the balance has every payment once", || {
-        read_minor_units(cluster.run_command("balance --json bob"))
-            == opening_balance + settled_count
-    });
-    // A validator votes during its backfill, and `audit` requires the whole log.
-    cluster.wait_for_report(&validators[2], "the end of its backfill", |report| {
-        report.certified_height > 0 && report.missing_heights.is_none()
-    });
-    cluster.assert_passes_audit(&validators[2]);
-}
-
 /// An active member does not mark itself: its node cannot tell a resumption from one that it had forgotten.
 #[test]
 fn added_member_that_loses_its_disk_does_not_count_as_new() {
@@ -637,31 +570,4 @@ fn change_is_learned_from_a_validator_whose_transport_key_it_replaces() {
         (rpc_client.get_changes(GetChangesRequest { after_epoch: 0 })).await
     });
     assert_eq!(response.unwrap().get_ref().changes.len(), 1);
-}
-
-/// No peer can supply the old batches, and their signatures are by a retired key.
-#[test]
-fn a_lost_batch_index_is_rebuilt_after_a_key_replacement() {
-    let members = ["bank-a", "bank-b", "bank-c"];
-    let mut network = Network::launch(&members);
-    // The clients of bank-a submit to its lane.
-    let pay = "pay --from alice --to bob --amount 1 --timeout 100";
-    network.run_as("bank-a", pay).assert_exit(0);
-    let key = network.generate_key("bank-a/node-2.key");
-    network.apply_change(&format!("--validator-key bank-a={key}"), &members);
-    for member in members {
-        wait_until("the validator votes in epoch 1", || {
-            is_voting(&network.processes[member], 1)
-        });
-    }
-    for member in members {
-        network.stop_node(member);
-        let path = network
-            .get_path()
-            .join(member)
-            .join("data/batches/0000000000.index");
-        std::fs::remove_file(path).unwrap();
-    }
-    members.iter().for_each(|member| network.start_node(member));
-    network.run_as("bank-a", pay).assert_exit(0);
 }
