@@ -186,8 +186,7 @@ impl<'a> Inventory<'a> {
             .values()
             .rev()
             .for_each(|epoch| self.graph.add_epoch(epoch));
-        self.finalized
-            .extend(self.epochs.keys().filter(|(height, _)| *height > 0));
+        self.finalized.extend(self.epochs.keys());
         self.reports
             .iter()
             .for_each(|report| self.graph.add_headers(&report.headers));
@@ -226,9 +225,12 @@ impl<'a> Inventory<'a> {
         let known_chains = Vec::from_iter(epoch_chains.iter().chain(own_chains));
         let mut chains = Vec::<Chain>::new();
         for &(height, hash) in self.finalized.iter().rev() {
-            if chains
+            let contains_block =
+                |chain: &&Chain| height == 0 || chain.hashes.get(&height) == Some(&hash);
+            let longer_chains = Vec::from_iter(chains.iter().filter(contains_block));
+            if longer_chains
                 .iter()
-                .any(|chain| chain.hashes.get(&height) == Some(&hash))
+                .any(|chain| chain.hashes.contains_key(&(height + 1)))
             {
                 continue;
             }
@@ -251,7 +253,13 @@ impl<'a> Inventory<'a> {
                     .map(|report| report.get_node_name())
                     .collect(),
             };
-            chains.push(Chain { summary, hashes });
+            // If a longer chain lacks the next header, a lock may lead further than that chain does.
+            let complete_heights = longer_chains
+                .iter()
+                .map(|chain| chain.summary.complete_height);
+            if complete_heights.max() < Some(summary.complete_height) {
+                chains.push(Chain { summary, hashes });
+            }
         }
         chains
     }

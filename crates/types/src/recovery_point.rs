@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockHeader, Committee, Digest};
+use crate::{BlockHeader, BlockRef, Committee, Digest, StatementScope};
 
 /// More terms than an epoch ever has.
 const TERMS_PER_RECOVERY: u64 = 1 << 24;
@@ -16,6 +16,13 @@ pub struct RecoveryPoint {
     pub number: u16,
     /// The last block that the recovery keeps.
     pub agreed: BlockHeader,
+}
+
+impl RecoveryPoint {
+    /// `committee` is that of the agreed block's epoch.
+    fn get_start_view(&self, committee: &Committee) -> u64 {
+        committee.get_election_view(u64::from(self.number) * TERMS_PER_RECOVERY)
+    }
 }
 
 impl Committee {
@@ -36,10 +43,27 @@ impl Committee {
     /// Returns the view in which consensus starts. After a recovery, it exceeds every view that was used
     /// before, so no validator contradicts a vote that it has lost.
     pub fn get_start_view(&self) -> u64 {
-        let number = self
-            .find_recovery_in_epoch()
-            .map_or(0, |point| point.number);
-        self.get_election_view(u64::from(number) * TERMS_PER_RECOVERY)
+        self.find_recovery_in_epoch()
+            .map_or(0, |point| point.get_start_view(self))
+    }
+
+    /// Returns whether `block` was proposed before the last recovery. If such a block contradicts the log, it
+    /// is abandoned, and no evidence of a new fork.
+    pub fn precedes_recovery(&self, block: &BlockRef) -> bool {
+        self.recovery.as_ref().is_some_and(|point| {
+            let [own, recovered] = [block.height, point.agreed.height]
+                .map(|height| self.select_epoch(StatementScope::Block(height)));
+            (own.get_epoch(), block.view) < (recovered.get_epoch(), point.get_start_view(recovered))
+        })
+    }
+
+    /// Returns whether `block` is above the agreed block of the last recovery, and was proposed before it.
+    pub fn has_abandoned_block(&self, block: &BlockRef) -> bool {
+        self.precedes_recovery(block)
+            && self
+                .recovery
+                .iter()
+                .all(|point| block.height > point.agreed.height)
     }
 
     /// Returns whether a recovery has abandoned `boundary`, a boundary block of this epoch.

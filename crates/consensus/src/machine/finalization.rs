@@ -116,6 +116,9 @@ impl Consensus {
         certificate: Arc<CommitCertificate>,
     ) -> Verdict {
         let block = certificate.statement.0;
+        if self.committee.precedes_recovery(&block) {
+            return Err(crate::Violation::Certificate);
+        }
         if block.height <= self.finality.get_committed_block().height {
             return self.check_old_certificate(sender, certificate);
         }

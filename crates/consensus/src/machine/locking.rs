@@ -53,7 +53,9 @@ impl Consensus {
         sender: ValidatorIndex,
         certificate: &VoteCertificate,
     ) -> Verdict {
-        if sender != self.index && certificate.verify_votes(&self.committee).is_err() {
+        if self.committee.precedes_recovery(&certificate.get_block())
+            || (sender != self.index && certificate.verify_votes(&self.committee).is_err())
+        {
             return Err(Violation::Certificate);
         }
         Ok(())

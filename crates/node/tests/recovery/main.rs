@@ -1,5 +1,6 @@
 //! Recoveries on simulated disks. `crates/cli/tests/epoch_recovery` has those of running networks.
 
+mod abandoned_certificates;
 mod history;
 mod node_disk;
 mod random_faults;

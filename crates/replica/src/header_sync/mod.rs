@@ -23,7 +23,8 @@ use std::{
 
 use vatrena_flow::Outcome;
 use vatrena_types::{
-    BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, Height, HeightSet, PeerIndex,
+    BlockHeader, BlockRef, CommitCertificate, Committee, Digest, FinalizedBlock, Height, HeightSet,
+    PeerIndex,
 };
 
 use self::{
@@ -177,6 +178,14 @@ impl HeaderSync {
             ChainInput::SafetyViolation { height, proof } => {
                 self.report_conflict(height, proof, store)
             }
+            // Results state no view, so in the epoch of a recovery they may be those of an abandoned block.
+            ChainInput::ForeignResults(certificate)
+                if self.committee.precedes_recovery(&BlockRef {
+                    view: 0,
+                    round: 0,
+                    height: certificate.statement.height,
+                    hash: certificate.statement.block_hash,
+                }) => {}
             ChainInput::ForeignResults(certificate) => {
                 let height = certificate.statement.height;
                 self.halt_with(create_evidence(

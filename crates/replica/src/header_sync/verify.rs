@@ -62,7 +62,9 @@ pub fn verify_response(
                 .and_then(&get_stored)
                 .map(|child| child.header.parent),
         };
-        if expected_hash.is_some_and(|expected| expected != hash) {
+        if expected_hash.is_some_and(|expected| expected != hash)
+            || committee.has_abandoned_block(&block.header.get_ref())
+        {
             return Err(ResponseError::WrongHeader(height));
         }
         if let Some(stored) =
@@ -111,6 +113,7 @@ fn check_conflicts(
     // A forged header can come with the true certificate of its height, which proves the own block.
     let own_hash = find_finalized_hash(conflict_height, &get_stored);
     Err(FinalityProof::collect_blocks(block_height, get_block)
+        .filter(|proof| !committee.precedes_recovery(&proof.certificate.statement.0))
         .filter(|proof| {
             (proof.verify_hash(committee, conflict_height)).is_ok_and(|hash| Some(hash) != own_hash)
         })
