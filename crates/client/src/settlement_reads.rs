@@ -36,7 +36,7 @@ struct PartialAnswers {
 
 impl Client {
     /// Returns the outcome of the transaction that consumed `sequence` of `payer`, or `None` if none
-    /// has done so up to a recent block at or above the high-water mark.
+    /// has done so up to a height that [`Self::get_head_height`] would have returned.
     pub async fn get_settlement(
         &self,
         payer: AccountId,
@@ -52,11 +52,19 @@ impl Client {
         &self,
         claim: Claim,
     ) -> Result<Option<Settled>, ReadError> {
-        self.get_dated_settlement(claim, None).await
+        if let Some(settled) = self.look_up_claim(&claim, None, None).await? {
+            return Ok(Some(settled));
+        }
+        // The one correct signer of that absence may not have known the newest block yet.
+        let height = self.find_current_height(self.compute_deadline()).await?;
+        self.raise_high_water_mark(Height(height));
+        self.look_up_claim(&claim, None, None).await
     }
 
     /// Like [`Self::get_settlement_by_claim`]. If transaction versions below 6 have executed the id several
-    /// times, a correct node returns the last use up to `business_date`.
+    /// times, a correct node returns the last use up to `business_date`. It asks for no head proof, so an
+    /// absence holds up to a recent block at or above the high-water mark. After one [`Self::get_head_height`],
+    /// any number of these lookups include what was finalized before that call.
     pub async fn get_dated_settlement(
         &self,
         claim: Claim,

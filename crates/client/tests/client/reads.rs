@@ -432,3 +432,16 @@ async fn faulty_minority_neither_confirms_nor_denies_a_payer() {
         }
     }
 }
+
+/// The first validator's absence is signed by a quorum, as of a block that is no longer the newest.
+#[tokio::test]
+async fn new_client_accepts_no_absence_from_before_the_newest_block() {
+    let mock = MockNetwork::start(3, &[Behavior::CutOff]).await;
+    mock.ledger.lock().clock_lead_ms = 3_600_000;
+    mock.append_payments(2);
+    let settled = mock
+        .create_client()
+        .get_settlement(parse_account(ACCOUNT_NAME), 2)
+        .await;
+    assert!(settled.unwrap().is_some());
+}

@@ -201,7 +201,7 @@ fn leases_of_a_disconnected_validator_and_its_follower_expire_although_blocks_ar
 }
 
 #[test]
-fn follower_is_current_if_and_only_if_its_round_trip_is_within_the_lease() {
+fn follower_with_every_block_is_current_only_if_its_round_trip_is_within_the_lease() {
     let lease_duration = Duration::from_secs(32);
     for (round_trip_s, expected) in [(22, true), (32, false)] {
         let mut network = Network::new(3, &[vec![0]], lease_duration);
