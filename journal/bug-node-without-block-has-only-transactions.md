@@ -16,3 +16,5 @@
 4. Begin a second recovery, as step 7 describes.
 
 **Test.** `recovery_keeps_the_batches_of_a_node_without_headers`, in `crates/cli/tests/epoch_recovery/forks.rs`, follows the steps without the workaround, and is expected to fail.
+
+**Closed** in 0.6.0 by [the recovery from reports](recovery-by-decision.md).

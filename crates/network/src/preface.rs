@@ -30,7 +30,9 @@ pub(crate) enum Refusal {
     WrongVersion = 2,
     #[error("the control and bulk addresses are swapped")]
     WrongPlane = 3,
-    #[error("the chain ids differ, so the genesis files differ or one side is in another epoch")]
+    #[error(
+        "the chain ids differ, so the genesis files differ, or one side is in another epoch or has not applied a recovery"
+    )]
     WrongChain = 4,
     #[error("the dialer's key is not among the peers that may dial the acceptor")]
     UnknownKey = 5,

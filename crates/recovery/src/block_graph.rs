@@ -12,6 +12,8 @@ pub(crate) struct BlockGraph {
     headers: BTreeMap<Digest, BlockHeader>,
     /// By block hash, at most one of each kind. The first block of an epoch needs none, and has an entry.
     certificates: BTreeMap<Digest, Vec<BlockCertificate>>,
+    /// By the hash of a boundary block, that of a certified padding block above it.
+    paddings: BTreeMap<Digest, Digest>,
 }
 
 impl BlockGraph {
@@ -51,6 +53,15 @@ impl BlockGraph {
             .iter()
             .any(|committee| certificate.is_valid(committee));
         if is_valid {
+            let logged_hash = self
+                .iter_ancestors(&block.1)
+                .next()
+                .map(BlockHeader::get_hash);
+            self.paddings.extend(
+                logged_hash
+                    .filter(|&hash| hash != block.1)
+                    .map(|hash| (hash, block.1)),
+            );
             self.certificates
                 .entry(block.1)
                 .or_default()
@@ -61,6 +72,16 @@ impl BlockGraph {
 
     pub fn get_certificates(&self, hash: &Digest) -> &[BlockCertificate] {
         self.certificates.get(hash).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the padding by which a certificate proves the block with `hash`.
+    pub fn iter_padding(&self, hash: Digest) -> impl Iterator<Item = &BlockHeader> {
+        let last = self
+            .paddings
+            .get(&hash)
+            .and_then(|hash| self.headers.get(hash));
+        std::iter::successors(last, |header| self.headers.get(&header.parent))
+            .take_while(|header| header.is_padding())
     }
 
     pub fn find_header(&self, height: Height, hash: &Digest) -> Option<&BlockHeader> {
@@ -141,7 +162,9 @@ impl BlockGraph {
                 .is_some_and(|child| child.header.parent == *hash);
             if let Some(header) = self.find_header(height, hash)
                 && !header.is_padding()
-                && (has_proven_child || self.certificates.contains_key(hash))
+                && (has_proven_child
+                    || self.certificates.contains_key(hash)
+                    || self.paddings.contains_key(hash))
             {
                 let certificate =
                     self.get_certificates(hash)

@@ -279,9 +279,15 @@ impl<'a> Inventory<'a> {
         chain: &Chain,
     ) -> Result<(Decision, &Genesis), DecisionError> {
         let blocks = self.graph.list_proven_blocks(&chain.hashes);
-        let headers = Vec::from_iter(blocks.into_iter().map(|block| block.header));
-        let agreed = headers
+        let headers = blocks.iter().flat_map(|block| {
+            self.graph
+                .iter_padding(block.header.get_hash())
+                .chain([&block.header])
+        });
+        let headers = Vec::from_iter(headers.cloned());
+        let agreed = blocks
             .iter()
+            .map(|block| &block.header)
             .find(|header| header.height <= chain.summary.complete_height);
         let last_number = self
             .reports

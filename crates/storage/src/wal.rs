@@ -2,7 +2,6 @@
 
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::SystemTime;
 
 use bytes::Bytes;
 
@@ -80,13 +79,6 @@ impl Wal {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             file => Ok(scan_file(&*file.with_path("open", &path)?, &path)?.0),
         }
-    }
-
-    /// Returns when the log in `directory` was last written or opened with [`Self::open`].
-    #[expect(clippy::disallowed_methods, reason = "a disk has no clock")]
-    pub fn read_modification_time(directory: &Path) -> Result<SystemTime> {
-        let path = directory.join(FILE_NAME);
-        (path.metadata().and_then(|metadata| metadata.modified())).with_path("inspect", &path)
     }
 
     /// Appends a record, which is durable after the next [`Self::sync_records`].

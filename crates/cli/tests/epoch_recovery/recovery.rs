@@ -3,8 +3,8 @@
 use std::os::unix::fs::MetadataExt;
 
 use vatrena_node::config::{NodeDirectory, read_genesis};
-use vatrena_storage::BlockStore;
-use vatrena_types::Height;
+use vatrena_storage::{BatchStore, BlockStore};
+use vatrena_types::{Batch, Digest, Height, testing::TestNetwork};
 
 use super::harness::{PORTS_PER_NODE, reserve_ports};
 use super::*;
@@ -220,32 +220,36 @@ fn network_continues_from_a_boundary_block_whose_change_no_node_has_stored() {
     assert_network_continues(&mut cluster, 1, &balance);
 }
 
-/// The survivor has the headers up to an admission, and a lane for that member, but lacks an earlier batch.
-#[test]
-fn log_ends_before_a_change_whose_earlier_batches_are_lost() {
-    let mut cluster = start_cluster(3);
-    let balance = stop_settled_network(&mut cluster);
-    pay_without_survivor(&mut cluster);
+/// Lets the majority settle a payment and admit `bank-x`, and gives the survivor that change. Returns the
+/// balance of bob before that payment.
+fn admit_member_without_survivor(cluster: &mut Cluster) -> String {
+    let balance = stop_settled_network(cluster);
+    pay_without_survivor(cluster);
     let port = reserve_ports(PORTS_PER_NODE);
     let init =
         format!("member init --dir bank-x --name bank-x --host 127.0.0.1 --base-port {port}");
     cluster.run_command(&init).assert_exit(0);
     apply_change(
-        &cluster,
+        cluster,
         "--add-member bank-x/descriptor.toml --suspend bank-x",
     );
-    stop_settled_network(&mut cluster);
+    stop_settled_network(cluster);
+    let [source, destination] =
+        [MAJORITY[0], SURVIVOR].map(|name| cluster.get_path(name).join("known-changes"));
+    fs::copy(source, destination).unwrap();
+    balance
+}
+
+#[test]
+fn log_ends_before_a_change_whose_earlier_batches_are_lost() {
+    let mut cluster = start_cluster(3);
+    let balance = admit_member_without_survivor(&mut cluster);
     copy_headers(
         &cluster,
         "validator-0/data",
         "validator-2/data",
         Height::MAX,
     );
-    fs::copy(
-        cluster.get_path("validator-0/known-changes"),
-        cluster.get_path("validator-2/known-changes"),
-    )
-    .unwrap();
     cluster.start_node(SURVIVOR);
     cluster.wait_for_report(SURVIVOR, "epoch 1", |report| report.epoch == 1);
     stop_nodes(&mut cluster);
@@ -253,6 +257,23 @@ fn log_ends_before_a_change_whose_earlier_batches_are_lost() {
     recover_validators(&mut cluster)
         .assert_contains("of epoch 0")
         .assert_contains("ABANDONS");
+    assert_network_continues(&mut cluster, 0, &balance);
+}
+
+#[test]
+fn survivor_with_a_batch_of_an_abandoned_member_continues_its_chain() {
+    let mut cluster = start_cluster(3);
+    let balance = admit_member_without_survivor(&mut cluster);
+    let network = TestNetwork::new(4);
+    let payments = vec![network.sign_payment("alice", 1, "bob", 1)];
+    let batch = Batch::seal_transactions(&network.signers[3], 1, Digest::ZERO, payments);
+    let (mut writer, ..) =
+        BatchStore::open(cluster.get_path("validator-2/data/batches"), 4).unwrap();
+    writer.append_batch(&batch).unwrap();
+    writer.sync_batches().unwrap();
+    drop(writer);
+    delete_data(&cluster, &MAJORITY);
+    recover_validators(&mut cluster).assert_contains("ABANDONS");
     assert_network_continues(&mut cluster, 0, &balance);
 }
 

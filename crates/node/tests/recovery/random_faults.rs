@@ -183,7 +183,7 @@ fn assert_deletes_nothing(node: &NodeDisk, apply: impl FnOnce()) {
     .map(|name| (name, read_file(name)));
     let batches = node.list_readable_batches();
     apply();
-    assert_eq!(node.list_readable_batches(), batches);
+    assert!(node.list_readable_batches().is_superset(&batches));
     for (name, content) in files {
         let backup = read_file(&format!(
             "data/before-recovery-1/{}",

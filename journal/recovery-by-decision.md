@@ -1,0 +1,44 @@
+# Recovery by reports and one decision
+
+**Problem.** The recovery of 0.5.0 was seven manual steps around `member confirm-log`. It had 19 bugs. Four more were reproduced after the release, and one step moved away the only copy of the ledger. Three false assumptions caused nearly all of them:
+
+1. *A node can be judged alone.* But one node may have a header, and another its batches. After a power loss, a node's own stores end at different heights.
+2. *A node's files show whether it has run since the members decided.* Two marker files and then a modification time were tried, and each dropped a lock or refused a valid recovery.
+3. *What is stored may be used.* Kept batches resumed their lanes, so the choice was between losing them and ordering abandoned payments.
+
+**Decision.** [Three commands](../docs/recovery.md). `crates/recovery` computes the decision from all reports, and each node's plan, without IO.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to know that a lock is from before the recovery | A time, as in 0.5.0; a marker; a fence | A fence: the decision's id is part of the peers' handshake. A node cannot vote on the continued chain before it has applied the decision, so there is nothing to infer. The cost is that later members and followers apply it too |
+| How to invalidate abandoned certificates | A new epoch or signing domain; a jump in views | The jump, by 2^24 terms per recovery. No quorum of the old chain may be left to certify a new epoch, and every client would have to trust the decision. A view is in every lock, commit certificate and boundary block, and needs no clock |
+| How consensus restarts | Write the agreed block's commit certificate and the last blame certificate to the write-ahead log; start from the block as from an epoch's first one | The second. A locked block and a boundary block may have no commit certificate, and no blame certificate survives if only a follower has the log |
+| Which blocks count | Whatever a store has; only what a quorum has signed | Only that. A node skips the signatures of a finalized batch, so a forged report could otherwise move money |
+| What a report has | Every header; samples | The last 256 blocks, the incomplete ones, and 1,024 hashes at each power of two. By arithmetic, the hashes of a billion blocks take 0.4 MB |
+| What a node keeps | Everything that no report contradicts; only up to a matching hash | Only that. A node that is d blocks behind sets aside at most d / 512 more, and takes their batches from its own quarantine |
+
+**What the random test found.** `crates/node/tests/recovery` writes chains with forks and admissions through the real stores to simulated disks, lets each store end at its own height, and cuts the power. It compares the decision with what was durable.
+
+| Seed | Fault in the first version |
+|---|---|
+| 7, with a crash at each write | A crash between the creation of a store's directory and of its `segments/` made every later attempt fail |
+| 62 | Blocks below the checked range counted as complete, although the index showed absent headers |
+| 1023 | A lock was ignored unless it extended the highest finalized block |
+| 1099 | A boundary block whose only certificate was on its padding counted as unproven |
+
+The test was wrong twice. It chose a chain whose link to the common blocks no report had, and then expected those blocks (seeds 26 and 99). And it required equal sets of readable batches before and after, although one more was readable afterwards (seed 1321).
+
+**Replaced reproductions.** The scripts for 0.5.0 call `member confirm-log`. These tests keep their faults and invariants. Those marked with * run real processes, on files that are edited into the fault's state.
+
+| Script or report | Test |
+|---|---|
+| `confirm-log-after-power-loss.py`, and blocks that only the write-ahead log has | `blocks_that_only_the_write_ahead_log_has_are_kept_although_the_checkpoint_is_above_the_headers`, `payment_whose_header_only_the_write_ahead_log_has_is_kept`* |
+| `recovery-at-boundary-stays-stopped.py` | `network_continues_from_a_boundary_block_whose_change_no_node_has_stored`* |
+| `recovery-cannot-end-before-change.py` | `log_ends_before_a_change_whose_earlier_batches_are_lost`* |
+| `survivor-keeps-abandoned-lane.py` | `survivor_with_a_batch_of_an_abandoned_member_continues_its_chain`*, and the unlinked blocks of `recovery_keeps_every_durable_block` |
+| [The only copy is on a node without headers](bug-node-without-block-has-only-transactions.md), an expected failure | `recovery_keeps_the_batches_of_a_node_without_headers`* |
+| A kept batch of an abandoned chain is ordered again | `recovery_does_not_settle_a_lost_payment_of_nodes_without_headers`*, `node_that_returns_with_an_abandoned_change_disturbs_nobody_until_it_applies_the_decision`* |
+| Stored batches' signatures were not verified in epoch 0 | `stored_batch_with_the_signature_of_another_key_is_not_held_in_epoch_0` |
+| The tests that `confirm-log` keeps a new lock | `repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk`, and the test of the returning node above |
+
+**Not solved.** A state certificate has no view, and a signature covers only the number of its epoch. So the certificates of an abandoned snapshot, or of an abandoned later epoch with the same keys, still verify.
