@@ -107,6 +107,8 @@ async fn a_lookup_returns_only_a_claim_in_force() {
                 .iter()
                 .map(|&age_days| append_payment(&mock, ["X", ""], age_days)),
         );
+        // A real network has a recent head.
+        append_payment(&mock, ["Y", ""], 0);
         let settled = mock
             .create_client()
             .get_settlement_by_claim(payments[0].get_claim())

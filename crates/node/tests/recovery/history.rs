@@ -11,7 +11,7 @@ use vatrena_types::{
 
 pub const VALIDATOR_COUNT: usize = 4;
 /// The first validators stay a quorum.
-const MAX_VALIDATOR_COUNT: usize = 7;
+pub const MAX_VALIDATOR_COUNT: usize = 7;
 
 #[derive(Clone)]
 pub struct Block {

@@ -8,9 +8,12 @@ use vatrena_storage::{BatchStore, BlockStore, read_checksummed};
 use vatrena_types::{CertifiedChange, Digest, Genesis, Height};
 
 use crate::{
-    history::{Block, VALIDATOR_COUNT, extend_chain},
+    history::{Block, MAX_VALIDATOR_COUNT, VALIDATOR_COUNT, extend_chain},
     node_disk::{DurableData, NodeDisk, Progress},
 };
+
+/// Seeds above the usual range that have found a fault.
+const REGRESSION_SEEDS: [u64; 2] = [1_023, 1_099];
 
 struct Scenario {
     /// Equal unless there is a fork.
@@ -20,9 +23,12 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn draw_random(random: &mut StdRng) -> Self {
+    fn draw_random(random: &mut StdRng, has_last_boundary: bool) -> Self {
         let block_count = random.random_range(2..14);
-        let prefix = extend_chain(random, vec![Block::create_genesis()], block_count);
+        let mut prefix = extend_chain(random, vec![Block::create_genesis()], block_count);
+        if has_last_boundary && prefix.last().unwrap().header.lanes.len() < MAX_VALIDATOR_COUNT {
+            prefix.push(prefix.last().unwrap().create_child(random, true));
+        }
         let max_branch_length = if random.random() { 10 } else { 0 };
         let chains = [0, 1].map(|_| {
             let block_count = random.random_range(0..=max_branch_length);
@@ -202,10 +208,10 @@ fn run_seeds(
     mut check_recovery: impl FnMut(&mut StdRng, &Scenario, &Decision, &[Block]),
 ) {
     let factor = std::env::var("RECOVERY_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
-    for seed in 0..seed_count * factor {
+    for seed in (0..seed_count * factor).chain(REGRESSION_SEEDS) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let scenario = Scenario::draw_random(random);
+        let scenario = Scenario::draw_random(random, seed % 8 == 0);
         if let Some((decision, chain)) = scenario.decide_recovery(random) {
             check_recovery(random, &scenario, &decision, chain);
         }
