@@ -49,10 +49,6 @@ fn a_resaved_file_reports_its_first_outcomes() {
         .run_command(rerun)
         .assert_exit(1)
         .assert_contains("line 1 is not valid UTF-8");
-    devnet
-        .run_command("pay-file resaved.csv --batch-id march --encoding windows-1252")
-        .assert_exit(1)
-        .assert_contains("another title");
     let summary = devnet
         .run_command(&format!("{rerun} --encoding windows-1252"))
         .assert_exit(3)
@@ -192,4 +188,39 @@ fn a_pacs008_message_gets_a_pacs002_report() {
         }
         assert_eq!(devnet.read_balance("bob"), "1001200.00");
     }
+}
+
+#[test]
+fn the_first_run_after_a_new_currency_refuses_its_split_amount() {
+    let devnet = Devnet::start(1);
+    let directory = devnet.get_directory();
+    let key = devnet
+        .run_command("key generate keys/issuer-cnh.key")
+        .assert_exit(0)
+        .stdout;
+    let options = format!("--add-currency CNH:2={}", key.trim());
+    let submit = harness::changes::prepare_change(
+        directory,
+        &options,
+        &[("client.toml", "member-0".to_owned())],
+    );
+    harness::changes::submit_change(directory, &submit).assert_exit(0);
+    for arguments in [
+        "account open carl --currency CNH",
+        "account open dora --currency CNH",
+        "issue carl --amount 20000",
+    ] {
+        devnet.run_command(arguments).assert_exit(0);
+    }
+    // This client has stored no change.
+    devnet.write_file("new.toml", "");
+    devnet.write_file(
+        "rows.csv",
+        "payer,payee,invoice,amount\ncarl,dora,CNH 17,234.50\n",
+    );
+    devnet
+        .run_command("pay-file rows.csv --batch-id first --config new.toml")
+        .assert_exit(1)
+        .assert_contains("one amount");
+    assert_eq!(devnet.read_balance("dora"), "0.00");
 }

@@ -40,13 +40,11 @@ fn a_payment_id_settles_once_under_races_edits_and_restarts() {
     let output = devnet.run_command(&format!("{arguments} --json --receipt first"));
     let conflict = output.assert_exit(4).parse_json();
     assert_eq!(conflict["status"], "unknown");
+    assert_eq!(conflict["reason"], "withheld");
+    assert_eq!(conflict["used_by"]["id"], outputs[0]["id"]);
     // A timeout is unknown too, but names no payment.
     let error = conflict["error"].as_str().unwrap();
-    for expected in [
-        "which may be this one",
-        UETR,
-        &format!("height {},", outputs[0]["height"]),
-    ] {
+    for expected in ["that may be this one", UETR] {
         assert!(error.contains(expected), "{error}");
     }
     devnet
@@ -163,14 +161,18 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         "pay --from alice --to bob --amount 1 --reference TX-1",
         "pay-file rows.csv --batch-id May",
     ];
-    for command in commands {
-        for (option, cause) in [
-            (String::new(), "pass --business-date"),
-            (format!("--business-date {old}"), "more than 5 days ago"),
-            (format!("--business-date {future}"), "in the future"),
+    for (index, command) in commands.into_iter().enumerate() {
+        for (option, exit_codes, cause) in [
+            (String::new(), [1, 1], "pass --business-date"),
+            (
+                format!("--business-date {old}"),
+                [4, 3],
+                "the first date that the network pays",
+            ),
+            (format!("--business-date {future}"), [1, 1], "in the future"),
         ] {
             let output = devnet.run_command(&format!("{command} {option}"));
-            output.assert_exit(1).assert_contains(cause);
+            output.assert_exit(exit_codes[index]).assert_contains(cause);
         }
     }
     // A file's own date cannot be overridden.
@@ -178,61 +180,70 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         "old.csv",
         format!("payer,payee,amount,payment_id,date\nalice,bob,1.00,P-1,{old}\n"),
     );
-    for (name, exit_code) in [("message-1.xml", 3), ("old.csv", 1)] {
+    for name in ["message-1.xml", "old.csv"] {
         let output = devnet.run_command(&format!("pay-file {name} --business-date {recent}"));
-        (output.assert_exit(exit_code)).assert_contains("more than 5 days ago");
-    }
-    // Each of these may be a forgotten payment: with a later date, or without its UETR and TxId.
-    let message = devnet.read_file("message-2.xml");
-    let (start, end) = (
-        message.find("<PmtId>").unwrap(),
-        message.find("</PmtId>").unwrap(),
-    );
-    for (text, cause) in [
-        (
-            message.replace(&format!("<CreDtTm>{recent}"), "<CreDtTm>2024-01-08"),
-            "more than 5 days after CreDtTm",
-        ),
-        (
-            message.replace(&message[start..end], "<PmtId><InstrId>I-1</InstrId>"),
-            "an InstrId cannot show",
-        ),
-    ] {
-        devnet.write_file("edited.xml", text);
-        let output = devnet.run_command("pay-file edited.xml --report status.xml");
-        output.assert_exit(3).assert_contains(cause);
-        assert!(devnet.read_file("status.xml").contains("<TxSts>PDNG"));
+        output.assert_exit(3).assert_contains("withheld");
     }
     assert_eq!(devnet.read_balance("bob"), "1000000.00");
 
-    for date in [recent, recent, other] {
-        for command in commands {
+    for (date, exit_codes) in [(recent, [0, 0]), (recent, [0, 0]), (other, [4, 3])] {
+        for (command, exit_code) in commands.into_iter().zip(exit_codes) {
             devnet
                 .run_command(&format!("{command} --business-date {date}"))
-                .assert_exit(0);
+                .assert_exit(exit_code);
         }
         devnet.run_command("pay-file message-2.xml").assert_exit(0);
         devnet.restart_network();
     }
-    // An added id is reserved under the date of the repetition.
-    for ids in [
-        format!("--reference TX-1 --uetr {UETR}"),
-        format!("--uetr {UETR}"),
-    ] {
-        let command = format!("pay --from alice --to bob --amount 1 {ids} --business-date {other}");
-        (devnet.run_command(&command).assert_exit(0)).assert_contains("first attempt");
-    }
-    devnet.write_file(
-        "rows.csv",
-        "payer,payee,amount,payment_id\nalice,bob,10.00,P-2\n",
-    );
-    (devnet
-        .run_command(&format!("pay-file rows.csv --business-date {other}"))
-        .assert_exit(3))
-    .assert_contains("pass that file's --batch-id");
     // A payment with a sequence needs no date.
     devnet
         .run_command("pay --from alice --to bob --amount 0.50")
         .assert_exit(0);
     assert_eq!(devnet.read_balance("bob"), "1000111.50");
+}
+
+#[test]
+fn every_attempt_claims_all_its_ids_with_only_the_scope_submit() {
+    let mut devnet = Devnet::start(1);
+    devnet.require_credentials();
+    for arguments in [
+        "credential issue gateway --scope submit",
+        "account open carl",
+    ] {
+        devnet.run_command(arguments).assert_exit(0);
+    }
+    devnet.write_file("gateway.toml", "credential = 'gateway.pem'");
+    let payment = "--from alice --to bob --amount 1";
+    let cancellation = format!("{payment} --deadline 2020-01-01T00:00:00Z");
+    // The first use of the reference, and the exit codes of that and of the payment with an added UETR.
+    let cases = [
+        (payment, 0, 0),
+        ("--from alice --to carl --amount 1", 0, 3),
+        (&cancellation, 3, 3),
+        // The credential may not read this holder.
+        ("--from carl --to alice --amount 1", 0, 4),
+    ];
+    for (index, (first_use, first_exit_code, exit_code)) in cases.into_iter().enumerate() {
+        let (reference, uetr) = (
+            format!("--reference R-{index}"),
+            format!("--uetr {}{index}", &UETR[..35]),
+        );
+        for (options, exit_code) in [
+            (format!("{first_use} {reference}"), first_exit_code),
+            (format!("{payment} {reference} {uetr}"), exit_code),
+            (format!("{cancellation} {reference} {uetr}"), exit_code),
+            (format!("{payment} {reference}"), exit_code),
+            (format!("{payment} {uetr}"), 4),
+        ] {
+            let output = devnet
+                .run_command(&format!("pay {options} --json --config gateway.toml"))
+                .assert_exit(exit_code);
+            assert_eq!(
+                output.parse_json()["reason"] == "withheld",
+                exit_code == 4,
+                "{options}"
+            );
+        }
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000001.00");
 }

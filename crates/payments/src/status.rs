@@ -48,6 +48,8 @@ pub struct Decision {
     pub receipt: Option<SettlementReceipt>,
     /// Whether the receipt is of another transaction than the one that the caller has just sent.
     pub is_repeated: bool,
+    /// Whether an id of the payment is still unused, so that the status holds only once it is sent.
+    pub is_predicted: bool,
 }
 
 impl Decision {
@@ -56,6 +58,7 @@ impl Decision {
             status,
             receipt: receipt.cloned(),
             is_repeated: true,
+            is_predicted: false,
         }
     }
 
@@ -140,8 +143,10 @@ impl Payment {
         let has_legacy_claim = holders
             .iter()
             .any(|holder| !holder.transaction.is_version_6());
-        (!used_ids.is_empty())
-            .then(|| self.apply_table(&holders, &used_ids, has_legacy_claim, context))
+        (!used_ids.is_empty()).then(|| Decision {
+            is_predicted: used_ids != self.list_canonical_ids(),
+            ..self.apply_table(&holders, &used_ids, has_legacy_claim, context)
+        })
     }
 
     /// Returns the status of a payment whose business date is before the horizon, by the `receipts` of

@@ -262,6 +262,8 @@ impl Sender {
             .look_up_payment(&row.payment, row.signer.map(|signer| &keys[&signer]))
             .await
         {
+            // Without a key, the row's unused ids stay payable, so no prediction is final.
+            Ok(Some(decision)) if decision.is_predicted && row.signer.is_none() => {}
             Ok(Some(decision)) => row.record_decision(&decision, self.get_genesis()),
             Ok(None) => {}
             Err(SendError::Read(error)) if error.is_access_denied() => {}

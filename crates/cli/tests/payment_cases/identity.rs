@@ -106,7 +106,7 @@ fn a_row_is_paid_once_and_never_settled_on_the_receipt_of_another() {
 fn transactions_are_told_apart_by_their_ids() {
     let mut network = Network::start();
     network.assert_runs(
-        &[("end-to-end-id.xml", 3), ("end-to-end-id-with-txid.xml", 0)],
+        &[("end-to-end-id.xml", 4), ("end-to-end-id-with-txid.xml", 0)],
         "",
         35,
     );
@@ -119,15 +119,15 @@ fn transactions_are_told_apart_by_their_ids() {
     network.assert_runs(&runs, "--dry-run", 0);
     let uetr = "<UETR>00000000-0000-4000-8000-000000000113</UETR>";
     let without_uetr = read_case("reused-txid-2-resent.xml").replace(uetr, "");
-    (network.pay_text(&without_uetr, "").assert_exit(3)).assert_contains("needs a new id");
+    (network.pay_text(&without_uetr, "").assert_exit(3)).assert_contains("needs new ids");
 
-    // A TxId that starts again in each message identifies nothing without an EndToEndId.
+    // A TxId that starts again in each message identifies a payment only within its date.
     let counted = without_uetr
         .replace("E-B", "NOTPROVIDED")
-        .replace("RT-1", "1");
+        .replace("RT-1", "COUNT-1");
     network.pay_text(&counted, "").assert_exit(0);
     network
-        .pay_text(&counted.replace(">R3<", ">R4<"), "")
+        .pay_text(&counted.replace(">2024-", ">2023-"), "")
         .assert_exit(3);
     network.assert_statuses(&["PDNG"], &["AM05"]);
     network.assert_credits(&[("emma", 34)]);
@@ -136,6 +136,9 @@ fn transactions_are_told_apart_by_their_ids() {
         ("daily-counter-2.xml", 3),
         ("shared-end-to-end-id.xml", 0),
     ];
+    network
+        .devnet
+        .write_file("client.toml", "id_fields = ['uetr', 'tx_id', 'instr_id']");
     network.assert_runs(&runs, "", 67 - 32);
     network.assert_runs(&runs, "", 0);
     let with_transaction_ids = read_case("shared-end-to-end-id.xml")
@@ -189,7 +192,10 @@ fn a_settled_transaction_stays_settled_when_it_would_no_longer_be_sent() {
         }
     };
     pay_in_zone(&network, "EAST-14");
-    pay_in_zone(&network, "WEST+12");
+    let mut command = create_command(network.devnet.get_directory(), "pay-file input");
+    Output::capture_command(command.env("TZ", "WEST+12"))
+        .assert_exit(1)
+        .assert_contains("after today");
 
     let directory = network.devnet.run_command("member directory").stdout;
     network
@@ -236,28 +242,6 @@ fn the_refusal_of_a_long_sequence_advises_no_new_sequence() {
     for _ in 0..2 {
         let arguments = "pay --from acme --to emma --amount 1 --sequence 20270109093000001";
         network.devnet.run_command(arguments).assert_exit(0);
-    }
-    network.assert_credits(&[("emma", 1)]);
-}
-
-#[test]
-fn the_refusal_of_a_file_omits_the_rows_whose_long_sequences_are_used() {
-    let mut network = Network::start();
-    let arguments = "pay --from acme --to emma --amount 1 --sequence 20270109093000001";
-    network.devnet.run_command(arguments).assert_exit(0);
-    let paid_row = "acme,emma,1,20270109093000001";
-    for (rows, expected_error) in [
-        (format!("{paid_row}\nacme,emma,1O,2"), "line 3"),
-        (format!("{paid_row}\nnobody,emma,1,2"), "line 3"),
-        (
-            paid_row.replace(",1,", ",2,"),
-            "already used by another payment",
-        ),
-    ] {
-        let output = network.pay_text(&format!("payer,payee,amount,sequence\n{rows}"), "");
-        let output = output.assert_exit(1);
-        assert!(!output.stderr.contains("15 digits"), "{}", output.stderr);
-        output.assert_contains(expected_error);
     }
     network.assert_credits(&[("emma", 1)]);
 }

@@ -3,9 +3,9 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
+mod messages;
 mod other_members;
 mod reports;
-mod resending;
 mod titles;
 mod upgrade;
 
@@ -225,7 +225,7 @@ fn reuse_sequences(network: &mut Network) {
                 "1 settled (50.00 EUR), 0 rejected, 0 unknown, 0 not sent, 2 duplicate",
             )
             .assert_contains(
-                "line 2: duplicate (already used by an equal payment from another file",
+                "line 2: duplicate (withheld: already used by a payment that may be this one",
             );
     }
     network
@@ -326,10 +326,14 @@ fn resend_messages(network: &mut Network) {
         network.pay_text(&edited, "").assert_exit(3);
         network.assert_statuses(&[status], &["AM05"]);
     }
-    network.pay_text(&without_uetr, "").assert_exit(0);
-    // A paid transaction keeps its status when it would no longer be sent.
+    network.pay_text(&without_uetr, "").assert_exit(3);
+    network.assert_statuses(&["PDNG"], &["AM05"]);
     network
         .pay_text(&original.replace("<NbOfTxs>1", "<NbOfTxs>2"), "")
+        .assert_exit(1);
+    // A paid transaction keeps its status when it would no longer be sent.
+    network
+        .pay_text(&original.replace("CLRG", "COVE"), "")
         .assert_exit(0);
     network.assert_credits(&[("finn", 100)]);
 
@@ -345,8 +349,10 @@ fn resend_messages(network: &mut Network) {
     let first_day = without_uetr.replace("TX-1", "DAILY-1");
     network.pay_text(&reused_id, "").assert_exit(3);
     network.assert_statuses(&["RJCT"], &["AM05"]);
-    // The rejected transaction keeps its UETR.
-    let renumbered = reused_id.replace("TX-1", "TX-1-2");
+    // A correction has only new ids.
+    let renumbered = reused_id
+        .replace("TX-1", "TX-1-2")
+        .replace(&create_uetr(3), &create_uetr(4));
     for text in [&renumbered, &renumbered, &first_day, &first_day] {
         network.pay_text(text, "").assert_exit(0);
     }
@@ -391,10 +397,12 @@ fn pay_ordinary_files(network: &mut Network) {
     network.assert_statuses(&["ACSC", "RJCT"], &["AC02"]);
     network.assert_credits(&[("emma", 300)]);
 
-    // The two bulks of the case have one UETR, which pays once.
+    // The two bulks of the case have one UETR, which refuses the file.
     let two_bulks = read_message("step2-two-bulks.xml", 14);
-    network.pay_text(&two_bulks, "").assert_exit(3);
-    network.assert_statuses(&["ACSC", "PDNG"], &["AM05"]);
+    network
+        .pay_text(&two_bulks, "")
+        .assert_exit(1)
+        .assert_contains("is also on line");
     network
         .pay_text(
             &two_bulks
@@ -406,7 +414,7 @@ fn pay_ordinary_files(network: &mut Network) {
         )
         .assert_exit(0);
     assert_eq!(network.read_report_fields("GrpSts"), ["ACSC", "ACSC"]);
-    network.assert_credits(&[("emma", 300)]);
+    network.assert_credits(&[("emma", 200)]);
 }
 
 fn refuse_wrong_payments(network: &mut Network) {
@@ -425,9 +433,12 @@ fn refuse_wrong_payments(network: &mut Network) {
         .pay_text(&unannounced_return, "")
         .assert_exit(1)
         .assert_contains("PmtRtr");
+    network
+        .pay_text(&read_message("future-date.xml", 20), "")
+        .assert_exit(1)
+        .assert_contains("after today");
     let data = "<SplmtryData><Envlp><IntrBkSttlmAmt Ccy=\"EUR\">1</IntrBkSttlmAmt></Envlp></SplmtryData></CdtTrfTxInf>";
     for (text, reason_code) in [
-        (read_message("future-date.xml", 20), "DT01"),
         (read_message("wrong-agent.xml", 21), "CNOR"),
         (
             read_message("wrong-agent.xml", 22).replace("NOTAMEMB", "BANKCCCC"),

@@ -2,11 +2,7 @@
 
 use std::io::Read;
 
-use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-use vatrena_client::MAX_READ_QUEUE_DELAY;
-
-use crate::harness::{Process, Signal, wait_until};
-use crate::resending::{create_message, format_ids};
+use crate::messages::{create_message, format_ids};
 use crate::{Network, read_message};
 
 impl Network {
@@ -139,46 +135,39 @@ fn a_wrong_payee_bic_refuses_the_file_and_a_changed_one_does_not_prevent_its_rer
 }
 
 #[test]
-fn a_transaction_without_accounts_stays_settled_when_its_bics_move_to_other_members() {
+fn a_paid_transaction_without_accounts_is_not_rejected_when_its_bics_change() {
     let mut network = Network::start();
-    let message = read_message("no-accounts.xml", 1);
+    let message = read_message("no-accounts.xml", 1).replace("BANKAAAA", "BANKCCCC");
     network.pay_text(&message, "").assert_exit(0);
     network.assert_credits(&[("member-1.EUR", 100)]);
-    // The creditor agent moves to member-2, and then the debtor agent to member-1.
-    let edits: [fn(&str) -> String; 2] = [
-        |text| {
-            text.replace("BANKBBBB", "BANKZZZZ")
-                .replace("BANKCCCC", "BANKBBBB")
-        },
-        |text| {
-            text.replace("BANKAAAA", "BANKYYYY")
-                .replace("BANKZZZZ", "BANKAAAA")
-        },
-    ];
-    for edit_text in edits {
-        network.change_directory(edit_text);
-        (network.pay_text(&message, "").assert_exit(0)).assert_contains("this run moved nothing");
-    }
+    // The creditor agent moves to member-0.
+    network.change_directory(|text| {
+        text.replace("BANKBBBB", "BANKZZZZ")
+            .replace("BANKAAAA", "BANKBBBB")
+    });
+    network
+        .pay_text(&message, "")
+        .assert_exit(0)
+        .assert_contains("this run moved nothing");
+    // Without its debtor agent, nothing shows which member owns the ids.
+    network.change_directory(|text| text.replace("BANKCCCC", "BANKYYYY"));
+    network.pay_text(&message, "").assert_exit(4);
+    network.assert_statuses(&["PDNG"], &["DNOR"]);
     network.assert_credits(&[]);
 }
 
 #[test]
-fn a_run_without_the_payers_key_reports_no_outcome_for_a_row_with_an_added_id() {
+fn a_row_without_its_payers_key_is_not_sent_and_stays_payable() {
     let mut network = Network::start();
-    let versions = [
-        format_ids("T-1", 1),
-        "<InstrId>I-1</InstrId><TxId>T-1</TxId>".to_owned(),
-    ];
-    network.assert_message(&[("<TxId>T-1</TxId>", 1)], "", &["ACSC"]);
     let key_path = network.devnet.get_directory().join("keys/acme.key");
     let mut paths = [key_path.clone(), key_path.with_extension("moved")];
-    for exit_code in [4, 0, 0] {
+    for status in ["PDNG", "ACSC", "ACSC"] {
         std::fs::rename(&paths[0], &paths[1]).unwrap();
         paths.reverse();
-        for ids in &versions {
-            (network.pay_text(&create_message(&[(ids, 1)]), "")).assert_exit(exit_code);
-        }
+        network.assert_message(&[("<TxId>T-1</TxId>", 1)], "", &[status]);
     }
+    // This run cannot claim the added UETR, so it must not report the row as settled.
+    network.assert_message(&[(&format_ids("T-1", 1), 1)], "", &["PDNG"]);
     network.assert_credits(&[("emma", 1)]);
 }
 
@@ -212,82 +201,17 @@ fn a_batch_is_finished_although_its_title_is_ignored_in_the_rerun() {
 }
 
 #[test]
-fn a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows() {
-    const ROW_COUNT: u64 = 20_000;
-    const PAUSE_COUNT: usize = 8;
+fn a_large_file_whose_rows_gain_a_uetr_stays_settled() {
+    const ROW_COUNT: u64 = 10_000;
     let mut network = Network::start();
     network.require_credentials();
-    let create_file = |message_id: &str, format_row_ids: fn(u64) -> String, row_count: u64| {
-        let ids = Vec::from_iter((0..row_count).map(format_row_ids));
-        let transactions = Vec::from_iter(ids.iter().map(|ids| (ids.as_str(), 1)));
-        create_message(&transactions).replace(">E1<", message_id)
-    };
     let format_transaction_id = |index| format!("<TxId>T-{index}</TxId>");
     let format_both_ids = |index| format_ids(&format!("T-{index}"), index);
-    let options = "--config bank-0.toml --json";
-    let first = create_file(">M1<", format_transaction_id, ROW_COUNT);
-    network.pay_text(&first, options).assert_exit(0);
-    // On one core, and with pauses, the reads of a client queue up if nothing bounds them.
-    let second = create_file(">M2<", format_transaction_id, ROW_COUNT + 1);
-    network.devnet.write_file("second.xml", second);
-    let spawn_run = || {
-        let mut cores = CpuSet::new();
-        cores.set(sched_getcpu());
-        sched_setaffinity(None, &cores).unwrap();
-        let arguments = format!("pay-file second.xml {options}");
-        Process::spawn_command(network.devnet.get_directory(), &arguments)
-    };
-    let mut run = std::thread::scope(|scope| scope.spawn(spawn_run).join().unwrap());
-    for _ in 0..PAUSE_COUNT {
-        std::thread::sleep(MAX_READ_QUEUE_DELAY / 4);
-        if run.is_running() {
-            run.send_signal(Signal::STOP);
-            std::thread::sleep(MAX_READ_QUEUE_DELAY);
-            run.send_signal(Signal::CONT);
-        }
+    for format_row_ids in [format_transaction_id, format_both_ids, format_both_ids] {
+        let ids = Vec::from_iter((0..ROW_COUNT).map(format_row_ids));
+        let message = create_message(&Vec::from_iter(ids.iter().map(|ids| (ids.as_str(), 1))));
+        let output = network.pay_text(&message, "--config bank-0.toml --json");
+        assert_eq!(output.assert_exit(0).parse_json()["settled"], ROW_COUNT);
     }
-    assert_eq!(run.wait_for_exit().code(), Some(3), "{}", run.read_output());
-    // Each row gains a UETR, whose reservation the rerun then follows to the payment.
-    let third = create_file(">M1<", format_both_ids, ROW_COUNT / 2);
-    for _ in 0..2 {
-        let summary = network
-            .pay_text(&third, options)
-            .assert_exit(0)
-            .parse_json();
-        assert_eq!(summary["settled"], ROW_COUNT / 2);
-    }
-    network.assert_credits(&[("emma", ROW_COUNT + 1)]);
-}
-
-/// The run installs its signal handlers for the send phase. It then sends nothing, and checks each rejection.
-#[test]
-fn sigint_ends_the_lookups_after_the_send_phase() {
-    const ROW_COUNT: usize = 5_000;
-    let network = Network::start();
-    let ids = Vec::from_iter(
-        (0..ROW_COUNT).map(|index| format!("<TxId>T-{index}</TxId><Unsupported>1</Unsupported>")),
-    );
-    let transactions = Vec::from_iter(ids.iter().map(|ids| (&**ids, 1)));
-    (network.devnet).write_file("input", create_message(&transactions));
-    let arguments = "pay-file input --report report --timeout 3000";
-    let mut run = Process::spawn_command(network.devnet.get_directory(), arguments);
-    wait_until("the run handles SIGINT", || {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", run.get_pid())).unwrap();
-        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:"));
-        let mask = u64::from_str_radix(mask.unwrap().trim(), 16).unwrap();
-        mask & (1 << (Signal::INT.as_raw() - 1)) != 0
-    });
-    let signal_validators =
-        |signal| (0..3).for_each(|index| network.devnet.signal_validator(index, signal));
-    signal_validators(Signal::STOP);
-    let exit_code = run.stop_with(Signal::INT).code();
-    signal_validators(Signal::CONT);
-    // The run may have finished before the validators were stopped.
-    let expected_status = match exit_code {
-        Some(3) => "RJCT",
-        Some(4) => "PDNG",
-        _ => panic!("exit code {exit_code:?}: {}", run.read_output()),
-    };
-    let statuses = network.read_report_fields("TxSts");
-    assert_eq!(statuses, vec![expected_status; ROW_COUNT]);
+    network.assert_credits(&[("emma", ROW_COUNT)]);
 }

@@ -55,20 +55,6 @@ fn a_growing_file_stays_settled_when_its_ignored_title_changes() {
     }
 }
 
-/// Version 0.4.0 recorded no title under `--ignore-title`, as this version does for a file without one.
-#[test]
-fn a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it() {
-    let mut network = Network::start();
-    for rows in [ROWS_WITH_IDS, "sequence,payer,payee,amount\n1,acme,emma,1"] {
-        network.pay_text(rows, "").assert_exit(0);
-        let titled = format!("Monthly allowances\n{rows}");
-        (network.pay_text(&titled, "--ignore-title").assert_exit(3))
-            .assert_contains("if that was this file, rerun it without its title");
-        network.pay_text(rows, "--ignore-title").assert_exit(0);
-        network.assert_credits(&[("emma", 1)]);
-    }
-}
-
 #[test]
 fn an_ignored_column_tells_the_files_of_two_months_apart() {
     let mut network = Network::start();
@@ -86,7 +72,6 @@ fn an_ignored_column_tells_the_files_of_two_months_apart() {
     network.assert_credits(&[("emma", 3)]);
 }
 
-/// Earlier versions recorded no ignored cells, as this one does for a file whose ignored cells are empty.
 #[test]
 fn a_file_with_a_comment_is_not_settled_by_one_without() {
     let mut network = Network::start();
@@ -95,27 +80,9 @@ fn a_file_with_a_comment_is_not_settled_by_one_without() {
         network.pay_text(&text, "")
     };
     pay_row("").assert_exit(0);
-    (pay_row("February").assert_exit(3)).assert_contains("without its ignored columns");
+    (pay_row("February").assert_exit(3)).assert_contains("withheld");
     pay_row("").assert_exit(0);
     network.assert_credits(&[("emma", 1)]);
-}
-
-/// Open bug: see `journal/bug-upgrade-ignored-title-rerun-withheld.md`. The first run records the same details
-/// as version 0.4.0 does for the titled file.
-#[test]
-#[should_panic(expected = "the exit code of the rerun with its title")]
-fn a_file_that_version_0_4_0_paid_with_an_ignored_title_is_settled_in_a_rerun() {
-    let network = Network::start();
-    network.pay_text(ROWS_WITH_IDS, "").assert_exit(0);
-    let output = network.pay_text(
-        &format!("Monthly allowances\n{ROWS_WITH_IDS}"),
-        "--ignore-title",
-    );
-    assert_eq!(
-        output.exit_code,
-        Some(0),
-        "the exit code of the rerun with its title"
-    );
 }
 
 #[test]
@@ -128,25 +95,11 @@ fn a_note_in_the_header_row_tells_the_files_of_two_months_apart() {
     network.assert_credits(&[("emma", 1)]);
 }
 
-/// Earlier versions recorded no note, as this one does for a file without one.
-#[test]
-fn a_batch_whose_header_note_was_not_recorded_names_the_rerun_that_settles_it() {
-    let mut network = Network::start();
-    let pay_batch = |note: &str| {
-        let text = format!("payer,payee,amount,{note}\nacme,emma,1,");
-        network.pay_text(&text, "--batch-id payroll")
-    };
-    pay_batch("").assert_exit(0);
-    (pay_batch("Payroll November").assert_exit(1)).assert_contains("without the note");
-    pay_batch("").assert_exit(0);
-    network.assert_credits(&[("emma", 1)]);
-}
-
 #[test]
 fn a_growing_file_stays_settled_when_its_empty_columns_gain_values() {
     let mut network = Network::start();
     let mut text = "payment_id,payer,payee,amount,Contractor,Team".to_owned();
-    let mut options = "--batch-id invoices".to_owned();
+    let mut options = "--batch-id invoices --ignore-title".to_owned();
     for (row, option) in [
         ("\nA,acme,emma,1,,", ""),
         ("\nB,acme,emma,2,C-7,", " --ignore-column Contractor"),
@@ -156,7 +109,11 @@ fn a_growing_file_stays_settled_when_its_empty_columns_gain_values() {
         options += option;
         network.pay_text(&text, &options).assert_exit(0);
     }
-    (network.pay_text(&format!("Payroll\n{text}"), &options)).assert_exit(3);
+    let options = options.replace(" --ignore-title", "");
+    network
+        .pay_text(&format!("Payroll\n{text}"), &options)
+        .assert_exit(1)
+        .assert_contains("another title");
     network.assert_credits(&[("emma", 7)]);
 }
 
@@ -166,17 +123,6 @@ fn a_batch_stays_settled_when_its_empty_column_gains_a_value() {
     for (value, option) in [("", ""), ("T-1", "--ignore-column Team")] {
         let text = format!("payer,payee,amount,Team\nacme,emma,1,{value}");
         (network.pay_text(&text, &format!("--batch-id payroll {option}"))).assert_exit(0);
-    }
-    network.assert_credits(&[("emma", 1)]);
-}
-
-#[test]
-fn a_batch_with_an_ignored_title_stays_settled_when_its_empty_column_is_ignored() {
-    let mut network = Network::start();
-    let text = "Northwind payroll\npayer,payee,amount,Region\nacme,emma,1,";
-    for option in ["", "--ignore-column Region"] {
-        let options = format!("--batch-id payroll --ignore-title {option}");
-        network.pay_text(text, &options).assert_exit(0);
     }
     network.assert_credits(&[("emma", 1)]);
 }

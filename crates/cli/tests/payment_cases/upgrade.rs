@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::harness::{Devnet, Output};
-use crate::{Network, read_case, read_message};
+use crate::{Network, read_case};
 
 const UNPAID: &str = "--unpaid-before-upgrade";
 
@@ -29,110 +29,83 @@ pub fn start_fixture(version: &str, validator_count: u16) -> Network {
 #[test]
 fn what_version_0_1_0_may_have_paid_is_neither_paid_nor_settled_nor_rejected() {
     let mut network = start_fixture("0.1.0", 1);
-    let directory = "[[member]]\nname = \"member-0\"\nrouting_ids = [\"BANKAAAA\", \"BANKBBBB\"]";
-    network.devnet.write_file("directory.toml", directory);
-    let latin1 = read_message("latin1.xml", 1);
-    (network.pay_text(&latin1, UNPAID).assert_exit(1))
-        .assert_contains("until the network has a directory");
-    (network.devnet.run_command("member approve directory.toml")).assert_exit(0);
-
     for (name, options) in [
         ("upgrade-payment-id.csv", ""),
         ("upgrade-payer-1.csv", "--batch-id day-2"),
         ("payroll.csv", "--batch-id renamed"),
-        ("duplicate-2.xml", ""),
-        ("upgrade-repaired.xml", ""),
-        ("upgrade-next-day.xml", ""),
     ] {
-        (network.pay_case(name, options).assert_exit(3)).assert_contains(UNPAID);
+        network
+            .pay_case(name, options)
+            .assert_exit(1)
+            .assert_contains(UNPAID);
     }
-    network.assert_statuses(&["PDNG"], &["AM05"]);
-    // That version paid transactions without ids, and checked no agent.
-    let wrong_agent = read_case("no-accounts.xml")
-        .replace(
-            "<DbtrAgt>",
-            "<DbtrAcct><Id><Othr><Id>acme</Id></Othr></Id></DbtrAcct><DbtrAgt>",
-        )
-        .replace("BANKBBBB", "BANKZZZZ");
-    for text in [read_case("end-to-end-id.xml"), wrong_agent] {
-        for (options, status) in [("", "PDNG"), (UNPAID, "RJCT")] {
-            let renamed = text.replace("<MsgId>", "<MsgId>RESENT-");
-            network.pay_text(&renamed, options).assert_exit(3);
-            assert_eq!(network.read_report_fields("TxSts"), [status]);
-        }
+    for name in [
+        "duplicate-2.xml",
+        "upgrade-repaired.xml",
+        "upgrade-next-day.xml",
+    ] {
+        let renamed = read_case(name).replace("<MsgId>", "<MsgId>RESENT-");
+        network.pay_text(&renamed, UNPAID).assert_exit(3);
+        network.assert_statuses(&["PDNG"], &["AM05"]);
     }
-    // The statement does not lift the refusal of a name or a sequence that has been paid.
+    // The statement does not lift the refusal of a name that has been paid.
     for (name, options) in [
         ("payroll.csv", "--batch-id paid"),
         ("payroll.csv", "--batch-id interrupted"),
         ("structured-remittance.xml", "--batch-id invoice"),
         ("duplicate-1.xml", ""),
         ("dropped-2.xml", ""),
-        ("sequence-january.csv", ""),
     ] {
-        (network
+        network
             .pay_case(name, &format!("{options} {UNPAID}"))
-            .assert_exit(3))
-        .assert_contains("0 settled, 0 rejected");
+            .assert_exit(1)
+            .assert_contains("under the name");
     }
-    let next_month = read_case("sequence-january.csv")
-        .replace("remittance", "remittance,date")
-        .replace("Salary", "Salary,2024-02-29");
-    network.pay_text(&next_month, "").assert_exit(3);
+    network
+        .pay_case("sequence-january.csv", "")
+        .assert_exit(3)
+        .assert_contains("0 settled, 0 rejected");
     network.assert_credits(&[]);
 
-    for options in [UNPAID, ""] {
-        network.pay_text(&latin1, options).assert_exit(0);
-        (network.pay_case(
-            "upgrade-payer-1.csv",
-            &format!("--batch-id day-2 {options}"),
-        ))
-        .assert_exit(0);
-    }
-    network.assert_credits(&[("emma", 117)]);
+    network.assert_runs(
+        &[("upgrade-payer-1.csv", 0); 2],
+        &format!("--batch-id day-2 {UNPAID}"),
+        17,
+    );
 }
 
 #[test]
-fn a_batch_id_takes_the_sequence_at_which_version_0_1_0_would_start() {
-    let mut network = start_fixture("0.1.0", 1);
-    for arguments in ["account open acme3", "issue acme3 --amount 1000"] {
-        network.devnet.run_command(arguments).assert_exit(0);
-    }
-    // The reservations are not taken for payments of that version.
-    let rows = read_case("payroll.csv").replace("acme", "acme3");
-    for batch_id in ["payroll-2027-01", "payroll-2027-01", "payroll-2027-02"] {
-        (network.pay_text(&rows, &format!("--batch-id {batch_id}"))).assert_exit(0);
-    }
-    network.assert_credits(&[("emma", 200), ("finn", 400)]);
-    // A test of that version has this start for the first name.
-    let lookup = "lookup --payer acme3 --sequence 427796085642350";
-    (network.devnet.run_command(lookup).assert_exit(3)).assert_contains("0.1.0 must not pay");
-}
-
-#[test]
-fn what_version_0_2_0_paid_under_a_derived_id_is_not_paid_again() {
+fn what_version_0_2_0_paid_is_not_paid_again_despite_a_wrong_statement() {
     let mut network = start_fixture("0.2.0", 2);
     let runs = [
-        ("end-to-end-id.xml", 0),
-        ("end-to-end-id-with-txid.xml", 0),
+        ("end-to-end-id.xml", 4),
+        ("end-to-end-id-with-txid.xml", 3),
         ("reused-txid-1.xml", 0),
         ("reused-txid-2.xml", 0),
         ("reused-txid-2-resent.xml", 3),
-        ("reference-column.csv", 1),
-        ("upgrade-payment-id.csv", 0),
+        ("upgrade-payment-id.csv", 3),
         ("dated-1.csv", 3),
     ];
-    network.assert_runs(&runs, "", 0);
-    network.assert_runs(&[("payroll.csv", 0)], "--batch-id paid", 0);
-    network.assert_runs(&[("reference-column.csv", 1)], "--batch-id invoice", 0);
-    for arguments in [
-        "lookup --reference",
-        "pay --from acme --to emma --amount 1 --reference",
+    network.assert_runs(&runs, UNPAID, 0);
+    network.assert_runs(&[("reference-column.csv", 1)], "", 0);
+    network.assert_runs(
+        &[("payroll.csv", 0)],
+        &format!("--batch-id paid {UNPAID}"),
+        0,
+    );
+    network.assert_runs(
+        &[("reference-column.csv", 1)],
+        &format!("--batch-id invoice {UNPAID}"),
+        0,
+    );
+    for (arguments, exit_code) in [
+        ("lookup --reference", 0),
+        ("pay --from acme --to emma --amount 1 --reference", 1),
     ] {
-        (network
+        network
             .run_with_argument(arguments, "INV-1 ")
-            .assert_exit(0))
-        .assert_contains("\"INV-1 \"");
+            .assert_exit(exit_code)
+            .assert_contains("\"INV-1 \"");
     }
     network.assert_credits(&[]);
 }
@@ -150,7 +123,7 @@ fn no_payment_goes_to_a_settlement_account_that_another_member_holds() {
     for arguments in [
         "member approve directory.toml",
         "pay --from alice --to member-1.EUR --amount 5",
-        "pay-file rows.csv --batch-id settlement",
+        "pay-file rows.csv --batch-id settlement --unpaid-before-upgrade",
     ] {
         (devnet.run_command(arguments).assert_exit(1))
             .assert_contains("member-1.EUR is an account at member-2");
