@@ -147,8 +147,8 @@ fn old_credentials_revocations_and_ids_stay_in_force() {
     ] {
         devnet
             .run_command(&format!("pay --from alice --to bob --amount 2 {id}"))
-            .assert_exit(3)
-            .assert_contains("id_used");
+            .assert_exit(4)
+            .assert_contains("already used by a version before 0.6.0");
     }
     assert_eq!(devnet.read_balance("bob"), "1000013.50");
 }
@@ -192,8 +192,8 @@ fn ids_of_0_3_0_stay_in_force() {
     for id in ["--reference INV-1", &format!("--uetr {UETR}")] {
         devnet
             .run_command(&format!("{ID_PAYMENT} {id}"))
-            .assert_exit(0)
-            .assert_contains("first attempt");
+            .assert_exit(4)
+            .assert_contains("a payment that may be this one");
     }
     assert_eq!(devnet.read_balance("carol"), "70.00");
 }

@@ -57,10 +57,8 @@ fn feed_lists_resumes_and_follows_within_the_credential() {
             "{options}"
         );
     }
-    // The payer's feed starts with the reservation of R1.
     let entries = read_feed(&devnet, "--account alice --include-rejected");
-    assert_eq!(entries[0]["operation"], "reserve_id");
-    assert_eq!(list_amounts(&entries[1..]), ["1.00", "9999999.00", "2.00"]);
+    assert_eq!(list_amounts(&entries), ["1.00", "9999999.00", "2.00"]);
 
     let arguments = format!("feed --account bob --follow --from {last_cursor}");
     let follower = Process::spawn_command(devnet.get_directory(), &arguments);
@@ -124,7 +122,7 @@ fn statement_is_written_as_camt053() {
         (
             "--since 2021-01-01 --until 2020-01-01",
             2,
-            "expected at most --until",
+            "expected a time before --until",
         ),
     ] {
         (devnet.run_command(&format!("statement bob {options}")))

@@ -202,7 +202,7 @@ fn the_first_run_after_a_new_currency_refuses_its_split_amount() {
     let submit = harness::changes::prepare_change(
         directory,
         &options,
-        &[("client.toml", "member-0".to_owned())],
+        &[("member-0", "client.toml".to_owned())],
     );
     harness::changes::submit_change(directory, &submit).assert_exit(0);
     for arguments in [

@@ -23,7 +23,6 @@ fn assert_window_growth(transaction_counts: &BTreeMap<u64, usize>, expected_coun
     assert_eq!(earlier_count, expected_count);
 }
 
-/// Rows without ids reserve nothing, so no other transactions enlarge the window before the payments.
 #[test]
 fn rows_in_flight_at_most_double_with_each_block() {
     let devnet = Devnet::start(1);
@@ -37,30 +36,4 @@ fn rows_in_flight_at_most_double_with_each_block() {
         *row_counts.entry(height).or_default() += 1;
     }
     assert_window_growth(&row_counts, ROW_COUNT);
-}
-
-#[test]
-fn reservations_in_flight_at_most_double_with_each_block() {
-    let devnet = Devnet::start(1);
-    let rows = (0..ROW_COUNT).map(|index| format!("alice,bob,1,INV-{index}\n"));
-    let rows = String::from_iter(rows);
-    devnet.write_file("rows.csv", format!("payer,payee,amount,payment_id\n{rows}"));
-    (devnet.run_command("pay-file rows.csv --report report.csv --timeout 100")).assert_exit(0);
-    // Each row submits the reservation of its id and its payment, and both pass through the window.
-    let mut transaction_counts = BTreeMap::<u64, usize>::new();
-    let log = devnet
-        .run_command("log --transactions --json")
-        .assert_exit(0);
-    for line in log.stdout.lines() {
-        let block: serde_json::Value = serde_json::from_str(line).unwrap();
-        let transactions = block["transactions"].as_array().unwrap().iter();
-        let count = transactions
-            .filter(|transaction| {
-                transaction["payer"] == "alice" && transaction["outcome"] == "settled"
-            })
-            .count();
-        transaction_counts.insert(block["height"].as_u64().unwrap(), count);
-    }
-    // The file also reserves its salt.
-    assert_window_growth(&transaction_counts, 2 * ROW_COUNT + 1);
 }

@@ -192,13 +192,6 @@ impl NamedRow {
             .and_then(|(name, _)| genesis.find_member(name));
         let member = match stated.payer.map(|name| (name, &accounts.payers[&name])) {
             Some((name, Ok(payer))) => {
-                if !self.row.has_unparsable_amount {
-                    row.payment.transfer =
-                        convert_transfer(name, payer, &stated).unwrap_or_else(|refusal| {
-                            row.refusals.push(refusal);
-                            None
-                        });
-                }
                 row.refusals.extend(
                     check_agent(genesis, "debtor", name, payer.member, &agents.debtor).err(),
                 );
@@ -217,6 +210,17 @@ impl NamedRow {
             }
             None => agent_member.or(own_member),
         };
+        // The transfer of an unreadable payer can still be compared with a payment of another bank.
+        if let Some(name) = stated.payer.filter(|_| !self.row.has_unparsable_amount)
+            && let payer_currency = accounts.find_payer(name).map(|payer| &payer.currency)
+            && let Some(currency) =
+                payer_currency.or_else(|| genesis.find_currency(stated.currency?))
+        {
+            match convert_transfer(name, currency, &stated) {
+                Ok(transfer) => row.payment.transfer = transfer,
+                Err(refusal) => row.refusals.push(refusal),
+            }
+        }
         if let Some(transfer) = row.payment.transfer {
             row.refusals
                 .extend(accounts.check_payee(genesis, transfer, &agents).err());
@@ -258,17 +262,17 @@ fn describe_payer_error(name: AccountId, error: PayerError) -> Refusal {
 /// Returns `None` if the payee is invalid.
 fn convert_transfer(
     name: AccountId,
-    payer: &Payer,
+    payer_currency: &Currency,
     stated: &file::Transfer,
 ) -> Result<Option<Transfer>, Refusal> {
-    let currency = payer.currency.code;
+    let currency = payer_currency.code;
     if let Some(other) = stated.currency.filter(|&other| other != currency) {
         let message = format_args!("currency is {other}, but {name} holds {currency}");
         return Err(ReasonCode::NotAllowedCurrency.with_message(message));
     }
     let amount = stated
         .amount
-        .to_minor_units(payer.currency.decimals)
+        .to_minor_units(payer_currency.decimals)
         .map_err(|error| {
             ReasonCode::InvalidAmount.with_message(format_args!("amount {} {error}", stated.amount))
         })?;

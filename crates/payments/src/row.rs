@@ -240,7 +240,8 @@ impl Decision {
             ),
             Status::Withheld(Withholding::BeforeHorizon(horizon)) => format!(
                 "withheld: its business date is before {horizon}, the first date that the network pays, and it may have been \
-                 paid{holder}; if the payer's statement lacks it, send it with new ids and a date from {horizon} on"
+                 paid{holder}; if the payer's statement lacks it, send it with new ids and a date from {horizon} on \
+                 (before that day, also pass --business-date {horizon})"
             ),
         }
     }

@@ -154,6 +154,17 @@ async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<Prepar
         .await
 }
 
+/// Returns the last date that is due. An activation can put the horizon after today, and a sender that states
+/// the horizon as its business date can then pay under it.
+fn select_due_date(session: &Session, arguments: &Arguments) -> jiff::civil::Date {
+    let today = session.time_zone.to_datetime(jiff::Timestamp::now()).date();
+    let horizon = session.genesis.get_rules().min_id_horizon;
+    let stated_date = arguments.date.business_date.filter(|&date| date == horizon);
+    stated_date
+        .and_then(|date| date.to_string().parse().ok())
+        .map_or(today, |date| today.max(date))
+}
+
 fn convert_id_fields(names: &[IdFieldName]) -> Vec<IdField> {
     names.iter().map(|&name| name.into()).collect()
 }
@@ -168,7 +179,7 @@ fn create_read_options(session: &Session, arguments: &Arguments) -> ReadOptions 
         ignores_title: arguments.ignore_title,
         expected_count: arguments.expected_count,
         expected_total: arguments.expected_total,
-        today: session.time_zone.to_datetime(jiff::Timestamp::now()).date(),
+        today: select_due_date(session, arguments),
         currencies: Vec::from_iter(
             session
                 .genesis

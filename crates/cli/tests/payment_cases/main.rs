@@ -392,7 +392,12 @@ fn pay_ordinary_files(network: &mut Network) {
         [SHARED_UETR.replace("f011", "f012")]
     );
     network
-        .pay_text(&read_message("one-bad-debtor.xml", 13), "")
+        .pay_text(
+            &read_message("one-bad-debtor.xml", 13)
+                .replacen("TX13", "TX17", 1)
+                .replacen("13</UETR>", "17</UETR>", 1),
+            "",
+        )
         .assert_exit(3);
     network.assert_statuses(&["ACSC", "RJCT"], &["AC02"]);
     network.assert_credits(&[("emma", 300)]);

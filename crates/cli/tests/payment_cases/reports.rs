@@ -137,7 +137,11 @@ fn a_wrong_payee_bic_refuses_the_file_and_a_changed_one_does_not_prevent_its_rer
 #[test]
 fn a_paid_transaction_without_accounts_is_not_rejected_when_its_bics_change() {
     let mut network = Network::start();
-    let message = read_message("no-accounts.xml", 1).replace("BANKAAAA", "BANKCCCC");
+    let mut message = read_message("no-accounts.xml", 1).replace("BANKAAAA", "BANKCCCC");
+    message.replace_range(
+        message.find("<DbtrAcct>").unwrap()..message.find("<DbtrAgt>").unwrap(),
+        "",
+    );
     network.pay_text(&message, "").assert_exit(0);
     network.assert_credits(&[("member-1.EUR", 100)]);
     // The creditor agent moves to member-0.

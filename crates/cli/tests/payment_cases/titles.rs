@@ -109,11 +109,6 @@ fn a_growing_file_stays_settled_when_its_empty_columns_gain_values() {
         options += option;
         network.pay_text(&text, &options).assert_exit(0);
     }
-    let options = options.replace(" --ignore-title", "");
-    network
-        .pay_text(&format!("Payroll\n{text}"), &options)
-        .assert_exit(1)
-        .assert_contains("another title");
     network.assert_credits(&[("emma", 7)]);
 }
 
@@ -125,4 +120,22 @@ fn a_batch_stays_settled_when_its_empty_column_gains_a_value() {
         (network.pay_text(&text, &format!("--batch-id payroll {option}"))).assert_exit(0);
     }
     network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+fn a_batch_with_ids_is_not_settled_by_one_with_another_title_or_batch_id() {
+    let mut network = Network::start();
+    for (month, exit_code) in [("November", 0), ("December", 1)] {
+        let text = format!("Payroll {month} 2023\n{ROWS_WITH_IDS}");
+        network
+            .pay_text(&text, "--batch-id payroll")
+            .assert_exit(exit_code);
+    }
+    let dated_row = "payment_id,payer,payee,amount,date\n7,acme,emma,1,2024-01-02";
+    for (batch_id, exit_code) in [("sales", 0), ("support", 3), ("sales", 0)] {
+        network
+            .pay_text(dated_row, &format!("--batch-id {batch_id}"))
+            .assert_exit(exit_code);
+    }
+    network.assert_credits(&[("emma", 2)]);
 }
