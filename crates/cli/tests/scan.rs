@@ -190,7 +190,7 @@ fn repair_of_a_lost_copy_is_durable_when_it_is_reported() {
 }
 
 /// Starts [`NODE`] without peers, and without the index and the newest archived file of `store_name`.
-fn assert_fetches_copy_lost_before_a_rebuild(store_name: &str) {
+fn assert_fetches_copy_lost_before_a_rebuild(store_name: &str, kind: DataKind) {
     let mut cluster = start_cluster(3, 10);
     cluster.wait_for_report(NODE, "five blocks", |report| report.certified_height >= 5);
     for name in cluster.list_validators() {
@@ -216,11 +216,15 @@ fn assert_fetches_copy_lost_before_a_rebuild(store_name: &str) {
     fs::remove_dir_all(cluster.get_path(NODE).join("data/wal")).unwrap();
 
     cluster.start_node(NODE);
+    let is_reported = |report: &StatusReport| report.scan.damage[&kind].unrepaired_count > 0;
+    cluster.wait_for_report(NODE, "the loss", is_reported);
     cluster.wait_for_report(NODE, "five passes have ended", |report| {
+        assert!(is_reported(report), "the report ended before the repair");
         report.scan.pass_count >= 5
     });
     cluster.start_node("validator-1");
     cluster.start_node("validator-2");
+    cluster.wait_for_report(NODE, "the repair", |report| !is_reported(report));
     cluster.send_payments(1);
     cluster.assert_serves_payments(NODE);
     cluster.assert_passes_audit(NODE);
@@ -228,12 +232,12 @@ fn assert_fetches_copy_lost_before_a_rebuild(store_name: &str) {
 
 #[test]
 fn lost_headers_are_fetched_after_an_index_rebuild() {
-    assert_fetches_copy_lost_before_a_rebuild("blocks");
+    assert_fetches_copy_lost_before_a_rebuild("blocks", DataKind::Header);
 }
 
 #[test]
 fn lost_results_are_fetched_after_an_index_rebuild() {
-    assert_fetches_copy_lost_before_a_rebuild("results");
+    assert_fetches_copy_lost_before_a_rebuild("results", DataKind::Results);
 }
 
 #[test]
