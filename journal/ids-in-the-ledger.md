@@ -20,13 +20,17 @@ This entry covers the format, the index, the API and the Rust client.
 | A copy that expired, while another transaction has its id | A signed assertion that it has no own receipt, or unknown | Unknown. Each signer would have to read batches, and a `Void` decides the payment anyway |
 | Sequences that 0.4.0 dropped | Treat the run as a gap, or merge the missing entries into it | The merge. A gap on all nodes at the upgrade would stop every payment with an id |
 
-The index keeps only the first entry of an id and a date. A duplicate that adds no claim is thus not found again, and each rerun orders another. Its mask has every field, so its status is the same.
+The index keeps only the first entry of an id and a date. Otherwise one member could resend an id until every search for it stalls execution. A duplicate has a further entry under a digest of its id fields and date, by which a node finds the own receipt.
 
 ## Wrong guesses
 
 - I deleted the client's checks for forgotten ids together with the markers. One was still needed: if the horizon passes the business date while a submission waits, an absence no longer shows that no copy has settled.
   `an_absence_is_no_answer_once_the_horizon_has_passed_the_business_date` failed without it.
 - A `Void` first took the path of every operation, so a frozen payer got `payer_frozen` instead of its reason.
+- I first gave duplicates no entry of their own, since a rerun would just order an equal one. An independent tester showed otherwise: by then the holder's claim can have expired, and `RJCT` became withheld.
+  With the first own receipt, that now happens only after a merge has dropped the holder's entry. Keeping it longer would double the index.
+- The first rule probed an old UUID only as the text of its own field, and left other encodings to the horizon. The horizon does not apply to an undated payment, and the same tester had one paid twice: as a reference by 0.5.0, and then as a UETR.
+  The search missed it, because its reference shared the assumption. An undated payment now probes the four encodings that 0.5.0 looked up; 0.5.0 reserved any other as a UETR. That costs four probes per UUID, only on an upgraded network.
 
 ## The search
 
@@ -46,7 +50,7 @@ Each of six deliberate faults failed it:
 
 ## Measurements
 
-All ran on one 32-core machine that other jobs kept busy, so wall times are upper bounds and latencies are not comparable.
+Unless noted, they ran on one 32-core machine that other jobs kept busy, so wall times are upper bounds and latencies are not comparable.
 
 **Execution.** One validator executed 1 million payments on an empty index, by the method of `scripts/old-ledger.sh`. The versions ran alternately. The load average was 18 in the first run, and 42 to 69 in the others.
 
@@ -60,6 +64,12 @@ With two ids the difference is within the noise. A third id costs the executor a
 
 **`local-ids`,** three alternating runs each, had no violation and no unresolved payment. The executor took 0.050, 0.047 and 0.056 cores in 0.5.0, and 0.052, 0.042 and 0.055 now.
 The steady median to settlement was 305, 429 and 189 ms, and now 239, 604 and 124 ms; it followed the machine's load, which was 72% to 97%.
+Four alternating runs each on a quiet machine with 32 cores, on tmpfs, also had none, and were equal within their noise:
+
+| Commit | Commit p50, ms | Commit p99, ms | CPU of the validators, s |
+|---|---|---|---|
+| `047f9a22` | 246; 179; 185; 166 | 1,211; 376; 330; 283 | 460; 445; 431; 441 |
+| `d43a3d72` | 155; 269; 186; 154 | 316; 628; 396; 268 | 451; 434; 436; 444 |
 
 **A pacs.008 of 100,000 payments** with a UETR and a `TxId`, on four validators with Δ = 200 ms and the scopes `submit,read-own`:
 

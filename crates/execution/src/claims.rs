@@ -3,7 +3,7 @@
 
 use vatrena_ledger::{AccountIndex, IdClaim, UsedIds};
 use vatrena_storage::sequence_index::{Entry, IdSearch, Key, Position};
-use vatrena_types::{BlockHeader, Day, Genesis, Height, Rules, Transaction};
+use vatrena_types::{BlockHeader, Day, Genesis, Height, Outcome, Rules, Transaction};
 
 /// The rules for the ids of one block.
 #[derive(Clone, Copy)]
@@ -39,7 +39,12 @@ impl BlockClaims {
         for transaction in transactions {
             digests.extend_from_slice(transaction.get_id_digests());
             if self.rules.activation_height.is_some() {
-                digests.extend(transaction.iter_legacy_digests().map(|(_, digest)| digest));
+                digests.extend(
+                    transaction
+                        .list_legacy_digests()
+                        .into_iter()
+                        .map(|(_, digest)| digest),
+                );
             }
         }
         IdSearch::new(digests, self.height, self.get_horizon())
@@ -62,6 +67,7 @@ impl BlockClaims {
         &self,
         transaction: &Transaction,
         payer: AccountIndex,
+        outcome: Outcome,
         ordinal: u32,
     ) -> impl Iterator<Item = Entry> {
         let position = Position {
@@ -71,10 +77,16 @@ impl BlockClaims {
         let last_day = self
             .rules
             .compute_claim_date(transaction, self.timestamp_ms);
-        Key::iter_consumed(transaction, payer).map(move |key| Entry {
-            key,
-            position,
-            last_day,
-        })
+        // The index keeps only the first entry of a key and a date, so its ids need not lead to a duplicate.
+        let identity_key = outcome
+            .is_duplicate()
+            .then(|| Key::from_id(transaction.compute_identity_digest()));
+        Key::iter_consumed(transaction, payer)
+            .chain(identity_key)
+            .map(move |key| Entry {
+                key,
+                position,
+                last_day,
+            })
     }
 }

@@ -186,6 +186,7 @@ impl Executor {
                 self.index_entries.extend(claims.iter_entries(
                     transaction,
                     account,
+                    execution.outcome,
                     self.transaction_count,
                 ));
             }

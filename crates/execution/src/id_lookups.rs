@@ -62,27 +62,31 @@ impl Settlements {
         let first_date = submitted
             .compute_claim_date(0)
             .max(self.get_state_horizon());
-        let mut first: Option<SettlementReceipt> = None;
-        // A duplicate has entries only for the ids that had no claim under its date.
-        for &digest in submitted.get_id_digests() {
+        // An executed one has the first claim in force on each id. A duplicate has an entry for its identity.
+        for digest in [
+            submitted.get_id_digests()[0],
+            submitted.compute_identity_digest(),
+        ] {
             let found = self.list_indexed_positions([Key::from_id(digest)], first_date)?;
-            for &position in &found.positions {
-                let receipt = self.read_receipt(position)?;
-                if !receipt.transaction.has_same_identity(submitted) || !is_readable(&receipt) {
-                    continue;
-                }
-                if !receipt.proof.outcome.is_duplicate() {
-                    return Ok(Some(receipt));
-                }
-                first = first
-                    .into_iter()
-                    .chain([receipt])
-                    .min_by_key(SettlementReceipt::get_position);
-                break;
+            let first = found
+                .positions
+                .first()
+                .map(|&position| self.read_receipt(position))
+                .transpose()?;
+            let own = first.filter(|first| {
+                first.transaction.has_same_identity(submitted) && is_readable(first)
+            });
+            if own
+                .as_ref()
+                .is_none_or(|own| own.proof.outcome.is_duplicate())
+            {
+                found.check_complete()?;
             }
-            found.check_complete()?;
+            if own.is_some() {
+                return Ok(own);
+            }
         }
-        Ok(first)
+        Ok(None)
     }
 
     /// Lists the holders of the used ids of `receipt`, newest first, as far as the index still has them.

@@ -153,7 +153,7 @@ fn read_entries(
                         body.payer
                     )
                 })?;
-                entries.extend(claims.iter_entries(transaction, account, ordinal));
+                entries.extend(claims.iter_entries(transaction, account, *outcome, ordinal));
             }
             ordinal += 1;
         }

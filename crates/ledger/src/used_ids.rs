@@ -15,36 +15,47 @@ pub struct IdClaim {
 /// block, it passes in at least those on the [digests](Transaction::iter_probed_digests) at hand whose
 /// date is not before the block's horizon, and no older one.
 #[derive(Debug, Clone, Default)]
-pub struct UsedIds(foldhash::HashMap<IdDigest, IdClaim>);
+pub struct UsedIds {
+    claims: foldhash::HashMap<IdDigest, IdClaim>,
+    /// Without such a claim, execution need not compute the legacy digests.
+    has_legacy_claim: bool,
+}
 
 impl UsedIds {
     #[inline]
     pub fn add_claim(&mut self, digest: IdDigest, claim: IdClaim) {
-        let stored = self.0.entry(digest).or_insert(claim);
+        let stored = self.claims.entry(digest).or_insert(claim);
         stored.date = stored.date.max(claim.date);
         stored.is_legacy |= claim.is_legacy;
+        self.has_legacy_claim |= claim.is_legacy;
     }
 
     pub fn clear_ids(&mut self) {
-        self.0.clear();
+        self.claims.clear();
+        self.has_legacy_claim = false;
     }
 
     #[inline]
     pub(crate) fn get_claim(&self, digest: IdDigest) -> Option<IdClaim> {
-        self.0.get(&digest).copied()
+        self.claims.get(&digest).copied()
     }
 
     /// Returns the fields of `transaction` whose ids are used.
     #[inline]
     pub fn find_used_fields(&self, transaction: &Transaction) -> IdMask {
         let mut mask = IdMask::default();
-        transaction
-            .iter_probed_digests()
-            .for_each(|(field, digest)| {
-                if let Some(claim) = self.get_claim(digest) {
-                    mask.insert_field(field, claim.is_legacy);
-                }
-            });
+        let mut probe_digest = |(field, digest)| {
+            if let Some(claim) = self.get_claim(digest) {
+                mask.insert_field(field, claim.is_legacy);
+            }
+        };
+        transaction.iter_id_fields().for_each(&mut probe_digest);
+        if self.has_legacy_claim {
+            transaction
+                .list_legacy_digests()
+                .into_iter()
+                .for_each(probe_digest);
+        }
         mask
     }
 }

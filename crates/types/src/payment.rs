@@ -29,6 +29,20 @@ impl FromStr for Uetr {
 }
 
 impl Uetr {
+    /// Returns the digests of the UUID as a text with and without hyphens, in lower and in upper case.
+    pub(crate) fn list_text_digests(&self, member: ValidatorIndex) -> [IdDigest; 4] {
+        let (uuid, buffer) = (
+            uuid::Uuid::from_bytes(self.0),
+            &mut uuid::Uuid::encode_buffer(),
+        );
+        [
+            IdDigest::hash_text(member, uuid.hyphenated().encode_lower(buffer)),
+            IdDigest::hash_text(member, uuid.hyphenated().encode_upper(buffer)),
+            IdDigest::hash_text(member, uuid.simple().encode_lower(buffer)),
+            IdDigest::hash_text(member, uuid.simple().encode_upper(buffer)),
+        ]
+    }
+
     pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
         IdDigest::hash_id(member, &[0], &self.0)
     }
@@ -69,9 +83,7 @@ impl Reference {
     }
 
     pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
-        // The tag, and the length as a `u32`.
-        let prefix = [1, self.0.len() as u8, 0, 0, 0];
-        IdDigest::hash_id(member, &prefix, self.0.as_bytes())
+        IdDigest::hash_text(member, &self.0)
     }
 
     fn normalize_text(text: &str) -> Result<String, NameError> {
@@ -133,13 +145,26 @@ impl fmt::Display for PaymentId {
 pub struct IdDigest(pub u128);
 
 impl IdDigest {
+    pub(crate) fn from_digest(Digest(digest): Digest) -> Self {
+        Self(u128::from_be_bytes(std::array::from_fn(|index| digest[index])) >> 1)
+    }
+
+    fn hash_text(member: ValidatorIndex, text: &str) -> Self {
+        // The tag, and the length as a `u32`.
+        Self::hash_id(member, &[1, text.len() as u8, 0, 0, 0], text.as_bytes())
+    }
+
     /// Hashes `member` and a [`PaymentId`], whose encoding is `prefix || content`, without an allocation.
     fn hash_id(member: ValidatorIndex, prefix: &[u8], content: &[u8]) -> Self {
         const DOMAIN: &[u8] = b"vatrena/2/payment-id";
         let member = member.0.to_le_bytes();
-        let Digest(digest) =
-            Digest::hash_parts(&[&[DOMAIN.len() as u8], DOMAIN, &member, prefix, content]);
-        Self(u128::from_be_bytes(std::array::from_fn(|index| digest[index])) >> 1)
+        Self::from_digest(Digest::hash_parts(&[
+            &[DOMAIN.len() as u8],
+            DOMAIN,
+            &member,
+            prefix,
+            content,
+        ]))
     }
 }
 

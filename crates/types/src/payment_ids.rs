@@ -1,6 +1,6 @@
 //! The ids that a transaction claims, by field.
 
-use crate::{Day, IdDigest, PaymentHeader, Reference, Transaction};
+use crate::{Day, Digest, IdDigest, PaymentHeader, Reference, Transaction};
 
 /// A field of a transaction that holds an id. All three share one namespace.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -58,8 +58,6 @@ pub(crate) struct ClaimedIds {
     count: u8,
     /// For each [`IdField`], the index of its digest.
     digest_indexes: [Option<u8>; 3],
-    /// Whether a text field has the digest of a UETR.
-    has_uuid_text: bool,
 }
 
 impl ClaimedIds {
@@ -69,14 +67,12 @@ impl ClaimedIds {
             digests: [IdDigest(0); 3],
             count: 0,
             digest_indexes: [None; 3],
-            has_uuid_text: false,
         };
         if let Some(uetr) = header.uetr {
             ids.insert_digest(IdField::Uetr, uetr.compute_digest(header.member));
         }
         for (field, text) in iter_text_ids(header) {
             let uetr = if is_legacy { None } else { text.parse_uetr() };
-            ids.has_uuid_text |= uetr.is_some();
             let digest = match uetr {
                 Some(uetr) => uetr.compute_digest(header.member),
                 None => text.compute_digest(header.member),
@@ -136,23 +132,32 @@ impl Transaction {
         fields.filter_map(|field| Some((field, self.get_id_digest(field)?)))
     }
 
-    /// Iterates over the text fields that encode a UUID, each with the digest under which a version below 6
-    /// claimed that text.
-    #[inline]
-    pub fn iter_legacy_digests(&self) -> impl Iterator<Item = (IdField, IdDigest)> {
-        let has_uuid_text = self.get_claimed_ids().is_some_and(|ids| ids.has_uuid_text);
-        let header = self.get_payment_header().filter(|_| has_uuid_text);
-        header.into_iter().flat_map(|header| {
-            iter_text_ids(header)
-                .filter(|(_, text)| text.parse_uetr().is_some())
-                .map(|(field, text)| (field, text.compute_digest(header.member)))
-        })
+    /// Lists the fields with a UUID, each with the digests under which a version below 6 may have claimed
+    /// that as text: the field's own text and, since no horizon protects an undated payment, its common encodings.
+    pub fn list_legacy_digests(&self) -> Vec<(IdField, IdDigest)> {
+        let mut digests = Vec::new();
+        let Some(header) = self.get_payment_header().filter(|_| self.is_version_6()) else {
+            return digests;
+        };
+        let texts = iter_text_ids(header)
+            .filter_map(|(field, text)| Some((field, text.parse_uetr()?, Some(text))));
+        let uetr = header.uetr.map(|uetr| (IdField::Uetr, uetr, None));
+        for (field, uuid, text) in uetr.into_iter().chain(texts) {
+            digests.extend(text.map(|text| (field, text.compute_digest(header.member))));
+            if header.business_date.is_none() {
+                digests.extend(
+                    uuid.list_text_digests(header.member)
+                        .map(|digest| (field, digest)),
+                );
+            }
+        }
+        digests
     }
 
     /// Iterates over every digest whose claim makes the id of a field used.
     #[inline]
     pub fn iter_probed_digests(&self) -> impl Iterator<Item = (IdField, IdDigest)> {
-        self.iter_id_fields().chain(self.iter_legacy_digests())
+        self.iter_id_fields().chain(self.list_legacy_digests())
     }
 
     /// Returns whether `other`, of any version, claims the id in this transaction's `field`.
@@ -173,6 +178,20 @@ impl Transaction {
                     && own.reference == other.reference
                     && own.instruction_id == other.instruction_id
             })
+    }
+
+    /// Returns a digest of what [`Self::has_same_identity`] compares. No id has it.
+    pub fn compute_identity_digest(&self) -> IdDigest {
+        let identity = self.get_payment_header().map(|header| {
+            (
+                header.member,
+                header.uetr,
+                &header.reference,
+                &header.instruction_id,
+                header.business_date,
+            )
+        });
+        IdDigest::from_digest(Digest::hash_value("vatrena/6/payment-identity", &identity))
     }
 
     /// Returns the date under which a transaction of version 6 claims its ids in a block with

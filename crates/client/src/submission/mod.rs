@@ -444,7 +444,7 @@ impl Submission {
         result: Result<Answer<Option<Settled>>, ReadError>,
     ) -> Result<(), SubmitError> {
         match result {
-            // The index omits a duplicate that adds no claim, so only a further copy gets a receipt.
+            // If the credential may not read the first own receipt, only a further copy gets an answer.
             Ok(Answer::Proven(None)) if !self.is_expired() && self.reported_outcome.is_none() => {
                 let now = Instant::now();
                 self.update_attempts(now, |attempts, policy, _, now| {

@@ -55,7 +55,7 @@ impl IdStore {
             if let Some(payer) = execution.consumer.filter(|_| transaction.has_ids()) {
                 // An audit reads no receipt, so the ordinal is irrelevant.
                 self.entries
-                    .extend(claims.iter_entries(transaction, payer, 0));
+                    .extend(claims.iter_entries(transaction, payer, execution.outcome, 0));
             }
         }
         self.index.release_expired_entries(claims.get_horizon());

@@ -166,7 +166,12 @@ impl History {
             .execute_batch(transactions, self.timestamp_ms, &mut used_ids);
         let entries = transactions.iter().zip(&executions).zip(0..).filter_map(
             |((transaction, execution), ordinal)| {
-                Some(claims.iter_entries(transaction, execution.consumer?, ordinal))
+                Some(claims.iter_entries(
+                    transaction,
+                    execution.consumer?,
+                    execution.outcome,
+                    ordinal,
+                ))
             },
         );
         if self.generator.random_bool(0.4) {

@@ -76,10 +76,9 @@ impl ReferenceLedger {
         let mut mask = 0;
         for (index, id) in order.list_ids() {
             for claim in &self.claims {
-                if claim.date >= self.horizon
-                    && [id, order.ids[index]].contains(&claim.id)
-                    && (index > 0 || claim.id == id)
-                {
+                let is_encoding = id == "the UETR" && [UUID, COMPACT_UUID].contains(&claim.id);
+                let is_probed = order.date.is_none() || index > 0 && claim.id == order.ids[index];
+                if claim.date >= self.horizon && (claim.id == id || is_encoding && is_probed) {
                     mask |= 1 << index | u8::from(claim.is_legacy) << 3;
                 }
             }

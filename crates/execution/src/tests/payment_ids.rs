@@ -230,7 +230,7 @@ fn sign_dated(cluster: &Cluster, [reference, instruction_id]: [&str; 2], date: u
 fn an_answer_has_the_first_own_receipt_and_the_holders_in_force() {
     let mut cluster = Cluster::with_payment_ids(1, Some(2));
     // The ids and the date of each block, and the heights of the own receipt and of the holders afterwards.
-    let steps: [(_, _, _, &[u64]); 8] = [
+    let steps: [(_, _, _, &[u64]); 10] = [
         (["X", ""], 1, None, &[]),
         (["X", ""], 5, Some(2), &[]),
         (["", "Y"], 5, Some(3), &[]),
@@ -238,7 +238,10 @@ fn an_answer_has_the_first_own_receipt_and_the_holders_in_force() {
         (["Y", "X"], 6, Some(5), &[3, 2]),
         (["X", "Z"], 6, Some(6), &[2]),
         (["X", "Z"], 6, Some(6), &[2]),
-        (["Z", ""], 7, Some(8), &[]),
+        // These two add no claim.
+        (["", "X"], 6, Some(8), &[2]),
+        (["", "X"], 6, Some(8), &[2]),
+        (["Z", ""], 7, Some(10), &[]),
     ];
     for (ids, date, ..) in steps {
         cluster.time_ms = Day(date).get_start_ms();
@@ -299,10 +302,11 @@ fn a_window_bounds_the_index_and_an_audit_agrees() {
         cluster.run_until(|cluster| {
             let node = cluster.get_node(0);
             let report = node.settlements.get_stores().1.get_report();
-            // A day adds the claims of three dates. Three days are in force, and a merge may be due for a fourth.
+            // A day adds the claims of three dates, and the identities of the duplicates of two.
+            // Three days are in force, and a merge may be due for a fourth.
             node.snapshot_height.get() == cluster.get_height()
                 && report.missing_block_count == 0
-                && report.id_count <= 12 * IDS_PER_DAY
+                && report.id_count <= 20 * IDS_PER_DAY
         });
         let balance = prove_account(&cluster, 0, "bob").unwrap().account.balance;
         assert_eq!(
