@@ -28,6 +28,10 @@
 
 The test was wrong twice. It chose a chain whose link to the common blocks no report had, and then expected those blocks (seeds 26 and 99). And it required equal sets of readable batches before and after, although one more was readable afterwards (seed 1321).
 
+**A fork in the first version,** found by a model that wrote none of the code. The decision named the members that had reported, and `apply` marked their empty write-ahead logs as complete. A replaced host must apply the decision in order to connect, so it got that mark
+long after its predecessor had voted, and formed a quorum with a lagging validator. The author had seen the case, and wrongly taken it for an operator's error. The false assumption was that a member has one directory. The decision now names the inspected directory,
+by a file identity that no copy has and that `apply` destroys. A token written by `inspect` would be simpler, but a backup would have it too. `replaced_host_of_a_reporting_member_starts_as_after_a_lost_disk` is the test.
+
 **Replaced reproductions.** The scripts for 0.5.0 call `member confirm-log`. These tests keep their faults and invariants. Those marked with * run real processes, on files that are edited into the fault's state.
 
 | Script or report | Test |

@@ -7,7 +7,7 @@ use std::{
     fs,
     io::ErrorKind,
     os::unix::fs::MetadataExt as _,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -34,15 +34,19 @@ fn get_record_path(directory: &NodeDirectory) -> PathBuf {
     directory.0.join("unused-key")
 }
 
-/// Returns the inode and the creation time of the record, which no copy or restored backup has.
 fn identify_record(directory: &NodeDirectory) -> std::io::Result<String> {
-    let metadata = fs::metadata(get_record_path(directory))?;
+    identify_file(&get_record_path(directory), &directory.get_key_path())
+}
+
+/// Returns the inode and the creation time of the file at `path`, which no copy or restored backup has. If the
+/// file system has no creation times, it uses the change time of `unmodified_path`, which no restore preserves.
+pub(crate) fn identify_file(path: &Path, unmodified_path: &Path) -> std::io::Result<String> {
+    let metadata = fs::symlink_metadata(path)?;
     let time = match metadata.created() {
         Ok(time) => format!("{time:?}"),
-        // A restore cannot preserve the change time of the key either.
         Err(_) => {
-            let key_metadata = fs::metadata(directory.get_key_path())?;
-            format!("{}.{}", key_metadata.ctime(), key_metadata.ctime_nsec())
+            let unmodified = fs::metadata(unmodified_path)?;
+            format!("{}.{}", unmodified.ctime(), unmodified.ctime_nsec())
         }
     };
     Ok(format!("{} {time}\n", metadata.ino()))

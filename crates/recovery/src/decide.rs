@@ -160,7 +160,11 @@ impl<'a> Inventory<'a> {
             if report.chain_id != genesis.compute_chain_id() {
                 return Err(DecisionError::ForeignReport(report.get_node_name()));
             }
-            if let Some(member) = report.member.filter(|&member| !members.insert(member)) {
+            if let Some(member) = report
+                .member
+                .map(|member| member.name)
+                .filter(|&member| !members.insert(member))
+            {
                 return Err(DecisionError::DuplicateReport(member));
             }
         }
@@ -336,7 +340,7 @@ impl<'a> Inventory<'a> {
         reports.retain(|report| {
             epoch
                 .iter_active_members()
-                .any(|(_, entry)| Some(entry.name) == report.member)
+                .any(|(_, entry)| Some(entry.name) == report.member.map(|member| member.name))
         });
         let (actual, expected) = (reports.len(), epoch.build_committee().get_quorum());
         if actual < expected {

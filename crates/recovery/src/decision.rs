@@ -4,10 +4,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    AccountId, BlockHeader, CertifiedChange, Digest, FinalizedBlock, Genesis, Height, RecoveryPoint,
+    BlockHeader, CertifiedChange, Digest, FinalizedBlock, Genesis, Height, RecoveryPoint,
 };
 
-use crate::{BlockCertificate, ChainHashes, DecisionError, block_graph::BlockGraph};
+use crate::{
+    BlockCertificate, ChainHashes, DecisionError, MemberDirectory, block_graph::BlockGraph,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decision {
@@ -17,8 +19,8 @@ pub struct Decision {
     pub agreed: BlockHeader,
     /// The changes that precede the agreed block.
     pub changes: Vec<Arc<CertifiedChange>>,
-    /// The members that have reported. Their validators vote without waiting for peers with a write-ahead log.
-    pub members: BTreeSet<AccountId>,
+    /// The directories that have reported. Their validators vote without waiting for peers with a write-ahead log.
+    pub members: BTreeSet<MemberDirectory>,
     /// The blocks with which the reports end. The members know that those above the agreed one are abandoned.
     pub reported_tips: BTreeSet<Digest>,
     /// The agreed chain. Like the next two fields, it includes the descendants of the agreed block, whose

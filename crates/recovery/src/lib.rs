@@ -13,4 +13,6 @@ mod report;
 
 pub use decide::{ChainSummary, DecisionError, decide_recovery};
 pub use decision::{Decision, NodePlan};
-pub use report::{BlockCertificate, ChainHashes, Report, iter_sample_heights, list_batches};
+pub use report::{
+    BlockCertificate, ChainHashes, MemberDirectory, Report, iter_sample_heights, list_batches,
+};

@@ -42,12 +42,20 @@ impl BlockCertificate {
     }
 }
 
+/// One directory of a member's node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct MemberDirectory {
+    pub name: AccountId,
+    /// Differs in every copy of the directory, and after it has applied a decision.
+    pub directory_id: Digest,
+}
+
 /// Nothing in it is verified, and its parts may be of different chains.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub chain_id: Digest,
     /// `None` for a follower.
-    pub member: Option<AccountId>,
+    pub member: Option<MemberDirectory>,
     /// The number of the last recovery that the node has applied, or 0.
     pub recovery_number: u16,
     pub has_fork_evidence: bool,
@@ -71,7 +79,7 @@ pub struct Report {
 impl Report {
     pub fn get_node_name(&self) -> String {
         self.member
-            .map_or("a follower".to_owned(), |member| member.to_string())
+            .map_or("a follower".to_owned(), |member| member.name.to_string())
     }
 
     /// Returns the greatest height up to which the own chain is known to be a part of `chain`.

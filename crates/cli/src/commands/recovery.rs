@@ -145,13 +145,21 @@ fn apply_file(directory: &Path, path: &Path, abandons_unreported: bool) -> Resul
     } else {
         switch_to_key_owner(&node)?;
     }
+    let member = read_member(directory)?;
     let application = apply_decision(
         directory.into(),
-        read_member(directory)?,
+        member,
         decision.clone(),
         abandons_unreported,
     )?;
     print_decision(&decision)?;
+    if application != Application::Repeated
+        && member.is_some_and(|member| !decision.members.contains(&member))
+    {
+        print_line(
+            "no report was of this directory, so its validator starts as after a lost disk, and waits for the others",
+        )?;
+    }
     match application {
         Application::KeptUpTo(height) => print_line(format_args!(
             "applied: this node keeps its log up to block {height}, and can be started"

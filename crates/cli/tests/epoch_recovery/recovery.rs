@@ -395,3 +395,43 @@ fn recovered_files_belong_to_the_user_of_the_node() {
         );
     }
 }
+
+/// The first directory is restored from a copy. The second loses, in place, all that shows the recovery.
+#[test]
+fn replaced_host_of_a_reporting_member_starts_as_after_a_lost_disk() {
+    let mut cluster = start_cluster(3);
+    stop_settled_network(&mut cluster);
+    delete_data(&cluster, &MAJORITY);
+    copy_path(&cluster, MAJORITY[0], "backup");
+    recover_validators(&mut cluster);
+    stop_settled_network(&mut cluster);
+    copy_path(&cluster, "backup", MAJORITY[0]);
+    delete_data(&cluster, &MAJORITY[1..]);
+    fs::remove_file(cluster.get_path("validator-1/recovery-decision")).unwrap();
+    for name in MAJORITY {
+        apply_decision(&cluster, name)
+            .assert_exit(0)
+            .assert_contains("as after a lost disk");
+        let records =
+            vatrena_storage::Wal::read_records(cluster.get_path(name).join("data/wal")).unwrap();
+        assert_eq!(
+            records[0],
+            vatrena_consensus::WalRecord::DataLost.encode_record()
+        );
+    }
+}
+
+#[test]
+fn batches_in_an_unmounted_archive_are_not_taken_for_lost() {
+    let (mut cluster, name) = (Cluster::create_stopped(1), "validator-0");
+    cluster.edit_config(name, |config| config.segment_mib = 1);
+    cluster.start_validators();
+    cluster.send_payments(10_000);
+    cluster.cover_payments(name);
+    cluster.archive_segments(name, "archive");
+    stop_nodes(&mut cluster);
+    let inspect = || cluster.run_command("recovery inspect --dir validator-0 --output report");
+    inspect().assert_exit(0);
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    inspect().assert_exit(1).assert_contains("archive");
+}

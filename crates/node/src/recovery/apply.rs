@@ -5,12 +5,13 @@
 
 use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::WalRecord;
-use vatrena_recovery::{Decision, NodePlan};
+use vatrena_recovery::{Decision, MemberDirectory, NodePlan};
 use vatrena_storage::{
-    BlockStore, DirectoryLock, LogCursor, NodeDirectory, RecoveryPlan, Wal, commit_recovery,
-    create_directory, disk::DiskPath, sync_directory, write_atomically, write_checksummed,
+    BlockStore, DirectoryLock, LogCursor, MAX_TEXT_FILE_BYTES, NodeDirectory, RecoveryPlan, Wal,
+    commit_recovery, create_directory, disk::DiskPath, sync_directory, write_atomically,
+    write_checksummed,
 };
-use vatrena_types::{AccountId, Height, RecoveryPoint, encode};
+use vatrena_types::{Height, RecoveryPoint, encode};
 
 use super::{
     BACKUP_PREFIX, FILE_VERSION, NodeFiles, StoredDecision, read_wal_records, stored_log::StoredLog,
@@ -29,7 +30,7 @@ pub enum Application {
 /// refuses a node with blocks that the decision abandons without the members' knowledge.
 pub fn apply_decision(
     directory: DiskPath,
-    member: Option<AccountId>,
+    member: Option<MemberDirectory>,
     decision: Decision,
     abandons_unreported: bool,
 ) -> Result<Application> {
@@ -118,7 +119,7 @@ fn finish_application(files: &NodeFiles, mut stored: StoredDecision) -> Result<(
         decision,
         files.get_path(NodeDirectory::get_known_changes_path),
     )?;
-    truncate_genesis_changes(files, decision)?;
+    rewrite_genesis(files, decision)?;
     if stored.has_reported {
         store_agreed_blocks(files, decision)?;
     }
@@ -216,30 +217,31 @@ fn replace_changes(files: &NodeFiles, decision: &Decision, path: DiskPath) -> Re
 }
 
 /// Removes the abandoned changes from the genesis file. The others stay, since the member's clients read it too.
-fn truncate_genesis_changes(files: &NodeFiles, decision: &Decision) -> Result<()> {
-    let genesis = files.read_genesis()?;
+/// The file is replaced in any case, so that the directory never matches its report again.
+fn rewrite_genesis(files: &NodeFiles, decision: &Decision) -> Result<()> {
+    let (genesis, path) = (
+        files.read_genesis()?,
+        files.get_path(NodeDirectory::get_genesis_path),
+    );
     let is_agreed = |boundary: &_| {
         decision
             .changes
             .iter()
             .any(|agreed| agreed.boundary == *boundary)
     };
-    if let Some(abandoned) = genesis
+    let content = match genesis
         .list_changes(0)
         .iter()
         .find(|change| !is_agreed(&change.boundary))
     {
-        let path = files.get_path(NodeDirectory::get_genesis_path);
-        back_up_file(files, decision, &path)?;
-        write_atomically(
-            path,
-            genesis
-                .find_epoch(abandoned.boundary.height)
-                .format_toml()
-                .as_bytes(),
-        )?;
-    }
-    Ok(())
+        Some(abandoned) => genesis
+            .find_epoch(abandoned.boundary.height)
+            .format_toml()
+            .into_bytes(),
+        None => path.read_file(MAX_TEXT_FILE_BYTES)?,
+    };
+    back_up_file(files, decision, &path)?;
+    Ok(write_atomically(path, &content)?)
 }
 
 /// Stores the decision's headers, some of which may be in no block store. The node then fetches the others.

@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 use vatrena_consensus::{VoteCertificate, WalRecord};
-use vatrena_recovery::{BlockCertificate, Report, iter_sample_heights, list_batches};
+use vatrena_recovery::{
+    BlockCertificate, MemberDirectory, Report, iter_sample_heights, list_batches,
+};
 use vatrena_storage::{
     BatchReader, HeightStore, LogCursor, LogGap, NodeDirectory, disk::DiskPath, read_checksummed,
     read_result_record,
 };
-use vatrena_types::{
-    AccountId, BatchHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex,
-};
+use vatrena_types::{BatchHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex};
 
 use super::{
     BACKUP_PREFIX, NodeFiles, read_wal_records,
@@ -27,7 +27,7 @@ const RECENT_BLOCK_COUNT: u64 = 256;
 /// end until `verified_bytes` are checked, and older blocks count as intact.
 pub fn inspect_node(
     directory: DiskPath,
-    member: Option<AccountId>,
+    member: Option<MemberDirectory>,
     verified_bytes: u64,
 ) -> Result<Report> {
     let files = NodeFiles(directory);

@@ -9,20 +9,23 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_consensus::WalRecord;
-use vatrena_recovery::Decision;
+use vatrena_recovery::{Decision, MemberDirectory};
 use vatrena_storage::{
     MAX_TEXT_FILE_BYTES, NodeDirectory, SEGMENT_DIRECTORY, Wal, disk::DiskPath, list_recoveries,
     read_checksummed,
 };
-use vatrena_types::{AccountId, Genesis, RecoveryPoint, decode};
+use vatrena_types::{Digest, Genesis, RecoveryPoint, decode};
 
 pub use self::{
     apply::{Application, apply_decision, resume_recovery},
     inspect::inspect_node,
 };
-use crate::{config::read_genesis, epochs::apply_stored_changes, identity::read_node_key};
+use crate::{
+    config::read_genesis, epochs::apply_stored_changes, first_start::identify_file,
+    identity::read_node_key,
+};
 
-/// The version of a report's file, of a decision's, and of a node's [`StoredDecision`].
+/// The version of a report's file, of a decision's, and of a node's copy of that.
 pub const FILE_VERSION: u32 = 1;
 /// Followed by the number of a recovery, it names the directory in `data/` with the files that it has replaced.
 const BACKUP_PREFIX: &str = "before-recovery-";
@@ -31,19 +34,25 @@ const BACKUP_PREFIX: &str = "before-recovery-";
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredDecision {
     decision: Decision,
-    /// The node is that of a member in [`Decision::members`].
+    /// The directory is in [`Decision::members`].
     has_reported: bool,
     is_finished: bool,
 }
 
 /// Returns the member whose key the node in `directory` has, or `None` for a follower.
-pub fn read_member(directory: &Path) -> Result<Option<AccountId>> {
+pub fn read_member(directory: &Path) -> Result<Option<MemberDirectory>> {
     let directory = NodeDirectory(directory.to_owned());
     let mut genesis = read_genesis(&directory.get_genesis_path())?;
     // After a fork, the files may have conflicting changes. Those before the conflict stay applied.
     _ = apply_stored_changes(&directory, &mut genesis);
     let (member, _) = read_node_key(&directory, &genesis)?;
-    Ok(member.map(|member| genesis.validators[member].name))
+    let path = directory.get_genesis_path();
+    let identity = identify_file(&path, &path)
+        .with_context(|| format!("cannot inspect {}", path.display()))?;
+    Ok(member.map(|member| MemberDirectory {
+        name: genesis.validators[member].name,
+        directory_id: Digest::hash_value("vatrena/6/directory", &identity),
+    }))
 }
 
 /// A node's directory on a disk.

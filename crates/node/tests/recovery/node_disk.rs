@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use rand::{prelude::*, rngs::StdRng};
 use vatrena_consensus::WalRecord;
 use vatrena_node::recovery::{Application, apply_decision, inspect_node};
-use vatrena_recovery::{Decision, Report};
+use vatrena_recovery::{Decision, MemberDirectory, Report};
 use vatrena_storage::{
     BatchStore, BlockStore, LogCursor, Wal, create_directory, disk::DiskPath, write_atomically,
     write_checksummed,
 };
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::{
-    AccountId, BatchId, Digest, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex, Vote,
+    BatchId, Digest, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex, Vote,
     testing::parse_account,
 };
 
@@ -79,14 +79,17 @@ impl Progress {
 
 pub struct NodeDisk {
     pub disk: MemoryDisk,
-    pub member: Option<AccountId>,
+    pub member: Option<MemberDirectory>,
 }
 
 impl NodeDisk {
     pub fn create_empty(seed: u64, index: usize) -> Self {
         let node = Self {
             disk: MemoryDisk::new(seed),
-            member: Some(parse_account(&format!("member-{index}"))),
+            member: Some(MemberDirectory {
+                name: parse_account(&format!("member-{index}")),
+                directory_id: Digest::ZERO,
+            }),
         };
         create_directory(node.get_path("data")).unwrap();
         let text = Block::create_genesis().network.genesis.format_toml();

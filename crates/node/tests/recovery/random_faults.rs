@@ -38,7 +38,8 @@ impl Scenario {
             (0..VALIDATOR_COUNT).map(|index| NodeDisk::create_empty(random.random(), index)),
         );
         let mut durable = DurableData::default();
-        for node in &nodes[..random.random_range(1..=VALIDATOR_COUNT)] {
+        let written_count = random.random_range(1..=VALIDATOR_COUNT);
+        for node in &nodes[..written_count] {
             let chain = chains.choose(random).unwrap();
             let height = (chain.len() - 1).saturating_sub(random.random_range(0..6));
             node.write_changes(
@@ -51,6 +52,16 @@ impl Scenario {
                 node.write_changes("known-changes", unlinked);
                 node.write_unlinked_block(unlinked);
             }
+        }
+        // An idle network whose last block is a boundary stores all of it.
+        if has_last_boundary && written_count < VALIDATOR_COUNT {
+            let (node, last) = (&nodes[written_count], prefix.last().unwrap());
+            node.write_changes("data/changes", last);
+            node.write_chain(
+                &prefix,
+                Progress::create_uniform(prefix.len() - 1),
+                &mut durable,
+            );
         }
         Self {
             chains,
