@@ -91,9 +91,20 @@ pub fn run_on_host<T: Send + 'static>(
     host: HostId,
     command: impl FnOnce(PathBuf) -> T + Send + 'static,
 ) -> T {
+    try_run_on_host(host, command).expect("the host has not crashed")
+}
+
+/// Like [`run_on_host`], but returns `None` if the host crashes.
+pub fn try_run_on_host<T: Send + 'static>(
+    host: HostId,
+    command: impl FnOnce(PathBuf) -> T + Send + 'static,
+) -> Option<T> {
     let (sender, receiver) = std::sync::mpsc::channel();
-    spawn_process(host, move |root| _ = sender.send(command(root)));
-    receiver.recv().expect("the command returns")
+    let process = spawn_process(host, move |root| _ = sender.send(command(root)));
+    while access_kernel(|kernel| kernel.is_process_alive(process)) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    receiver.try_recv().ok()
 }
 
 pub fn get_node_directory(root: &Path) -> NodeDirectory {

@@ -111,3 +111,11 @@ fn indexes_that_every_validator_lost_are_rebuilt() {
         &["rebuilt the index of the ordered batches"],
     );
 }
+
+#[test]
+fn recovery_keeps_every_payment_of_a_surviving_voter() {
+    assert_coverage(
+        "--scenario recovery --seeds 8",
+        &["a crash has interrupted the application of a decision"],
+    );
+}

@@ -3,6 +3,7 @@
 mod epochs;
 mod lost_files;
 mod random;
+mod recovery;
 mod upgrade;
 
 use anyhow::Result;
@@ -40,6 +41,8 @@ pub enum Scenario {
     LostFilesDuringBackfill,
     /// Every validator loses its index of batches, before and after the replacement of a key.
     LostIndexes,
+    /// A majority loses its data, twice, and the members recover the network.
+    Recovery,
 }
 
 impl Scenario {
@@ -73,6 +76,7 @@ impl Scenario {
             Self::BoundaryCrashes => epochs::crash_at_boundaries(cluster, seed),
             Self::MissedChange => epochs::miss_change(cluster),
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
+            Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
             Self::Upgrade => upgrade::upgrade_validators(cluster),
             Self::LostLog => lost_files::lose_log(cluster, seed % 2 == 1),
             Self::LostDerivedFiles => lost_files::lose_derived_files(cluster),
