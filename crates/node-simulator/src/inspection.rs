@@ -35,6 +35,8 @@ const MAX_LOOKUP_COUNT: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node makes its indexes durable about once a second, and an audit reads only those.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
+/// For a restart, and for fetching the few records that it finds damaged.
+const REPAIR_DELAY: Duration = Duration::from_secs(5);
 
 async fn fetch_status(member: usize) -> Result<StatusReport> {
     let mut stream =
@@ -228,27 +230,28 @@ pub fn audit_nodes(cluster: &mut Cluster, height: Height) -> Result<()> {
     damaged_members
         .iter()
         .try_for_each(|&member| wait_for_scan(cluster, member))?;
-    cluster.run_for(CHECKPOINT_DELAY);
-    for member in 0..cluster.nodes.len() {
-        cluster.stop_node(member);
-    }
+    stop_nodes_after(cluster, CHECKPOINT_DELAY);
     for member in cluster.list_honest_members() {
         let mut result = audit_node(cluster, member, height);
-        // An audit cannot see that damage after a store's last checkpoint is repaired, and advises this.
+        // The scan does not read the framing of records, so only a start repairs damage to it.
         if damaged_members.contains(&member)
             && result
                 .as_ref()
                 .is_err_and(|error| format!("{error:#}").contains("run the node"))
         {
             info!(member, "the audit needs a restart of the node");
-            cluster.start_node(member);
-            cluster.run_for(CHECKPOINT_DELAY);
-            cluster.stop_node(member);
+            (0..cluster.nodes.len()).for_each(|member| cluster.start_node(member));
+            stop_nodes_after(cluster, REPAIR_DELAY);
             result = audit_node(cluster, member, height);
         }
         result.with_context(|| format!("the audit of node {member} has failed"))?;
     }
     Ok(())
+}
+
+fn stop_nodes_after(cluster: &mut Cluster, delay: Duration) {
+    cluster.run_for(delay);
+    (0..cluster.nodes.len()).for_each(|member| cluster.stop_node(member));
 }
 
 fn audit_node(cluster: &Cluster, member: usize, height: Height) -> Result<()> {
