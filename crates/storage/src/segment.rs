@@ -180,7 +180,7 @@ pub(crate) fn iter_page_parts(
 /// What a scan found in one segment, besides the records.
 #[derive(Debug)]
 pub(crate) struct SegmentScan {
-    /// `None` if the header and the first record are both damaged, so no record was recognized.
+    /// `None` if the header and the first scanned record are damaged, so no record was recognized.
     marker: Option<Marker>,
     /// The end of the last intact record, or the start of the scan if there was none.
     pub(crate) end_offset: u64,
@@ -190,12 +190,14 @@ pub(crate) struct SegmentScan {
     /// Whether the bytes after `end_offset` are anything but the beginning of a record.
     pub(crate) has_damaged_tail: bool,
     has_unreadable_page: bool,
+    /// Whether a scan from the beginning would recognize no record.
+    has_damaged_header: bool,
 }
 
 impl SegmentScan {
     /// An unreadable page may hold intact records, and a write into it may fail.
     pub(crate) fn can_append(&self) -> bool {
-        self.marker.is_some() && self.end_offset <= self.file_bytes && !self.has_unreadable_page
+        !self.has_damaged_header && self.end_offset <= self.file_bytes && !self.has_unreadable_page
     }
 
     pub(crate) fn has_damaged_start(&self) -> bool {
@@ -225,8 +227,14 @@ pub(crate) fn scan_segment(
         unreadable_pages: BTreeSet::new(),
     };
     let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
+    let first_marker = scanner.read_marker()?;
     let mut scan = SegmentScan {
-        marker: scanner.read_marker()?,
+        marker: match first_marker {
+            // The caller knows that a record starts there.
+            None => scanner.read_record_marker(offset)?,
+            marker => marker,
+        },
+        has_damaged_header: first_marker.is_none(),
         end_offset: offset,
         file_bytes,
         damaged: Vec::new(),
@@ -336,13 +344,15 @@ impl Scanner<'_> {
             )?;
             return Ok(Some(copy_array(header, 8)));
         }
-        let Some(marker) = self.read_range(SEGMENT_HEADER_BYTES, 8)? else {
+        self.read_record_marker(SEGMENT_HEADER_BYTES)
+    }
+
+    fn read_record_marker(&mut self, offset: u64) -> Result<Option<Marker>> {
+        let Some(marker) = self.read_range(offset, 8)? else {
             return Ok(None);
         };
         let marker = copy_array(marker, 0);
-        Ok(self
-            .read_record(marker, SEGMENT_HEADER_BYTES)?
-            .map(|_| marker))
+        Ok(self.read_record(marker, offset)?.map(|_| marker))
     }
 
     fn read_record(&mut self, marker: Marker, offset: u64) -> Result<Option<(Extent, &[u8])>> {

@@ -429,3 +429,22 @@ fn a_rebuild_indexes_no_copy_with_the_signature_of_a_retired_key() {
         assert_eq!(read_batch(2).as_ref(), expected);
     }
 }
+
+#[test]
+fn a_bad_first_page_costs_no_batch_after_the_checkpoint() {
+    let disk = vatrena_testkit::MemoryDisk::new(0);
+    let (directory, network) = (disk.get_path("/data/batches"), TestNetwork::new(1));
+    let (mut writer, ..) = BatchStore::open(&directory, 1).unwrap();
+    for height in 1..=103 {
+        let batch = Batch::seal_transactions(&network.signers[0], height, Digest::ZERO, Vec::new());
+        let location = writer.append_batch(&batch).unwrap();
+        if height <= 100 {
+            writer.mark_ordered(ValidatorIndex(0), height, location);
+            writer.write_checkpoint(Height(height), &[height]).unwrap();
+        }
+    }
+    writer.sync_batches().unwrap();
+    disk.lose_power();
+    disk.fail_reads("/data/batches/segments/0000000000.segment", 0..1);
+    assert_eq!(BatchStore::open(&directory, 1).unwrap().2.pending.len(), 3);
+}
