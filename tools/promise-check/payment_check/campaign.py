@@ -105,7 +105,7 @@ class Campaign:
 
     def _inject_fault(self) -> None:
         network, third_s = self._network, self._scenario.phase_duration_s / 3
-        fault = self._random.choice(["none", "kill", "kill", "pause", "wipe"])
+        fault = self._random.choice(["none", "kill", "delete_index", "pause", "wipe"])
         count = {"none": 0, "wipe": 1}.get(fault, self._random.randint(1, len(network.nodes)))
         nodes = self._random.sample(network.nodes, count)
         self._findings.counts[f"nodes with fault {fault}"] += count
@@ -119,6 +119,8 @@ class Campaign:
         for node in nodes:
             if fault == "wipe":
                 network.wipe_disk(node)
+            elif fault == "delete_index":
+                network.delete_id_index(node)
             if fault == "pause":
                 network.processes[node].send_signal(signal.SIGCONT)
             else:

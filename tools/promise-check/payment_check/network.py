@@ -20,6 +20,8 @@ PORTS_PER_NODE = 4
 PORT_COUNT = PORTS_PER_NODE * (len(MEMBERS) + 1)
 
 _DELTA_MS = 100
+_SNAPSHOT_INTERVAL_BLOCKS = 32
+"""Short enough that a node with an empty disk starts by state transfer."""
 _COMMAND_TIMEOUT_S = 180
 _READY_TIMEOUT_S = 90
 _POLL_INTERVAL_S = 0.1
@@ -120,6 +122,9 @@ class Network:
         for member in MEMBERS:
             options = ("--dir", member, "--genesis", "genesis.toml", "--chain-id", chain_id)
             self.require_success("member", "join", *options)
+            self.set_option(
+                f"{member}/node.toml", "snapshot_interval_blocks", _SNAPSHOT_INTERVAL_BLOCKS
+            )
 
     def add_follower(self) -> str:
         """Create the follower, and return the line of `client.toml` that selects it."""
@@ -165,6 +170,9 @@ class Network:
 
     def wipe_disk(self, node: str) -> None:
         shutil.rmtree(self.directory / node / "data")
+
+    def delete_id_index(self, node: str) -> None:
+        shutil.rmtree(self.directory / node / "data" / "sequence-index")
 
     def start_nodes(self) -> None:
         for node in self.nodes:

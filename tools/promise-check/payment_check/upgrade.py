@@ -117,14 +117,13 @@ class Corpus:
 
 
 def generate_resendings(instruction: Instruction) -> Iterator[tuple[str, Instruction]]:
-    """Yield each message that keeps the date and one id of a dated `instruction`, in any field."""
+    """Yield each resending that keeps the date and one id of `instruction`, in any field."""
     first_row = instruction.rows[0]
-    if first_row.date is None and instruction.channel is not Channel.PACS008:
-        return
+    is_undated = first_row.date is None and instruction.channel is not Channel.PACS008
     for source, target in itertools.product(_ID_FIELDS, repeat=2):
         text = getattr(first_row, source)
         is_uuid = len(text) >= 32
-        if not text or (target == "uetr" and not is_uuid):
+        if not text or (target == "uetr" and not is_uuid) or (target == "instr_id" and is_undated):
             continue
         rows = []
         for row in instruction.rows:
@@ -135,9 +134,9 @@ def generate_resendings(instruction: Instruction) -> Iterator[tuple[str, Instruc
             rows.append(replace(row, uetr=uetr, tx_id=tx_id, instr_id=instr_id))
         resending = replace(
             instruction,
-            channel=Channel.PACS008,
+            channel=instruction.channel if is_undated else Channel.PACS008,
             rows=tuple(rows),
-            options=(),
+            options=instruction.options if is_undated else (),
             message_id=f"{instruction.message_id}-R",
         )
         yield f"its {source} as {target}", resending
@@ -221,6 +220,7 @@ class UpgradeCheck:
         for day in _RERUN_DAYS:
             if day > 0:
                 network.restart_nodes(start_time + datetime.timedelta(day))
+                self._force_index_rebuild()
             # A sending renews the claims, so most instructions skip each day but the last.
             instructions = self._instructions + resendings
             count = len(instructions) // (1 if day == _RERUN_DAYS[-1] else 3)
@@ -230,6 +230,16 @@ class UpgradeCheck:
         [answer] = send_instruction(network, Instruction(Channel.PAY, (row,)))
         message = f"a new payment after the upgrade got {answer}"
         self._findings.check_condition(answer.status is Status.SETTLED, "progress", message)
+
+    def _force_index_rebuild(self) -> None:
+        """Make the validator that the client asks first, or all of them, rebuild the id index."""
+        network, is_wiped = self._network, bool(random.randrange(2))
+        network.stop_nodes()
+        if is_wiped:
+            network.wipe_disk(MEMBERS[0])
+        for member in () if is_wiped else MEMBERS:
+            network.delete_id_index(member)
+        network.start_nodes()
 
     def _send_instructions(self, phase: str, instructions: list[tuple[str, Instruction]]) -> None:
         with (
