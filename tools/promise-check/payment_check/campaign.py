@@ -162,7 +162,7 @@ class Campaign:
         period = start_time, network.get_time()
         self._findings.counts[f"{instruction.channel} calls"] += 1
         self._sendings += [
-            Sending(row, instruction.channel, instruction.options, client, answer, *period)
+            Sending(row, instruction, client, answer, *period)
             for row, answer in zip(instruction.rows, answers, strict=True)
         ]
         if random.randrange(3) == 0:

@@ -19,7 +19,7 @@ from promise_check.transaction import (
     canonicalize_id,
 )
 
-from .instructions import Answer, Channel, Row, Status, get_member, parse_json_answer
+from .instructions import Answer, Channel, Instruction, Row, Status, get_member, parse_json_answer
 from .network import MEMBERS, Result
 from .workload import OPENING_BALANCES
 
@@ -30,8 +30,7 @@ _CLOCK_TOLERANCE = datetime.timedelta(seconds=2)
 @dataclass(frozen=True)
 class Sending:
     row: Row
-    channel: Channel
-    options: tuple[str, ...]
+    instruction: Instruction
     client: str
     answer: Answer
     start_time: datetime.datetime
@@ -157,7 +156,7 @@ class Oracle:
                 other.answer.status
                 for other in self._list_sendings(ids)
                 if other.end_time < sending.start_time
-                and (other.row, other.channel) == (sending.row, sending.channel)
+                and _get_content(other) == _get_content(sending)
                 and (other.client == sending.client or status is not Status.WITHHELD)
             }
             final_statuses = earlier_statuses & {Status.SETTLED, Status.REJECTED}
@@ -200,7 +199,14 @@ def _get_transfer(execution: Execution) -> tuple[object, ...]:
 
 
 def _get_version(sending: Sending) -> tuple[object, ...]:
-    return sending.row, sending.channel, sending.options
+    return _get_content(sending), sending.instruction.options
+
+
+def _get_content(sending: Sending) -> tuple[object, ...]:
+    """Return what an unchanged rerun keeps. An undated row belongs to its file."""
+    instruction = sending.instruction
+    is_bound = instruction.channel is Channel.CSV and sending.row.date is None
+    return sending.row, instruction.channel, frozenset(instruction.rows if is_bound else ())
 
 
 def _is_payment(execution: Execution) -> bool:
@@ -214,7 +220,7 @@ def _is_payable(sending: Sending) -> bool:
         and row.payee in OPENING_BALANCES
         and row.currency == "EUR"
         and None not in sending.get_transfer()
-        and not any(option.startswith("--deadline") for option in sending.options)
+        and not any(option.startswith("--deadline") for option in sending.instruction.options)
     )
 
 
