@@ -148,6 +148,8 @@ class UpgradeCheck:
         self._network = Network(directory, scenario.old_programs[0], base_port)
         self._findings = Findings()
         self._instructions: list[tuple[str, Instruction]] = []
+        self._resendings: list[tuple[str, Instruction]] = []
+        """Of other rows than `_instructions`, since a rerun would claim all of their ids."""
         self._answers: dict[str, list[tuple[str, Answer]]] = collections.defaultdict(list)
         """By amount, the description of each run and its answer."""
 
@@ -164,7 +166,12 @@ class UpgradeCheck:
             for index, program in enumerate(scenario.old_programs):
                 if index > 0:
                     self._install_program(program, 0)
-                self._pay_corpus(corpus)
+                self._instructions += self._pay_corpus(corpus)
+                self._resendings += [
+                    (f"{name} with {change}", resending)
+                    for name, instruction in self._pay_corpus(corpus)
+                    for change, resending in generate_resendings(instruction)
+                ]
             old_amounts = set(self._count_payments())
             self._findings.counts["payments of released programs"] = len(old_amounts)
             self._install_program(scenario.new_program, scenario.idle_days)
@@ -189,7 +196,8 @@ class UpgradeCheck:
                 network.set_option(f"{member}/node.toml", "bulk_mbit_s", 1000)
         network.restart_nodes(network.get_time() + datetime.timedelta(idle_days, seconds=1))
 
-    def _pay_corpus(self, corpus: Corpus) -> None:
+    def _pay_corpus(self, corpus: Corpus) -> Iterator[tuple[str, Instruction]]:
+        """Yield the instructions that the installed program has accepted."""
         network, needs_dates = self._network, self._scenario.retention_days is not None
         version = network.require_success("--version").split()[1]
         large = list(corpus.generate_instructions(network, needs_dates, _INTERRUPTED_ROW_COUNT))
@@ -207,22 +215,18 @@ class UpgradeCheck:
             results = executor.map(pay_instruction, (item for _, item in instructions))
             for (name, instruction), answers in zip(instructions, results, strict=True):
                 if answers[0].status is not Status.REFUSED:
-                    self._instructions.append((f"{version} {name}", instruction))
+                    yield f"{version} {name}", instruction
+                    self._answers |= {row.amount: [] for row in instruction.rows}
                     self._findings.counts["instructions of released programs"] += 1
 
     def _rerun_instructions(self) -> None:
         network, start_time = self._network, self._network.get_time()
-        resendings = [
-            (f"{name} with {change}", resending)
-            for name, instruction in self._instructions
-            for change, resending in generate_resendings(instruction)
-        ]
         for day in _RERUN_DAYS:
             if day > 0:
                 network.restart_nodes(start_time + datetime.timedelta(day))
                 self._force_index_rebuild()
             # A sending renews the claims, so most instructions skip each day but the last.
-            instructions = self._instructions + resendings
+            instructions = self._instructions + self._resendings
             count = len(instructions) // (1 if day == _RERUN_DAYS[-1] else 3)
             self._send_instructions(f"on day {day}", random.sample(instructions, count))
         today = network.get_time().date()

@@ -14,7 +14,7 @@ from .encoding import InvalidDataError, require_condition
 from .history import History, describe_source, verify_log_read
 from .proofs import ReceiptVerifier, Settlement, verify_account_proof
 from .record import Event, LogRead, SettlementExpected, Submission, SubmitAnswer, UnaryRead
-from .transaction import FIRST_NON_CONSUMING_OUTCOME, Identity, Transaction, is_duplicate
+from .transaction import FIRST_NON_CONSUMING_OUTCOME, Identity, Transaction
 
 _RETRYABLE_CAUSES = (ledger_pb2.REFUSAL_CAUSE_OVERLOADED, ledger_pb2.REFUSAL_CAUSE_UNAVAILABLE)
 
@@ -147,21 +147,14 @@ class RawChecker:
             )
 
     def _check_holders(self, own: Settlement, holders: list[Settlement]) -> None:
-        """Require that `own` hides no executed transaction, and has exactly its holders."""
+        """Require that `own` is the first receipt of its identity, with exactly its holders."""
         ledger, identity = self._history.ledger, own.transaction.get_identity()
         first = ledger.find_first_execution(own.transaction)
-        copies = [
-            item
-            for item in ledger.executions[own.transaction.id]
-            if (item.height, item.outcome) == (own.header.height, own.outcome)
-        ]
-        # A node need not find a duplicate that has added no claim, and then orders another copy.
-        require_condition(
-            bool(copies and first and (first is copies[0] or is_duplicate(first.outcome))),
-            f"the receipt of {identity} is not that of its executed transaction",
-        )
+        actual = (own.transaction.id, own.header.height, own.outcome)
+        if first is None or actual != (first.transaction.id, first.height, first.outcome):
+            raise InvalidDataError(f"the receipt of {identity} is not its first one")
         actual_ids = {holder.transaction.id for holder in holders}
-        expected_ids = {holder.transaction.id for holder in ledger.list_holders(copies[0])}
+        expected_ids = {holder.transaction.id for holder in ledger.list_holders(first)}
         self._findings.counts["holders"] += len(holders)
         require_condition(
             actual_ids == expected_ids,
