@@ -28,7 +28,8 @@ The index keeps only the first entry of an id and a date. Otherwise one member c
   `an_absence_is_no_answer_once_the_horizon_has_passed_the_business_date` failed without it.
 - A `Void` first took the path of every operation, so a frozen payer got `payer_frozen` instead of its reason.
 - I first gave duplicates no entry of their own, since a rerun would just order an equal one. An independent tester showed otherwise: by then the holder's claim can have expired, and `RJCT` became withheld.
-  With the first own receipt, that now happens only after a merge has dropped the holder's entry. Keeping it longer would double the index.
+  The entry did not suffice, since a merge could still drop the holder. Merges now keep expired claims for W + 1 more days. That doubles the index, to the ratio that 0.5.0 had between stored days and accepted dates.
+  An upgraded network, whose W is 2R + 2, gets its former size back by lowering W to R. `a_duplicate_keeps_its_holder_while_its_date_is_accepted` failed before.
 - The first rule probed an old UUID only as the text of its own field, and left other encodings to the horizon. The horizon does not apply to an undated payment, and the same tester had one paid twice: as a reference by 0.5.0, and then as a UETR.
   The search missed it, because its reference shared the assumption. An undated payment now probes the four encodings that 0.5.0 looked up; 0.5.0 reserved any other as a UETR. That costs four probes per UUID, only on an upgraded network.
 
@@ -80,7 +81,7 @@ Four alternating runs each on a quiet machine with 32 cores, on tmpfs, also had 
 | The same `TxId`s with new UETRs: all duplicates | 6.0 s | 13.8 s | 13.9 s |
 | Their rerun | 6.7 s | 14.5 s | 5.9 s |
 
-Under a profiler, the first run took 6.2 s and a rerun 5.2 s. The client's profile is flat.
+At a load average of 137, a later build took 8.2 s, and 6.0 and 5.6 s for reruns, with about the same CPU times. Under a profiler, the first run took 6.2 s and a rerun 5.2 s. The client's profile is flat.
 Two changes serve reruns, and were not measured separately. A node answers up to 64 transactions of a stream in one turn of its read pool, which charges 50 µs per turn. The client verifies the signatures of the returned transactions in batches.
 It still verifies those of holders one by one.
 

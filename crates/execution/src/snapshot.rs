@@ -92,7 +92,9 @@ pub fn start_thread(
             shared.results.sync_records()?;
             write_snapshot(&directory, &contents, || context.is_stopping())?;
             // A restart may fall back on the previous snapshot, and then needs the claims of its horizon.
-            shared.index.release_expired_entries(previous_horizon);
+            shared
+                .index
+                .release_expired_entries(context.genesis.find_holder_horizon(previous_horizon));
             previous_horizon = context
                 .genesis
                 .find_horizon(header.height, header.timestamp_ms);

@@ -105,6 +105,28 @@ impl Rules {
 }
 
 impl Genesis {
+    /// Returns the earliest claim date that answers need at `horizon`. A duplicate whose business date is
+    /// still accepted has the holders that were in force in its own block.
+    pub fn find_holder_horizon(&self, horizon: Day) -> Day {
+        if !self.get_rules().has_payment_ids() {
+            return horizon;
+        }
+        let earliest_block_ms = Day(horizon.0.saturating_sub(MAX_FUTURE_DAYS)).get_start_ms();
+        let had_begun = |epoch: &&Self| {
+            epoch
+                .get_last_change()
+                .is_none_or(|change| change.boundary.timestamp_ms < earliest_block_ms)
+        };
+        let epoch = self
+            .iter_epochs()
+            .find(had_begun)
+            .expect("epoch 0 has no change");
+        epoch
+            .get_rules()
+            .compute_horizon(earliest_block_ms)
+            .min(horizon)
+    }
+
     /// Returns the horizon of the block that has `height` and `timestamp_ms`.
     pub fn find_horizon(&self, height: Height, timestamp_ms: u64) -> Day {
         self.find_epoch(height)

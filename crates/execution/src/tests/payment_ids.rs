@@ -303,10 +303,10 @@ fn a_window_bounds_the_index_and_an_audit_agrees() {
             let node = cluster.get_node(0);
             let report = node.settlements.get_stores().1.get_report();
             // A day adds the claims of three dates, and the identities of the duplicates of two.
-            // Three days are in force, and a merge may be due for a fourth.
+            // Six days are kept, and a merge may be due for two more.
             node.snapshot_height.get() == cluster.get_height()
                 && report.missing_block_count == 0
-                && report.id_count <= 20 * IDS_PER_DAY
+                && report.id_count <= 40 * IDS_PER_DAY
         });
         let balance = prove_account(&cluster, 0, "bob").unwrap().account.balance;
         assert_eq!(
@@ -322,4 +322,47 @@ fn a_window_bounds_the_index_and_an_audit_agrees() {
         |_| {},
     )
     .unwrap();
+}
+
+#[test]
+fn a_duplicate_keeps_its_holder_while_its_date_is_accepted() {
+    let mut cluster = Cluster::with_payment_ids(1, Some(2));
+    cluster.snapshot_interval_blocks = 1;
+    let [holder, duplicate] = [11, 14].map(|date| sign_dated(&cluster, ["X", ""], date));
+    // Day 13 is the last of the holder's claim, and day 16 the last that accepts the duplicate's date.
+    let blocks = [
+        (11, Some(&holder)),
+        (13, Some(&duplicate)),
+        (16, None),
+        (16, None),
+    ];
+    for (second, (day, payment)) in (0..).zip(blocks) {
+        cluster.stop_nodes().unwrap();
+        cluster.time_ms = Day(day).get_start_ms() + 1_000 * second;
+        cluster.append_block(Vec::from_iter(
+            payment.map(|payment| (0, vec![payment.clone()])),
+        ));
+        cluster.start_nodes([0]);
+        cluster.run_until(|cluster| {
+            let node = cluster.get_node(0);
+            node.snapshot_height.get() == cluster.get_height()
+                && node.settlements.get_stores().1.find_gap().is_none()
+        });
+    }
+    let settlements = &cluster.get_node(0).settlements;
+    while settlements
+        .get_stores()
+        .1
+        .perform_maintenance(|| false)
+        .unwrap()
+    {}
+    let own = settlements
+        .find_first_settlement(&duplicate, |_| true)
+        .unwrap()
+        .unwrap();
+    let holders = settlements.list_holders(&own).unwrap();
+    assert_eq!(
+        Vec::from_iter(holders.iter().map(|receipt| receipt.transaction.get_id())),
+        [holder.get_id()]
+    );
 }
