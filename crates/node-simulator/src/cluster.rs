@@ -1,35 +1,20 @@
 //! The nodes of a run, and the service manager that restarts them.
 
 use std::{
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
-use anyhow::{Context as _, Result};
-use tracing::info;
-use vatrena_bench::{validator::Adversary, workload::Behavior};
-use vatrena_node::{
-    Hooks,
-    config::{NodeDirectory, read_genesis},
-    epochs::apply_stored_changes,
-    run_node,
-};
+use anyhow::Result;
+use vatrena_bench::workload::Behavior;
 use vatrena_simulated_kernel::{Crash, ProcessId, access_kernel, get_elapsed_time, spawn_process};
 use vatrena_types::{Genesis, MemberStatus, ValidatorIndex, ValidatorSet};
 
 use crate::{
     archives::Archiver,
     history::SharedHistory,
-    network::{
-        DATA_DIRECTORY, KEY_SEED, MIN_FREE_DISK_BYTES, get_disk, get_node_directory, get_node_host,
-        install_node,
-    },
-    report::exit_with_report,
-    votes::VoteRecorder,
+    network::{MIN_FREE_DISK_BYTES, get_disk, get_node_directory, get_node_host, install_node},
+    node_process::NodeProcess,
 };
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
@@ -184,60 +169,16 @@ impl Cluster {
                 .is_ok_and(|bytes| bytes < MIN_FREE_DISK_BYTES)
                 .into(),
         );
-        let (history, may_fail) = (self.history.clone(), node.may_fail.clone());
-        let has_corrupt_manifest = node.has_corrupt_manifest.clone();
+        let process = NodeProcess {
+            member,
+            coalition,
+            history: self.history.clone(),
+            may_fail: node.may_fail.clone(),
+            has_corrupt_manifest: node.has_corrupt_manifest.clone(),
+            has_archiver: self.has_archives,
+        };
         node.process = Some(spawn_process(host, move |root| {
-            let directory = get_node_directory(&root);
-            let result = match coalition {
-                Some(coalition) => run_byzantine_node(&directory, member, coalition),
-                None => run_node(
-                    &directory.0,
-                    || VoteRecorder::create_hooks(member, &history),
-                    |_| {},
-                ),
-            };
-            match result {
-                Err(error)
-                    if format!("{error:#}").contains("both copies of the manifest")
-                        && has_corrupt_manifest.load(Relaxed) =>
-                {
-                    info!("the operator removes a damaged manifest");
-                    _ = get_disk(member).remove_tree(Path::new(DATA_DIRECTORY).join("manifest"));
-                }
-                Err(error) if may_fail.load(Relaxed) => {
-                    info!(error = format!("{error:#}"), "the node has exited")
-                }
-                result => exit_with_report(
-                    result
-                        .and(None.context("no error"))
-                        .context(format!("node {member} has exited")),
-                ),
-            }
+            process.run_main(&get_node_directory(&root))
         }));
     }
-}
-
-fn run_byzantine_node(
-    directory: &NodeDirectory,
-    member: usize,
-    coalition: Coalition,
-) -> Result<()> {
-    let first_genesis = read_genesis(&directory.get_genesis_path())?;
-    let latest_adversary = parking_lot::Mutex::new(None);
-    let create_hooks = || {
-        let (mut genesis, mut hooks) = (first_genesis.clone(), Hooks::default());
-        apply_stored_changes(directory, &mut genesis)
-            .expect("the disk of a Byzantine node is intact");
-        let adversary = Adversary::new(&genesis, KEY_SEED, member, Default::default());
-        adversary.set_behavior(Some((coalition.behavior, coalition.members)));
-        adversary.install_hooks(&mut hooks);
-        *latest_adversary.lock() = Some(adversary);
-        hooks
-    };
-    run_node(&directory.0, create_hooks, |node| {
-        latest_adversary
-            .lock()
-            .iter()
-            .for_each(|adversary| adversary.attach_node(node.get_status()));
-    })
 }

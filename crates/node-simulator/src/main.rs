@@ -12,6 +12,7 @@ mod faults;
 mod history;
 mod inspection;
 mod network;
+mod node_process;
 mod report;
 mod run;
 mod scenarios;

@@ -1,0 +1,94 @@
+//! The process of one node, and the exits that are no failure of the run.
+
+use std::{
+    cell::Cell,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Result, anyhow};
+use tracing::info;
+use vatrena_bench::validator::Adversary;
+use vatrena_node::{
+    Hooks,
+    config::{NodeDirectory, read_genesis},
+    epochs::apply_stored_changes,
+    run_node,
+};
+use vatrena_storage::StorageError;
+
+use crate::{
+    cluster::Coalition,
+    history::SharedHistory,
+    network::{DATA_DIRECTORY, KEY_SEED, get_disk},
+    report::exit_with_report,
+    votes::VoteRecorder,
+};
+
+pub struct NodeProcess {
+    pub member: usize,
+    /// `None` for an honest node.
+    pub coalition: Option<Coalition>,
+    pub history: SharedHistory,
+    pub may_fail: Arc<AtomicBool>,
+    pub has_corrupt_manifest: Arc<AtomicBool>,
+    pub has_archiver: bool,
+}
+
+impl NodeProcess {
+    pub fn run_main(self, directory: &NodeDirectory) {
+        let (member, has_started) = (self.member, Cell::new(false));
+        let result = match self.coalition {
+            Some(coalition) => run_byzantine_node(directory, member, coalition),
+            None => run_node(
+                &directory.0,
+                || VoteRecorder::create_hooks(member, &self.history),
+                |_| has_started.set(true),
+            ),
+        };
+        let error = result.err().unwrap_or(anyhow!("no error"));
+        let text = format!("{error:#}");
+        let is_locked = matches!(error.downcast_ref(), Some(StorageError::Locked { .. }));
+        if is_locked && self.has_archiver && !has_started.get() {
+            // `vatrena archive` locks a store of a stopped node while it adds that store to the manifest.
+            info!(error = text, "the archiver has prevented a start");
+        } else if text.contains("both copies of the manifest")
+            && self.has_corrupt_manifest.load(Relaxed)
+        {
+            info!("the operator removes a damaged manifest");
+            _ = get_disk(member).remove_tree(Path::new(DATA_DIRECTORY).join("manifest"));
+        } else if self.may_fail.load(Relaxed) {
+            info!(error = text, "the node has exited");
+        } else {
+            exit_with_report(Err(error.context(format!("node {member} has exited"))));
+        }
+    }
+}
+
+fn run_byzantine_node(
+    directory: &NodeDirectory,
+    member: usize,
+    coalition: Coalition,
+) -> Result<()> {
+    let first_genesis = read_genesis(&directory.get_genesis_path())?;
+    let latest_adversary = parking_lot::Mutex::new(None);
+    let create_hooks = || {
+        let (mut genesis, mut hooks) = (first_genesis.clone(), Hooks::default());
+        apply_stored_changes(directory, &mut genesis)
+            .expect("the disk of a Byzantine node is intact");
+        let adversary = Adversary::new(&genesis, KEY_SEED, member, Default::default());
+        adversary.set_behavior(Some((coalition.behavior, coalition.members)));
+        adversary.install_hooks(&mut hooks);
+        *latest_adversary.lock() = Some(adversary);
+        hooks
+    };
+    run_node(&directory.0, create_hooks, |node| {
+        latest_adversary
+            .lock()
+            .iter()
+            .for_each(|adversary| adversary.attach_node(node.get_status()));
+    })
+}
