@@ -80,6 +80,10 @@ fn an_account_is_opened_funded_frozen_and_listed() {
     );
     devnet
         .run_command("statement bob --since 9000-01-01")
+        .assert_exit(2)
+        .assert_contains("in the future");
+    devnet
+        .run_command(&format!("statement bob --since {}", jiff::Timestamp::now()))
         .assert_exit(0)
         .assert_contains("0 entries; opening balance 1000099.00");
     devnet

@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_consensus::Equivocation;
 use vatrena_replica::fork_evidence::ForkEvidence;
-use vatrena_storage::{StorageError, create_directory, read_checksummed, write_checksummed};
+use vatrena_storage::{
+    MAX_CHECKSUMMED_BYTES, StorageError, create_directory, decode_checksummed, read_bounded,
+    write_checksummed,
+};
 use vatrena_types::{CertifiedChange, Committee, SignedBatchHeader};
 
 const FILE_VERSION: u32 = 2;
@@ -48,27 +51,27 @@ impl EvidenceFile {
 
     /// Reads a file of any version, without verifying the evidence.
     pub fn read_file(path: &Path) -> Result<Self> {
-        let evidence = match read_checksummed(path, FILE_VERSION) {
+        let contents = read_bounded(path, MAX_CHECKSUMMED_BYTES)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let path = &path.into();
+        let evidence = match decode_checksummed(path, &contents, FILE_VERSION) {
             Err(StorageError::UnsupportedVersion { found, .. })
                 if found == OLD_CHAIN_FORK_VERSION =>
             {
-                read_checksummed(path, found)?.map(Evidence::ChainFork)
+                Evidence::ChainFork(decode_checksummed(path, &contents, found)?)
             }
             // The two kinds differ in length, so at most one of them decodes.
             Err(StorageError::UnsupportedVersion { found, .. }) if found == OLD_PAIR_VERSION => {
-                match read_checksummed(path, found) {
-                    Ok(equivocation) => equivocation.map(Evidence::Equivocation),
-                    Err(_) => read_checksummed(path, found)?.map(Evidence::LaneFork),
+                match decode_checksummed(path, &contents, found) {
+                    Ok(equivocation) => Evidence::Equivocation(equivocation),
+                    Err(_) => Evidence::LaneFork(decode_checksummed(path, &contents, found)?),
                 }
             }
-            result => match result? {
-                Some(file) => return Ok(file),
-                None => None,
-            },
+            result => return Ok(result?),
         };
         Ok(Self {
             changes: None,
-            evidence: evidence.with_context(|| format!("{} does not exist", path.display()))?,
+            evidence,
         })
     }
 }

@@ -141,7 +141,7 @@ pub fn write_checksummed(
 }
 
 /// Far above any file that a node writes. It bounds the read of a file that a user names.
-const MAX_CHECKSUMMED_BYTES: u64 = 256 << 20;
+pub const MAX_CHECKSUMMED_BYTES: u64 = 256 << 20;
 
 /// Reads a file of [`write_checksummed`]. Returns `None` if it does not exist.
 pub fn read_checksummed<T: BorshDeserialize>(
@@ -156,15 +156,22 @@ pub fn read_checksummed<T: BorshDeserialize>(
         }
         contents => contents.with_path("read", path)?,
     };
+    decode_checksummed(path, &contents, version).map(Some)
+}
+
+/// Decodes the `contents` of a file of [`write_checksummed`]. Errors name `path`.
+pub fn decode_checksummed<T: BorshDeserialize>(
+    path: &DiskPath,
+    contents: &[u8],
+    version: u32,
+) -> Result<T> {
     let (found, encoding) = contents
         .split_last_chunk()
         .filter(|(body, checksum)| crc32_iscsi(body) == u32::from_le_bytes(**checksum))
         .and_then(|(body, _)| body.split_first_chunk())
         .ok_or_else(|| StorageError::new_corrupt(path, "checksum mismatch"))?;
     check_version(path, u32::from_le_bytes(*found), version)?;
-    borsh::from_slice(encoding)
-        .map(Some)
-        .map_err(|error| StorageError::new_corrupt(path, error.to_string()))
+    borsh::from_slice(encoding).map_err(|error| StorageError::new_corrupt(path, error.to_string()))
 }
 
 /// Reads a checkpoint, which is derived data: a corrupt one is reported and treated as missing.

@@ -66,8 +66,8 @@ pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
 pub use direct_reader::{DirectReader, lower_io_priority};
 pub use error::{Result, StorageError};
 pub use files::{
-    DirectoryLock, create_directory, read_checksummed, sync_directory, write_atomically,
-    write_checksummed,
+    DirectoryLock, MAX_CHECKSUMMED_BYTES, create_directory, decode_checksummed, read_checksummed,
+    sync_directory, write_atomically, write_checksummed,
 };
 pub use finalized_log::{FinalizedLog, LanePosition, LogError, RepairPriority};
 pub use height_store::HeightStore;
