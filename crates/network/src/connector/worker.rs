@@ -182,7 +182,8 @@ impl Worker {
     }
 
     fn report_dial_failure(&mut self, peer: usize, error: ConnectionError) {
-        self.schedule_dial(peer, Instant::now() + error.get_redial_delay());
+        let delay = error.get_redial_delay(self.clock.get_elapsed(Instant::now()));
+        self.schedule_dial(peer, Instant::now() + delay);
         (self.outcomes).send_outcome(peer, HandshakeOutcome::DialFailed { peer, error });
     }
 

@@ -38,7 +38,9 @@ impl Mesh {
         self.barriers.release_peer(peer);
         let permitted_at =
             (self.shared.clock).get_instant(self.connection_limiters[peer].get_ready_time(1));
-        let dial_at = permitted_at.max(Instant::now() + error.get_redial_delay());
+        let now = Instant::now();
+        let dial_at =
+            permitted_at.max(now + error.get_redial_delay(self.shared.clock.get_elapsed(now)));
         self.connector.schedule_dial(peer, dial_at);
     }
 

@@ -318,3 +318,21 @@ fn preface_of_release_0_5_0_is_refused_for_its_version() {
         .unwrap();
     assert_eq!(verdict, [2]);
 }
+
+#[test]
+fn new_mesh_soon_dials_again_a_peer_that_is_still_in_the_previous_epoch() {
+    const WRONG_CHAIN: u8 = 4;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = create_config(1, &[]);
+    config.peers[0].dial_address = Some(listener.local_addr().unwrap().to_string());
+    let started_at = Instant::now();
+    let _node = start_node(config, MeshHooks::default());
+    let refuse_dial = |_| {
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.write_all(&[WRONG_CHAIN]).unwrap();
+        stream
+    };
+    let _streams = Vec::from_iter((0..5).map(refuse_dial));
+    // The delay after any other rejection is 1 s.
+    assert!(started_at.elapsed() < Duration::from_secs(4));
+}
