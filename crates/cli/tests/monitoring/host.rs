@@ -166,6 +166,27 @@ fn damage_to_the_index_is_named_while_it_is_repaired_or_rebuilt() {
 }
 
 #[test]
+#[ignore = "needs a user namespace"]
+fn ids_that_will_fill_the_volume_of_the_index_are_reported_with_the_remedy() {
+    let mut cluster = Cluster::create_monitored(1, DELTA_MS);
+    cluster.edit_config(NODE, |config| config.min_free_disk_mib = Some(1));
+    let path = format!("{NODE}/data/sequence-index");
+    let script =
+        format!("mkdir -p {path} && mount -t tmpfs -o size=4m tmpfs {path} && exec \"$@\"");
+    let mut wrapper = Command::new("unshare");
+    wrapper.args(["--map-root-user", "--mount", "sh", "-c", &script, "sh"]);
+    cluster.start_wrapped(NODE, wrapper);
+    cluster.assert_serves_payments(NODE);
+    cluster.send_payments(3_000);
+    let report = cluster.wait_for_finding(NODE, Code::IdsFillDisk, &[]);
+    let finding = report.get_finding(Code::IdsFillDisk).unwrap();
+    assert!(
+        finding.action.contains("--set id_retention_days="),
+        "{finding:?}"
+    );
+}
+
+#[test]
 fn filters_beyond_their_memory_are_reported_and_payments_settle_once() {
     use vatrena_storage::sequence_index::{Entry, Key, Position, RunHeader, RunWriter};
     use vatrena_types::{Day, Height, IdDigest};

@@ -30,18 +30,19 @@ impl IdForecast {
             self.0.clear();
             return None;
         }
+        let id_count = index.id_count + index.unflushed_id_count;
         if self
             .0
             .back()
             .is_none_or(|&(_, time)| now >= time + SAMPLE_INTERVAL)
         {
-            self.0.push_back((index.id_count, now));
+            self.0.push_back((id_count, now));
         }
         if self.0.len() > MAX_SAMPLE_COUNT {
             self.0.pop_front();
         }
         let &(first_count, first_time) = self.0.front()?;
-        let added_count = index.id_count.saturating_sub(first_count);
+        let added_count = id_count.saturating_sub(first_count);
         // The ids of less than a day count as a whole day's, so that one large file is not extrapolated.
         let day_count = (now - first_time).max(DAY).div_duration_f64(DAY);
         (added_count > 0).then(|| {

@@ -87,6 +87,9 @@ impl IndexError {
 pub struct IndexReport {
     /// The payment ids on disk, including expired ones that no merge has dropped yet.
     pub id_count: u64,
+    /// The payment ids that are only in memory so far.
+    #[serde(default)]
+    pub unflushed_id_count: u64,
     /// The memory of the loaded filters.
     pub filter_bytes: u64,
     /// The disk reads for a thousand new ids, once the filters that fit in memory are loaded.
@@ -242,6 +245,10 @@ impl SequenceIndex {
             filter::estimate_pass_rate(run.get_metadata().layer_page_count, page_count)
         });
         let repairs = *self.repairs.lock();
+        let unflushed_id_count = {
+            let contents = self.contents.lock();
+            contents.active.id_count + contents.frozen.as_ref().map_or(0, |table| table.id_count)
+        };
         IndexReport {
             id_count: runs.iter().map(|run| run.count_ids(Day::MIN)).sum(),
             filter_bytes: runs
@@ -249,6 +256,7 @@ impl SequenceIndex {
                 .map(|run| run.count_loaded_pages() * PAGE_BYTES as u64)
                 .sum(),
             reads_per_thousand_ids: (1e3 * read_counts.sum::<f64>()) as u64,
+            unflushed_id_count,
             free_bytes: self.directory.measure_free_bytes().unwrap_or(0),
             repaired_page_count: repairs.page_count,
             last_repair_ms: repairs.last_time_ms,

@@ -16,6 +16,7 @@ pub(super) struct Table {
     /// The first entry of each further date under which an id is claimed.
     later_entries: HashMap<Key, Vec<Entry>>,
     entry_count: usize,
+    pub id_count: u64,
 }
 
 fn create_entry(key: Key, (height, ordinal, last_day): (Height, u32, Day)) -> Entry {
@@ -34,6 +35,7 @@ impl Table {
             first_entries: HashMap::with_capacity_and_hasher(capacity, Default::default()),
             later_entries: HashMap::default(),
             entry_count: 0,
+            id_count: 0,
         }
     }
 
@@ -63,6 +65,7 @@ impl Table {
                 }
             }
             self.entry_count += 1;
+            self.id_count += u64::from(key.is_id());
         }
         self.next_height += 1;
     }
