@@ -18,6 +18,8 @@ const START_ACTION: &str =
 const STALL_CAUSES: &str =
     "a paused process or virtual machine, swapping, CPU starvation, or a failed host or link";
 const CLOCK_ACTION: &str = "Check time synchronization, for example with `chronyc tracking`";
+/// A node whose clock is further ahead of the majority's, beyond `max_clock_skew_ms`, counts as not serving.
+const MAX_SERVING_CLOCK_LEAD_MS: u64 = 4_000;
 
 impl Diagnosis<'_> {
     pub(super) fn check_validators(&mut self) {
@@ -443,8 +445,14 @@ impl Diagnosis<'_> {
                 describe_offset(0)
             );
             let action = format!("{CLOCK_ACTION}. Do not restart the node for this.");
-            self.add_finding(Finding::new_degraded(
+            // The API judges deadlines by this clock, so it refuses payments as expired.
+            let verdict = match reference_ms < -((max_skew_ms + MAX_SERVING_CLOCK_LEAD_MS) as i64) {
+                true => Verdict::NotServing,
+                false => Verdict::Degraded,
+            };
+            self.add_finding(Finding::new(
                 Code::OwnClockOffset,
+                verdict,
                 message,
                 &action,
             ));
