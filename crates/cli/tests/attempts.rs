@@ -168,7 +168,13 @@ async fn no_attempt_of_any_client_settles_after_an_expiry() {
     }
     assert_eq!(devnet.read_balance("bob"), "1000000.00");
     let statement = devnet.run_command("statement alice --include-rejected");
-    assert_eq!(statement.stdout.matches("cancelled").count(), 2);
+    assert_eq!(statement.stdout.matches("cancelled").count(), 1);
+    let feed = devnet.run_command("feed --account alice --include-rejected");
+    assert_eq!(
+        feed.stdout.matches("rejected (expired)").count(),
+        2,
+        "{feed:?}"
+    );
 }
 
 #[test]

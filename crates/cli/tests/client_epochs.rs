@@ -267,8 +267,12 @@ fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
     }
     (pay_rows("payer,payee,amount\ndora,alice,2", "--batch-id first").assert_exit(1))
         .assert_contains("already used for a file with other rows");
-    (pay_rows("payment_id,payer,payee,amount\nA,dora,alice,1", "").assert_exit(3))
-        .assert_contains("a file without ids");
+    pay_rows(
+        "payment_id,payer,payee,amount\nA,dora,alice,1",
+        "--batch-id first",
+    )
+    .assert_exit(1)
+    .assert_contains("a file with other rows");
     pay_rows("sequence,payer,payee,amount\n1,dora,alice,1", "").assert_exit(1);
     // Either payer can hold the batch id.
     for rows in ["dora,alice,3\nerik,alice,4", "erik,alice,4\ndora,alice,3"] {

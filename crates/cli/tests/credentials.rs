@@ -11,7 +11,7 @@ use vatrena_client::{
     Client, ClientGroup, ClientOptions, Credential, ReadError, get_revocation_delay,
 };
 use vatrena_node::config::read_genesis;
-use vatrena_types::{Claim, Outcome, PaymentId, Transaction, ValidatorIndex};
+use vatrena_types::{Claim, Outcome, PaymentId, Receipt, Transaction, ValidatorIndex};
 
 #[test]
 fn a_submitter_learns_only_that_another_payer_has_used_its_reference() {
@@ -33,11 +33,11 @@ fn a_submitter_learns_only_that_another_payer_has_used_its_reference() {
         .run_command(
             "pay --from bob --to alice --amount 1 --reference INV-17 --config submitter.toml",
         )
-        .assert_exit(3);
-    assert_eq!(
-        output.stdout,
-        "rejected (id_used): another payer's payment has used reference \"INV-17\"\n"
-    );
+        .assert_exit(4)
+        .assert_contains("that this client cannot read");
+    for secret in ["777", "alice"] {
+        assert!(!output.stdout.contains(secret), "{}", output.stdout);
+    }
 }
 
 #[test]
@@ -68,15 +68,17 @@ fn a_submitter_is_not_told_that_a_settled_payment_is_rejected() {
         let uetr = format!("--uetr 00000000-0000-4000-8000-00000000000{index}");
         send_payment(&format!("{other_transfer} {uetr}")).assert_exit(exit_code);
         let equal_transfer = format!("--amount 1 --reference B{index}");
-        for arguments in ["--amount 3 --reference A", &equal_transfer] {
-            (send_payment(&format!("alice {arguments} {uetr}")).assert_exit(3))
-                .assert_contains("id_used");
-        }
-        (send_payment(&format!("alice --amount 1 --reference A {uetr}")).assert_exit(4))
-            .assert_contains("which may be this one");
-        // This one shares its UETR with that withheld payment.
-        (send_payment(&format!("alice {equal_transfer} {uetr}")).assert_exit(4))
-            .assert_contains("may belong to the payment with reference \"A\"");
+        // The credential cannot read the payment of another payer, and so cannot exclude that it is this one.
+        let expected = if index == 2 {
+            "withheld"
+        } else {
+            "rejected (id_used)"
+        };
+        send_payment(&format!("alice {equal_transfer} {uetr}")).assert_contains(expected);
+        send_payment(&format!("alice --amount 1 --reference A {uetr}"))
+            .assert_exit(4)
+            .assert_contains("a payment that may be this one");
+        send_payment(&format!("alice --amount 3 --reference A {uetr}")).assert_contains(expected);
     }
 
     let late = "--uetr 00000000-0000-4000-8000-000000000004 --deadline 2020-01-01T00:00:00Z";
@@ -113,7 +115,8 @@ fn a_new_administrative_key_is_reported_once_no_node_accepts_the_old_credentials
 
 fn send_rent_payment(devnet: &Devnet, payee: &str) {
     let options = format!("--reference RENT --business-date {}", devnet.get_today());
-    let payment = format!("pay --from alice --to {payee} --amount 1 {options}");
+    let payment =
+        format!("pay --from alice --to {payee} --amount 1 {options} --receipt rent.receipt");
     devnet.run_command(&payment).assert_exit(0);
 }
 
@@ -127,7 +130,7 @@ fn create_payee_client(devnet: &Devnet) -> Client {
 }
 
 /// Returns a network on which the reference of a credit to member-1 has lapsed, its claim, and that credit.
-fn start_with_lapsed_credit(runtime: &tokio::runtime::Runtime) -> (Devnet, Claim, Transaction) {
+fn start_with_lapsed_credit() -> (Devnet, Claim, Transaction) {
     // After `advance_days`, the nodes have the clock of this process.
     let mut devnet = Devnet::start_with_offset(3, 1, -5 * DAY_S);
     devnet.require_credentials();
@@ -138,9 +141,11 @@ fn start_with_lapsed_credit(runtime: &tokio::runtime::Runtime) -> (Devnet, Claim
         id: PaymentId::Reference("RENT".parse().unwrap()),
     };
     send_rent_payment(&devnet, "bob");
-    let credit =
-        runtime.block_on(create_payee_client(&devnet).get_settlement_by_claim(claim.clone()));
-    let credit = credit.unwrap().unwrap().receipt.transaction;
+    let bytes = std::fs::read(devnet.get_directory().join("rent.receipt")).unwrap();
+    let Ok(Receipt::Settlement(receipt)) = Receipt::decode_file(&bytes) else {
+        panic!("rent.receipt is no settlement receipt");
+    };
+    let credit = receipt.transaction;
     devnet.advance_days(5);
     (devnet, claim, credit)
 }
@@ -151,7 +156,7 @@ fn start_with_lapsed_credit(runtime: &tokio::runtime::Runtime) -> (Devnet, Claim
 fn old_credit_does_not_disclose_that_its_reference_is_reused() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _guard = runtime.enter();
-    let (devnet, claim, credit) = start_with_lapsed_credit(&runtime);
+    let (devnet, claim, credit) = start_with_lapsed_credit();
     let is_lookup_denied = || {
         let client = create_payee_client(&devnet);
         match runtime.block_on(client.get_settlement_as_payer(claim.clone(), None, &credit)) {
@@ -175,7 +180,7 @@ fn old_credit_does_not_disclose_that_its_reference_is_reused() {
 fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _guard = runtime.enter();
-    let (devnet, claim, credit) = start_with_lapsed_credit(&runtime);
+    let (devnet, claim, credit) = start_with_lapsed_credit();
     send_rent_payment(&devnet, "member-2.EUR");
 
     let client = create_payee_client(&devnet);

@@ -77,8 +77,7 @@ fn feed_lists_resumes_and_follows_within_the_credential() {
         .assert_exit(0);
     devnet.write_file("reader.toml", "credential = \"reader.pem\"");
     let entries = read_feed(&devnet, "--config reader.toml");
-    assert_eq!(entries[0]["operation"], "reserve_id");
-    assert_eq!(list_amounts(&entries[1..]), ["1.00", "2.00", "3.00"]);
+    assert_eq!(list_amounts(&entries), ["1.00", "2.00", "3.00"]);
     for (options, exit_code, expected) in [
         ("--account nobody", 1, "does not exist"),
         ("--member nobody", 1, "not a member bank"),

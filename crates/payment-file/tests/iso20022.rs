@@ -190,6 +190,12 @@ fn a_fault_refuses_its_transaction_or_its_message() {
             "nothing identifies",
             1,
         ),
+        (
+            insert_in_header("<IntrBkSttlmDt>2026-02-30</IntrBkSttlmDt>"),
+            "DT01",
+            "is not a date",
+            2,
+        ),
         (replace("CLRG", "COVE"), "NARR", "SttlmMtd", 2),
         (
             insert_in_header("<XpryDtTm>2027-01-01T00:00:00Z</XpryDtTm>"),

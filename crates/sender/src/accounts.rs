@@ -192,6 +192,29 @@ impl<'a, Keys: KeySource> AccountReader<'a, Keys> {
         }
     }
 
+    /// Returns the settlement account of `member`, whose accounts are unreadable, if its key is here. Only that
+    /// key can read the batch ids that the account bound before the member's suspension.
+    pub async fn assume_settlement_signer(
+        &mut self,
+        member: ValidatorIndex,
+    ) -> Result<Option<AccountId>> {
+        let genesis = self.get_genesis();
+        for currency in &genesis.currencies {
+            if let Some(name) =
+                genesis.find_settlement_account(genesis.validators[member].name, currency.code)
+                && self.own_accounts.contains(&name)
+                && let Some((_, key)) = self
+                    .key_source
+                    .assume_payer(name, Some(currency.code))
+                    .await?
+            {
+                self.keys.insert(name, key);
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns a customer of `member` whose key is here: a settlement account, else a payer of the file, else any.
     pub async fn find_signer(&mut self, member: ValidatorIndex) -> Result<Option<AccountId>> {
         let mut candidates = Vec::from_iter(self.own_accounts.iter().copied());

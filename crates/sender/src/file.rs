@@ -152,6 +152,11 @@ impl Sender {
         // A client may sign for several members. Binding at a fixed one too keeps a batch id unique when an
         // edit moves its rows to a payer at another member.
         if binding.has_batch_id() {
+            for (&member, signer) in &mut signers {
+                if !self.client.get_group().can_read_member(member) {
+                    *signer = reader.assume_settlement_signer(member).await?.or(*signer);
+                }
+            }
             signers.extend(
                 reader
                     .find_settlement_signer()

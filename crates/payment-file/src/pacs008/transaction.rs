@@ -1,6 +1,6 @@
 //! One `CdtTrfTxInf`. Paths are relative to it, and cover versions 2 to 13 of the message.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, bail};
 use jiff::civil::Date;
 use vatrena_types::{AccountId, CurrencyCode, Day, IdField, RoutingId};
 
@@ -10,7 +10,7 @@ use super::{SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
 use crate::ReadOptions;
 use crate::agents::Agents;
 use crate::amount::{AmountError, Decimal, DecimalSeparator};
-use crate::dates::{check_is_due, normalize_date};
+use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::ReasonCode::{
     IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDebtorAccount,
     InvalidFormat, NotAllowedCurrency,
@@ -85,12 +85,14 @@ pub struct SharedFields {
 }
 
 impl SharedFields {
-    /// Fails for a date that is invalid or not yet due, under which no id can be claimed.
+    /// Fails for a date that is not yet due, under which no id can be claimed.
     pub fn take_fields(leaves: &mut Leaves, today: Date, refusals: &mut Refusals) -> Result<Self> {
         let date_text = leaves.take_text("IntrBkSttlmDt", refusals);
         if let Some(text) = &date_text {
-            check_is_due("IntrBkSttlmDt", text, today)
-                .map_err(|error| anyhow!("{error}; nothing was sent"))?;
+            match check_is_due("IntrBkSttlmDt", text, today) {
+                Err(error) if is_date(text) => bail!("{error}; nothing was sent"),
+                result => _ = refusals.check_result(ReasonCode::InvalidDate, result),
+            }
         }
         let settlement_date = date_text.as_deref().map(normalize_date);
         let mut payment_type = convert_to_attributes(leaves.take_subtrees(&["PmtTpInf"]));
@@ -103,7 +105,11 @@ impl SharedFields {
             refusals.add_refusal(InvalidFormat, message);
         }
         Ok(Self {
-            business_date: settlement_date.as_deref().map(str::parse).transpose()?,
+            business_date: settlement_date
+                .as_deref()
+                .filter(|text| !text.is_empty())
+                .map(str::parse)
+                .transpose()?,
             settlement_date,
             instructing_agent: take_agent(leaves, "InstgAgt", refusals),
             instructed_agent: take_agent(leaves, "InstdAgt", refusals),
