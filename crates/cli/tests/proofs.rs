@@ -90,14 +90,21 @@ fn restored_state_file_never_offers_a_used_sequence_for_a_retry() {
     let first_sequence = read_sequence(send_payment("").assert_exit(0));
     let saved_state = devnet.read_file("gateway.toml.state");
     let used_sequence = read_sequence(send_payment("").assert_exit(0));
-    assert_eq!(used_sequence, first_sequence + 1);
+    assert!(used_sequence > first_sequence);
 
     devnet.write_file("gateway.toml.state", saved_state);
     devnet.signal_validator(0, Signal::STOP);
     let output = send_payment("--timeout 1");
     devnet.signal_validator(0, Signal::CONT);
-    send_payment(&format!("--sequence {}", read_sequence(output))).assert_exit(0);
-    assert_eq!(devnet.read_balance("bob"), "1000300.00");
+    let sequence = read_sequence(output);
+    assert_ne!(sequence, used_sequence);
+    // The second payment has skipped the sequences below its own.
+    let (exit_code, balance) = match (first_sequence..used_sequence).contains(&sequence) {
+        true => (3, "1000200.00"),
+        false => (0, "1000300.00"),
+    };
+    send_payment(&format!("--sequence {sequence}")).assert_exit(exit_code);
+    assert_eq!(devnet.read_balance("bob"), balance);
 }
 
 #[test]

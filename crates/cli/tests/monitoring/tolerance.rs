@@ -7,13 +7,14 @@ use crate::harness::{Signal, reserve_ports};
 use crate::network::get_node_name;
 
 const VALIDATOR_COUNT: usize = 5;
-const FAULTY_INDEX: usize = VALIDATOR_COUNT - 1;
-const OBSERVER: &str = "validator-0";
+/// All other validators dial this one.
+const FAULTY_INDEX: usize = 0;
+const OBSERVER: &str = "validator-4";
 
 /// Stops as many timely validators as the status allows once one is in `state`, and makes a payment.
 fn assert_spare_count_is_safe(cluster: &mut Cluster, state: MemberState) {
     let report = cluster.wait_for_report(OBSERVER, "only that fault", |report| {
-        let (faulty, others) = report.members.split_last().unwrap();
+        let (faulty, others) = report.members.split_first().unwrap();
         faulty.state == state
             && others
                 .iter()
@@ -24,7 +25,7 @@ fn assert_spare_count_is_safe(cluster: &mut Cluster, state: MemberState) {
     for index in 1..=spare_count {
         cluster.stop_node(&get_node_name(index), Signal::TERM);
     }
-    let mut payment = cluster.start_payment(0);
+    let mut payment = cluster.start_payment(VALIDATOR_COUNT - 1);
     assert!(
         payment.wait_for_exit().success(),
         "{}",
@@ -70,12 +71,12 @@ fn payments_settle_after_the_allowed_stops_beside_a_lagging_validator() {
 #[test]
 fn broken_link_between_two_other_validators_lowers_the_spare_count() {
     let mut cluster = Cluster::start_healthy(VALIDATOR_COUNT as u16);
-    // Only validator 0 dials validator 1.
-    cluster.stop_node("validator-1", Signal::TERM);
-    cluster.edit_config("validator-1", |config| {
+    // Only validator 4 dials validator 3.
+    cluster.stop_node("validator-3", Signal::TERM);
+    cluster.edit_config("validator-3", |config| {
         config.bulk_listen.set_port(reserve_ports(1))
     });
-    cluster.start_node("validator-1");
-    let report = cluster.wait_for_finding("validator-4", Code::PeerLinkDown, &[0, 1]);
+    cluster.start_node("validator-3");
+    let report = cluster.wait_for_finding("validator-0", Code::PeerLinkDown, &[3, 4]);
     assert_eq!(report.tolerance.unwrap().spare_count, 0);
 }
