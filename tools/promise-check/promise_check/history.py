@@ -152,6 +152,7 @@ class History:
             for execution in self.ledger.log
             if execution.transaction.operation.kind in CHANGE_APPROVALS
         )
+        self.ledger.epoch += 1
         change = next(item for item in approvals if item.digest == digest)
         self._retention_days = [self._retention_days, *change.retention_days][-1]
 

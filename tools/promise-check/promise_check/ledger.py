@@ -1,7 +1,7 @@
 """A reference ledger that remembers every past state.
 
 It omits the rules that no recorded client reaches: retired sequences, keys of small order, the
-members' limits and account prefixes, changes of the directory, the validity of a change, and
+members' limits and account prefixes, changes of the directory, the actions of a change, and
 protocol version 1.
 """
 
@@ -13,7 +13,8 @@ import hashlib
 from dataclasses import dataclass, replace
 from decimal import Decimal
 
-from .encoding import require_condition
+from .change import Change
+from .encoding import decode_value, require_condition
 from .genesis import Genesis
 from .payment_ids import IdClaims, IdWindow
 from .transaction import (
@@ -72,6 +73,7 @@ def parse_amount(text: str, decimals: int) -> int:
 class Ledger:
     def __init__(self, genesis: Genesis, accounts_file: bytes) -> None:
         self.log: list[Execution] = []
+        self.epoch = 0
         self.window = IdWindow()
         """That of the block that is being executed."""
         self.executions: dict[bytes, list[Execution]] = collections.defaultdict(list)
@@ -173,6 +175,9 @@ class Ledger:
                 return Outcome.DUPLICATE + mask
         if transaction.operation.kind is Kind.VOID:
             return Outcome.VOIDED
+        if transaction.operation.kind in CHANGE_APPROVALS and payer.role is Role.MEMBER:
+            change = decode_value(transaction.remittance, Change.read_from)
+            return Outcome.SETTLED if change.epoch == self.epoch + 1 else Outcome.INVALID_CHANGE
         return self._apply_operation(transaction.payer, payer, transaction.operation, details)
 
     def _find_first_skipped(self, transaction: Transaction) -> int:

@@ -42,6 +42,7 @@ class Outcome(enum.IntEnum):
     UNKNOWN_CURRENCY = 10
     WRONG_DEBTOR_AGENT = 11
     WRONG_CREDITOR_AGENT = 12
+    INVALID_CHANGE = 17
     VOIDED = 18
     DUPLICATE = 32
     """The code of a duplicate is this plus its mask, which is below 16."""
