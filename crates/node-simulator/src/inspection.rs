@@ -233,8 +233,8 @@ pub fn audit_nodes(cluster: &mut Cluster, height: Height) -> Result<()> {
     stop_nodes_after(cluster, CHECKPOINT_DELAY);
     for member in cluster.list_honest_members() {
         let mut result = audit_node(cluster, member, height);
-        // The scan does not read the framing of records, so only a start repairs damage to it.
-        if damaged_members.contains(&member)
+        // A known issue, which the scenario `corrupt-framing` shows: only a start repairs such damage.
+        if cluster.nodes[member].has_corrupt_framing
             && result
                 .as_ref()
                 .is_err_and(|error| format!("{error:#}").contains("run the node"))

@@ -93,6 +93,14 @@ pub fn lose_all_indexes(cluster: &mut Cluster) -> Result<()> {
     wait_for_recovery(cluster)
 }
 
+pub fn corrupt_framing(cluster: &mut Cluster) -> Result<()> {
+    const FIRST_SIZE_OFFSET: u64 = 28;
+    let path = Path::new(DATA_DIRECTORY).join("blocks/segments/0000000000.segment");
+    get_disk(VICTIM).corrupt_range(path, FIRST_SIZE_OFFSET..FIRST_SIZE_OFFSET + 1);
+    cluster.nodes[VICTIM].has_corrupt_files = true;
+    wait_for_recovery(cluster)
+}
+
 fn check_losses(cluster: &mut Cluster, has_change: bool, losses: &[Loss]) -> Result<()> {
     if has_change {
         apply_change(cluster, ChangeKind::Parameter, VICTIM)?;

@@ -41,6 +41,8 @@ pub enum Scenario {
     LostFilesDuringBackfill,
     /// Every validator loses its index of batches, before and after the replacement of a key.
     LostIndexes,
+    /// The size field of a stored block header is corrupted. It fails, because of a known issue.
+    CorruptFraming,
     /// A majority loses its data, twice, and the members recover the network.
     Recovery,
 }
@@ -77,6 +79,7 @@ impl Scenario {
             Self::MissedChange => epochs::miss_change(cluster),
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
             Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
+            Self::CorruptFraming => lost_files::corrupt_framing(cluster),
             Self::Upgrade => upgrade::upgrade_validators(cluster),
             Self::LostLog => lost_files::lose_log(cluster, seed % 2 == 1),
             Self::LostDerivedFiles => lost_files::lose_derived_files(cluster),
