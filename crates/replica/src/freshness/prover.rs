@@ -36,6 +36,8 @@ pub(super) struct Prover<R> {
     /// The unfinished rounds, oldest first.
     rounds: VecDeque<Round<R>>,
     last_started_at: Option<Duration>,
+    /// A follower's first requests precede its connections, so it repeats them sooner, and as urgent ones.
+    awaits_first_proof: bool,
     waiting_clients: Vec<(Digest, R)>,
     /// The newest nonce of a follower covers its earlier ones.
     waiting_followers: BTreeMap<PeerIndex, Digest>,
@@ -53,6 +55,7 @@ impl<R> Prover<R> {
             finalized_height: committee.get_first_height(),
             rounds: VecDeque::new(),
             last_started_at: None,
+            awaits_first_proof: !role.is_validator(),
             waiting_clients: Vec::new(),
             waiting_followers: BTreeMap::new(),
             urgent_hop_count: 0,
@@ -118,7 +121,9 @@ impl<R> Prover<R> {
     pub fn get_next_round_time(&self) -> Duration {
         let interval = if self.urgent_hop_count > 0 && self.rounds.len() < MAX_URGENT_ROUNDS {
             Duration::ZERO
-        } else if self.upstreams.is_some() && !self.waiting_followers.is_empty() {
+        } else if self.awaits_first_proof
+            || (self.upstreams.is_some() && !self.waiting_followers.is_empty())
+        {
             self.renewal_interval / FORWARDING_DIVISOR
         } else {
             self.renewal_interval
@@ -138,6 +143,9 @@ impl<R> Prover<R> {
         nonces.push(own_nonce);
         let previous_root = self.rounds.back().map(|round| round.root);
         let round = Round::new(now, NonceTree::new(nonces), recipients, previous_root);
+        if self.awaits_first_proof {
+            self.urgent_hop_count = MAX_URGENT_HOP_COUNT;
+        }
         let urgent_hop_count = std::mem::take(&mut self.urgent_hop_count).saturating_sub(1);
         if let Some(upstreams) = &self.upstreams {
             let payload = Bytes::from(encode(&BulkMessage::Prove {
@@ -170,6 +178,7 @@ impl<R> Prover<R> {
         else {
             return;
         };
+        self.awaits_first_proof = false;
         actions.push_back(Action::RenewLease {
             started_at: self.rounds[index].started_at,
             height: proof.get_height(),

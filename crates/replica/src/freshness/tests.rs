@@ -223,7 +223,8 @@ fn followers_add_no_message_between_validators() {
         let upstreams = Vec::from_iter((0..follower_count).map(get_upstream));
         let mut network = Network::new(64, &upstreams, LEASE_DURATION);
         network.advance_time(LEASE_DURATION / 2);
-        network.assert_stay_current(0..64 + follower_count, 3 * LEASE_DURATION / 2);
+        (network.control_message_count, network.bulk_message_count) = (0, 0);
+        network.assert_stay_current(0..64 + follower_count, 2 * LEASE_DURATION);
         assert!(network.bulk_message_count <= 12 * 8 * follower_count as u64);
         network.control_message_count
     };
@@ -297,4 +298,16 @@ fn lease_covers_a_state_only_by_a_proof_that_it_includes() {
         [7, 8, 9, 10].map(find_lowest_height),
         [Some(10), Some(30), Some(30), None]
     );
+}
+
+#[test]
+fn follower_whose_first_request_is_lost_does_not_wait_for_a_renewal() {
+    let mut network = Network::new(3, &[vec![0], vec![3]], LEASE_DURATION);
+    network.advance_time(STEP);
+    network
+        .inputs
+        .values_mut()
+        .for_each(|inputs| inputs.retain(|(_, input)| !matches!(input, Input::Bulk(..))));
+    network.advance_time(8 * DELTA);
+    assert!(network.is_current(3) && network.is_current(4));
 }
