@@ -23,9 +23,12 @@ The false assumption of the first was that a node can judge its own staleness. T
 **Counts,** from `followers_add_no_message_between_validators`: 64 validators exchange 129,024 control messages in 12 s, with 0 and with 300 followers. That is 168 a second from each, of at most 114 bytes, and they may wait 24 ms for another frame.
 
 **Cost.** A balance waits Δ and a commit for its proof, instead of two bulk round trips and the execution of a quorum. `GetHead` has another proof, so clients must be upgraded with the nodes.
+On an idle devnet of four validators, `vatrena balance` took a median of 101, 100 and 102 ms, against 62, 40 and 41 ms with 0.5.0. Those were alternating runs of 25 calls, on a shared 32-core machine with a load above 100, and an optimized test build against a release build.
+So on loopback the fix costs about Δ. The expected gain on slow bulk links was not measured.
 
 **A wrong guess.** The proof takes one round trip, so the first manual allowed a follower three quarters of the lease. A model that wrote none of the code ran real nodes with a lease of 8 s. The follower was current in 50 of 50 samples at a round trip of 2 s,
 in 43 at 3 s (14 under load), and in 6 at 4.5 s. The lease also needs the proven height to be certified, which takes about three further round trips. That refusal is right, since the state is that old. Pushing bodies and certificates with the headers would lift the limit, and was not built.
+With Δ = 1.5 s, a follower at a round trip of 11 s was current in 50 of 50 samples, and served four reads in 71 s.
 
 **The log that is dated ahead** cannot be fixed. Take one run in which all validators are down for a time T, and one in which they restart at once with clocks that are T fast. Monotonic clocks restart with the host, so every input is the same in both.
 The first run must date its blocks by the clocks, or payments would settle after their deadlines. So the second dates the log ahead. A lease cannot help, since it compares no clock with real time. It is now under the protocol's limits,

@@ -28,6 +28,10 @@
 
 The test was wrong twice. It chose a chain whose link to the common blocks no report had, and then expected those blocks (seeds 26 and 99). And it required equal sets of readable batches before and after, although one more was readable afterwards (seed 1321).
 
+With those fixed, 10,000 seeds passed: 1,000 ended on a branch of a fork, 1,685 at a block with only a lock, and 179 at a boundary block. So did 400 seeds with a crash at each write of `apply`.
+
+**Time.** On a devnet with 100,000 payments (22 MB of batches, tmpfs, a busy machine, one run), `inspect` took 21 to 29 ms and wrote 144 KB, `decide` took 66 ms, and `apply` 75 to 99 ms. No larger log or committee was timed.
+
 **A fork in the first version,** found by a model that wrote none of the code. The decision named the members that had reported, and `apply` marked their empty write-ahead logs as complete. A replaced host must apply the decision in order to connect, so it got that mark
 long after its predecessor had voted, and formed a quorum with a lagging validator. The author had seen the case, and wrongly taken it for an operator's error. The false assumption was that a member has one directory. The decision now names the inspected directory,
 by a file identity that no copy has and that `apply` destroys. A token written by `inspect` would be simpler, but a backup would have it too. `replaced_host_of_a_reporting_member_starts_as_after_a_lost_disk` is the test.
