@@ -150,9 +150,7 @@ fn start_with_lapsed_credit() -> (Devnet, Claim, Transaction) {
     (devnet, claim, credit)
 }
 
-/// Open bug: see `journal/bug-old-credit-reads-reused-id.md`.
 #[test]
-#[should_panic(expected = "the denial shows the reuse of the reference")]
 fn old_credit_does_not_disclose_that_its_reference_is_reused() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _guard = runtime.enter();
@@ -205,7 +203,8 @@ fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
             let mut responses = rpc_client.submit(requests).await.ok()?.into_inner();
             loop {
                 let response = responses.message().await.ok()??;
-                if response.tag == request.tag {
+                if response.tag == request.tag && !matches!(response.event, Some(Event::Commit(_)))
+                {
                     return response.event;
                 }
             }
@@ -215,7 +214,7 @@ fn old_credit_does_not_disclose_a_later_payment_with_its_reference() {
     assert_eq!(
         event,
         Some(Event::NonFinalOutcome(u32::from(
-            Outcome::DateOutOfRange.to_code()
+            Outcome::Expired.to_code()
         )))
     );
 }

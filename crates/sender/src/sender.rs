@@ -7,8 +7,8 @@ use tokio::sync::Semaphore;
 use vatrena_client::{Client, ReadError, Settled, SubmitError};
 use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding};
 use vatrena_types::{
-    BusinessDateError, Claim, Day, Genesis, MessageSigner, Transaction, TransactionError,
-    VoidReason,
+    AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, Transaction,
+    TransactionError, VoidReason,
 };
 
 use crate::window::SubmissionWindow;
@@ -29,6 +29,10 @@ pub enum SendError {
     Stalled,
     #[error("a node has answered with the receipt of another payment")]
     ForeignReceipt,
+    #[error(
+        "{key} is not the current key of {payer}, so this attempt had no effect; only that key or the scope read-own shows the outcome of an earlier one"
+    )]
+    WrongKey { key: PublicKey, payer: AccountId },
     #[error(
         "the deadline has passed, but another attempt may be valid, and its cancellation is not confirmed: {0}"
     )]
@@ -121,13 +125,16 @@ impl Sender {
     ) -> Result<Decision, SendError> {
         if !self.is_before_horizon(payment) {
             let transaction = payment.sign_payment(self.create_attempt(deadline_ms), key)?;
-            match self
-                .client
-                .submit(transaction.clone())
-                .wait_for_final_outcome()
-                .await
-            {
-                Ok(settled) => return self.decide_payment(payment, settled, Some(&transaction)),
+            let mut submission = self.client.submit(transaction.clone());
+            match submission.wait_for_final_outcome().await.cloned() {
+                Ok(settled) => return self.decide_payment(payment, &settled, Some(&transaction)),
+                Err(SubmitError::NoEffect { .. }) if submission.has_wrong_key() => {
+                    let body = transaction.get_body();
+                    return Err(SendError::WrongKey {
+                        key: body.key,
+                        payer: body.payer,
+                    });
+                }
                 // The expiry ends only this signed copy, and other clients may have signed others.
                 Err(SubmitError::NoEffect { .. } | SubmitError::Unknown { .. })
                     if self.client.get_ledger_time_ms() >= deadline_ms => {}

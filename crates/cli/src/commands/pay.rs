@@ -289,6 +289,7 @@ async fn send_payment(
     session.save_high_water_mark();
     let decision = match result {
         Ok(decision) => decision,
+        Err(error @ SendError::WrongKey { .. }) => bail!(error),
         Err(SendError::Submit(SubmitError::Invalid(error))) => match error {
             TransactionError::BusinessDate(BusinessDateError::Missing(_)) => {
                 bail!("{error}; pass --business-date, and keep it in a rerun")
