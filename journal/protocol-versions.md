@@ -54,3 +54,6 @@ The horizon itself is accepted as a date at once, so dated payments do not stop.
 
 A Cargo feature would need a second build in CI, and an environment variable is shared by all nodes of one simulated process. A key in `node.toml` has neither problem, and lets operators rehearse.
 Its limit is that both "releases" are one program. The refusal of a version that the program really lacks is tested without processes.
+
+That refusal was also tried once with two programs, the second built with `ProtocolVersion::LATEST` at 3. The outdated validator, `pay` and the Python client named the version.
+`balance` did not: it retried for 30 s, and then reported the last node's closed port. That error now ends a read at once. CI has no test of it, since it needs a node of a later version.

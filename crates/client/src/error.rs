@@ -169,7 +169,7 @@ pub enum SubmitError {
     },
 }
 
-/// No validator delivered a verified answer in time, access is denied, or too many reads are queued.
+/// No validator delivered a verified answer in time, access is denied, this library is outdated, or too many reads are queued.
 #[derive(Debug, Clone, thiserror::Error)]
 #[error("{}", match self.is_immediate() {
     true => last_error.to_string(),
@@ -186,7 +186,9 @@ impl ReadError {
     pub(crate) fn is_immediate(&self) -> bool {
         matches!(
             self.last_error,
-            NodeError::AccessDenied(_) | NodeError::TooManyReads { .. }
+            NodeError::AccessDenied(_)
+                | NodeError::TooManyReads { .. }
+                | NodeError::UnsupportedProtocol(_)
         )
     }
 
