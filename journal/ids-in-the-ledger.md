@@ -27,10 +27,10 @@ The index keeps only the first entry of an id and a date. Otherwise one member c
 - I deleted the client's checks for forgotten ids together with the markers. One was still needed: if the horizon passes the business date while a submission waits, an absence no longer shows that no copy has settled.
   `an_absence_is_no_answer_once_the_horizon_has_passed_the_business_date` failed without it.
 - A `Void` first took the path of every operation, so a frozen payer got `payer_frozen` instead of its reason.
-- I first gave duplicates no entry of their own, since a rerun would just order an equal one. An independent tester showed otherwise: by then the holder's claim can have expired, and `RJCT` became withheld.
+- I first gave duplicates no entry of their own, since a rerun would just order an equal one. A model that wrote none of the code showed otherwise: by then the holder's claim can have expired, and `RJCT` became withheld.
   The entry did not suffice, since a merge could still drop the holder. Merges now keep expired claims for W + 1 more days. That doubles the index, to the ratio that 0.5.0 had between stored days and accepted dates.
   An upgraded network, whose W is 2R + 2, gets its former size back by lowering W to R. `a_duplicate_keeps_its_holder_while_its_date_is_accepted` failed before.
-- The first rule probed an old UUID only as the text of its own field, and left other encodings to the horizon. The horizon does not apply to an undated payment, and the same tester had one paid twice: as a reference by 0.5.0, and then as a UETR.
+- The first rule probed an old UUID only as the text of its own field, and left other encodings to the horizon. The horizon does not apply to an undated payment, and the same model had one paid twice: as a reference by 0.5.0, and then as a UETR.
   The search missed it, because its reference shared the assumption. An undated payment now probes the four encodings that 0.5.0 looked up; 0.5.0 reserved any other as a UETR. That costs four probes per UUID, only on an upgraded network.
 
 ## The search
