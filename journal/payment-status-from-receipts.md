@@ -13,7 +13,7 @@ Every transaction claims every id, so a client signs one transaction and applies
 | Question | Options | Choice |
 |---|---|---|
 | Dates are optional, so what tells January's undated row 1 from February's? | Nothing: February is `ACSC` and unpaid. A digest of the file in each row: the payee's bank can confirm a guess of the other rows. Requiring a date: breaks documented commands | One `Void` per file claims its digest, and the rows name that transaction |
-| Do titles matter under a batch id? | The first version ignored them, and an independent test got `settled` for next month's unpaid payroll | They are compared for undated rows, if both runs recorded one |
+| Do titles matter under a batch id? | The first version ignored them, and an independent test got `settled` for next month's unpaid payroll | They are compared for undated rows, if both runs recorded one. Ignoring the titles that 0.5.0 recorded had the same fault |
 | Who voids a row with an invalid payer? | A launched network has no settlement account until the member opens one | That account, else any of the member's whose key is present. The `Void` then has no text |
 | At which member, if the row names none? | The first version took the client's own. A client with two members' keys then got `ACSC`, and `RJCT` after a change of the BIC | Such a client does not send the row |
 | `--id-fields` without any configured field | A forgotten option in the rerun paid twice | The file is refused |
@@ -45,6 +45,8 @@ Every transaction claims every id, so a client signs one transaction and applies
 | CSV with ids | 12.8 s | 14.4 s | 5.8 to 5.9 s |
 | CSV batch | 10.5 s | 9.2 s | 4.9 to 5.0 s |
 | CSV with sequences | 6.8 s | 13.6 s | 4.9 to 7.4 s |
+
+On the idle machine, three runs of the pacs.008 took 4.10 to 4.26 s. The rerun of a file with sequences took 12.5 to 12.7 s, since it looks up each one; its scan of the log was deleted with the rest.
 
 Four threads sign and verify, with 68% of the samples. The main thread parses, plans and writes the report, with 32%, and is the next bottleneck. No function has more than 6%.
 

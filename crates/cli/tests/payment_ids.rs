@@ -180,6 +180,16 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         "old.csv",
         format!("payer,payee,amount,payment_id,date\nalice,bob,1.00,P-1,{old}\n"),
     );
+    // A malformed date may stand for a forgotten one, so it is no rejection.
+    let message = devnet.read_file("message-2.xml");
+    devnet.write_file(
+        "malformed.xml",
+        message.replace(&format!("SttlmDt>{recent}"), "SttlmDt>2024-02-30"),
+    );
+    devnet
+        .run_command("pay-file malformed.xml")
+        .assert_exit(4)
+        .assert_contains("is not a date");
     for name in ["message-1.xml", "old.csv"] {
         let output = devnet.run_command(&format!("pay-file {name} --business-date {recent}"));
         output.assert_exit(3).assert_contains("withheld");

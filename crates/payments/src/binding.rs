@@ -23,7 +23,7 @@ use crate::{Payment, Plan, PlannedRow, legacy};
 const DIGEST_DIGITS: usize = 32;
 
 /// What precedes the digest of a title in the text of a binding.
-pub(crate) const TITLE_PREFIX: &str = " title-";
+const TITLE_PREFIX: &str = " title-";
 
 /// The binding that must precede the rows of a file.
 #[derive(Debug)]
@@ -113,7 +113,7 @@ impl Binding {
         let [title_digest, _] = plan.annotation_digests;
         let title = title_digest.filter(|_| is_title_relevant && !has_periods);
         Ok(Some(Self {
-            title: title.map(|digest| digest.to_string()),
+            title: title.map(|digest| digest.to_string()[..DIGEST_DIGITS].to_owned()),
             kind,
             reference,
             subject,
@@ -255,10 +255,9 @@ fn parse_row_date(payment: &Payment) -> Option<Day> {
 }
 
 fn find_subject(transaction: &Transaction) -> Option<&str> {
-    match transaction.get_body().operation {
-        Operation::Void { .. } => str::from_utf8(transaction.get_remittance()).ok(),
-        _ => legacy::find_batch_subject(transaction),
-    }
+    let is_void = matches!(transaction.get_body().operation, Operation::Void { .. });
+    let subject = str::from_utf8(transaction.get_remittance()).ok();
+    subject.filter(|_| is_void || legacy::is_reservation(transaction))
 }
 
 fn iter_dates(rows: &mut [PlannedRow]) -> impl Iterator<Item = &mut String> {

@@ -12,7 +12,6 @@ use vatrena_types::{
     SettlementReceipt, Transaction, encode,
 };
 
-use crate::binding::TITLE_PREFIX;
 use crate::payment::{SOURCE_ATTRIBUTE, find_stated_date, get_attribute};
 use crate::{Accounts, Payment, Plan};
 
@@ -39,9 +38,7 @@ pub(crate) fn has_same_period(
         return date == Some(recorded_date);
     }
     let source = details.and_then(|details| get_attribute(details, SOURCE_ATTRIBUTE));
-    if source.is_some()
-        && source.map(strip_title) == get_attribute(&payment.details, SOURCE_ATTRIBUTE)
-    {
+    if source.is_some() && source == get_attribute(&payment.details, SOURCE_ATTRIBUTE) {
         return true;
     }
     match date {
@@ -54,20 +51,9 @@ pub(crate) fn has_same_period(
     }
 }
 
-fn strip_title(text: &str) -> &str {
-    text.split_once(TITLE_PREFIX)
-        .map_or(text, |(start, _)| start)
-}
-
 /// Returns whether `transaction` holds an id on behalf of a payment with other ids, or of a file.
 pub(crate) fn is_reservation(transaction: &Transaction) -> bool {
     transaction.get_body().operation == Operation::ReserveId
-}
-
-/// Returns the subject to which `transaction` has bound a batch id, if it is a `ReserveId`.
-pub(crate) fn find_batch_subject(transaction: &Transaction) -> Option<&str> {
-    let subject = str::from_utf8(transaction.get_remittance()).ok()?;
-    is_reservation(transaction).then(|| strip_title(subject))
 }
 
 /// Returns whether release 0.1.0 or 0.2.0 can have run the network.

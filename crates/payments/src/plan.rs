@@ -53,7 +53,7 @@ impl Plan {
             options,
             annotation_digests: [file.title_digest, file.ignored_cells_digest],
         };
-        plan.assign_dates();
+        plan.assign_dates(genesis.get_rules().compute_horizon(now_ms));
         plan.assign_message_sources();
         let mut problems = plan.list_repeated_claims();
         // Such a row cannot be compared with an earlier outcome.
@@ -82,8 +82,18 @@ impl Plan {
     }
 
     /// The date never defaults to today, since a rerun after the window would then pay again.
-    fn assign_dates(&mut self) {
+    fn assign_dates(&mut self, horizon: Day) {
+        let may_be_forgotten = !self.is_csv() && horizon > Day::MIN;
         for row in &mut self.rows {
+            // A malformed date may stand for one before the horizon, for which a `Void` would prove nothing.
+            if may_be_forgotten
+                && row
+                    .refusals
+                    .iter()
+                    .any(|refusal| refusal.code == ReasonCode::InvalidDate)
+            {
+                (row.signer, row.has_member) = (None, false);
+            }
             let details = &mut row.payment.details;
             details.business_date = find_stated_date(details).or(self.options.business_date);
         }
