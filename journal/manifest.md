@@ -33,6 +33,38 @@ The change removed five modules of link handling and one thread, but the crate g
 - A wrong guess: that two local copies are enough. A model that wrote none of the code deleted `manifest/` on a node without peers, and no command could reach the intact archive again. `archive` now keeps a backup there.
   Its name is stored outside the manifest, or else a node that has lost the manifest could not tell its backup from those of other nodes.
 
+## A bad first page
+
+A segment's marker was known only from its first page. With that page bad, a rebuild dropped all 10 records of a test segment, of which 6 were intact. With a stale page of another
+segment there, it indexed that segment's records instead. The scan verified only payloads, so nothing reported a damaged header before the rebuild.
+
+| Source of the marker | Verdict |
+|---|---|
+| The first or the most frequent marker among the records | Rejected: a payload can embed any number of well-formed records |
+| A second header at the end of the file | Rejected: it changes the format, and the active segment has no end |
+| The commit that lists the segment | Rejected: that commit waits for a checkpoint, and the newest batches are the likeliest to be a last copy |
+| One seed per store | Rejected: a restored disk would reuse markers together with segment numbers |
+| One seed per start, and explicit entries for other segments | Chosen. No append waits for the manifest, and each start adds one commit per store |
+
+The scan now compares the framing with what the index and the marker imply, and overwrites it. Treating such a record as corrupt would have reused the repair from peers, but would have made an intact
+last copy unreadable. A marker has no checksum in a record, so the scan uses one only if two sources agree on it. The cost to the scan, about one more 4 KiB read per segment, was not measured.
+
+Three cases are open, each with an expected failure in `framing.rs`:
+
+- The write-ahead log gets a new marker at each rewrite, and is not in the manifest. A bad first page still drops all of it.
+- A rebuild skips a record whose own framing is damaged, if the scan has not repaired that yet, or cannot because it is archived.
+- If the manifest lacks a marker, and the first page and the index are lost too, nothing proves where a record starts.
+
+## A lost manifest after a recovery
+
+The stores forgot their recoveries: in a test, they had the abandoned headers 9 to 12 as finalized again, above the kept block 8. A starting node applies `recovery-decision` again, which
+hides those. But it derives a new kept block, which is higher if the agreed header has been stored since, and abandoned records below that would be in use. That follows from the code, and was not reproduced on a node.
+A flag that only refuses the start would have made a last copy unusable. So a recovery writes a backup of the manifest outside `manifest/`, and its name has the recovery's number, which costs an ordinary
+opening one `stat`. A node that loses that file together with both copies has only `recovery-decision`.
+
+The first version reported a restored recovery as committed, so the node no longer applied the decision again. After an old copy was restored over `data/`, it would have trusted the write-ahead
+log of the abandoned chain. A restored recovery now supplies its cuts only.
+
 ## Measurements
 
 `group_commit DIRECTORY 77`, release builds of 0.5.0 and of this change in alternation, three runs each. The machine, a 32-core Intel Xeon, had a load average of about 50, so only large differences would show. None did.

@@ -1,18 +1,21 @@
 //! Reads for the background scan. They bypass the page cache, so they see what the disk has and
 //! displace nothing.
 
+mod framing;
+
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use crc_fast::crc32_iscsi;
 
+use self::framing::FramingVerifier;
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::is_bad_sector;
 use crate::files::evict_file;
 use crate::index::{ENTRY_BYTES, Key, LocationIndex, decode_entry};
 use crate::record_log::{Location, RecordReader};
-use crate::segment::RECORD_HEADER_BYTES;
+use crate::segment::{RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES};
 
 /// `O_DIRECT` needs the offset, the length and the buffer aligned to the device's block.
 const ALIGNMENT_BYTES: usize = 4096;
@@ -29,6 +32,7 @@ type OpenFile<'a> = dyn Fn(OpenMode) -> io::Result<Box<dyn DiskFile>> + 'a;
 struct Window {
     path: PathBuf,
     offset: u64,
+    requested_bytes: usize,
     /// Shorter than requested at the end of the file, and empty if the file or a sector is lost.
     bytes: Vec<u8>,
 }
@@ -38,6 +42,7 @@ pub struct DirectReader {
     windows: VecDeque<Window>,
     cached_bytes: usize,
     charge_bytes: Box<dyn FnMut(u64) + Send>,
+    framing: FramingVerifier,
 }
 
 impl DirectReader {
@@ -47,7 +52,14 @@ impl DirectReader {
             windows: VecDeque::new(),
             cached_bytes: 0,
             charge_bytes: Box::new(charge_bytes),
+            framing: FramingVerifier::default(),
         }
+    }
+
+    /// Returns the number of damaged segment headers and record headers that were found since the last call. Those
+    /// in local files have been written again. Their payloads are intact.
+    pub fn take_framing_damage_count(&mut self) -> u64 {
+        std::mem::take(&mut self.framing.damage_count)
     }
 
     /// Makes the following reads see the present content of the files.
@@ -121,23 +133,39 @@ impl DirectReader {
 
     fn read_record(&mut self, records: &RecordReader, location: Location) -> Option<Vec<u8>> {
         let (segments, number) = (&records.segments, location.position.segment);
-        let offset = u64::from(location.position.offset) + RECORD_HEADER_BYTES;
+        let offset = u64::from(location.position.offset);
         // A direct read holds the file's lock until the disk answers, which would delay appends.
         let open_file = |mode| {
             let is_sealed =
                 segments.read_state(|state| state.segments.range(number + 1..).next().is_some());
             segments.open_uncached(number, if is_sealed { mode } else { OpenMode::Read })
         };
-        let length = location.length as usize;
-        self.read_windows(
-            &segments.files.get_path(number),
-            offset,
-            length,
+        let path = segments.files.get_path(number);
+        let mut read_bytes = |offset, length: u64, window_bytes| {
+            self.read_windows(&path, offset, length as usize, window_bytes, &open_file)
+                .ok()
+        };
+        let payload = read_bytes(
+            offset + RECORD_HEADER_BYTES,
+            location.length.into(),
             WINDOW_BYTES,
-            &open_file,
-        )
-        .ok()?
-        .filter(|payload| crc32_iscsi(payload) == location.checksum)
+        )?
+        .filter(|payload| crc32_iscsi(payload) == location.checksum)?;
+        // The first window of the file has the segment header too.
+        let header_window_bytes = if offset < WINDOW_BYTES as u64 {
+            WINDOW_BYTES
+        } else {
+            ALIGNMENT_BYTES
+        };
+        if let Some(record_header) = read_bytes(offset, RECORD_HEADER_BYTES, WINDOW_BYTES)
+            && let Some(segment_header) = read_bytes(0, SEGMENT_HEADER_BYTES, header_window_bytes)
+        {
+            let headers = [segment_header, record_header].map(Option::unwrap_or_default);
+            if self.framing.verify_headers(segments, location, &headers) {
+                self.clear_windows();
+            }
+        }
+        Some(payload)
     }
 
     fn read_windows(
@@ -171,7 +199,9 @@ impl DirectReader {
         open_file: &OpenFile<'_>,
     ) -> io::Result<&[u8]> {
         let is_match = |window: &Window| {
-            window.offset == offset && window.path.as_os_str() == path.as_os_str()
+            window.offset == offset
+                && window.requested_bytes == window_bytes
+                && window.path.as_os_str() == path.as_os_str()
         };
         let cached_index = self.windows.iter().position(is_match);
         let cached = cached_index.and_then(|index| self.windows.remove(index));
@@ -191,6 +221,7 @@ impl DirectReader {
                 Window {
                     path: path.to_path_buf(),
                     offset,
+                    requested_bytes: window_bytes,
                     bytes,
                 }
             }

@@ -70,6 +70,11 @@ pub enum StorageError {
         "both copies of the manifest in {path} are damaged; move that directory away and, if the node has an archive, run `vatrena archive`, which restores the entries of the archived segments"
     )]
     ManifestDamaged { path: PathBuf },
+    /// Nothing tells the records that a recovery has set aside from the others.
+    #[error(
+        "the manifest lacks the recovery that wrote {path}, and that backup is damaged; restore either one or, if peers have the log, move the data directory away"
+    )]
+    RecoveryLost { path: PathBuf },
     /// The directory lacks the identity that the manifest expects.
     #[error(
         "{path} is not an initialized archive of this node; mount the archive, or, if it is mounted, run the command once with --init"

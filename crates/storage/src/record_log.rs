@@ -12,7 +12,7 @@ use crate::archive::compute_checksum;
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, discard_cached_pages};
-use crate::manifest::StoreEdit;
+use crate::manifest::{StoreEdit, derive_marker};
 use crate::open_syncs::track_sync;
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 use crate::segment_store::SegmentStore;
@@ -25,6 +25,8 @@ const MAX_SEGMENT_BYTES: u32 = 2 << 30;
 
 /// Of a gap in the numbers that the manifest does not list, this many segments are awaited.
 const MAX_UNLISTED_COUNT: usize = 1 << 12;
+
+const NO_RECORDS: [&[u8]; 0] = [];
 
 /// A byte position in a log. Later records have greater positions.
 #[derive(
@@ -76,6 +78,14 @@ pub struct Location {
 }
 
 impl Location {
+    pub(crate) fn to_extent(self) -> Extent {
+        Extent {
+            offset: self.position.offset.into(),
+            length: self.length,
+            checksum: self.checksum,
+        }
+    }
+
     pub(crate) fn from_extent(segment: u32, extent: Extent) -> Self {
         let position = Position {
             segment,
@@ -124,6 +134,7 @@ pub struct RecordLog {
     segment: SegmentWriter,
     segment_number: u32,
     segment_bytes: u32,
+    marker_seed: u64,
     latch: FailureLatch,
     /// Linux reports a write-back error to only one of several concurrent `fsync` calls.
     sync_mutex: Arc<Mutex<()>>,
@@ -192,10 +203,21 @@ impl RecordLog {
                     .max(replayed_number)
                     .map_or(0, |last| last + 1)
                     .max(min_number);
-                (create_segment(&segments.files.get_path(number))?, number)
+                let path = segments.files.get_path(number);
+                (SegmentWriter::create_file(&path, NO_RECORDS)?, number)
             }
         };
         let mut edits = list_seal_edits(segments, &local_numbers, segment_number);
+        edits.extend(list_marker_edits(segments, &local_numbers, segment_number));
+        if segments.get_marker(segment_number) != Some(segment.marker) {
+            edits.push(StoreEdit::SetMarker(segment_number, segment.marker));
+        }
+        // With a new seed, a restored disk that reuses a segment number does not reuse its marker.
+        let marker_seed = segment.path.get_disk().generate_random();
+        edits.push(StoreEdit::SetMarkerSeed {
+            first_number: segment_number.saturating_add(1),
+            seed: marker_seed,
+        });
         let unindexed_numbers = segments.list_unindexed();
         let incomplete_numbers = log_scan.incomplete_numbers.into_iter();
         edits.extend(
@@ -211,6 +233,7 @@ impl RecordLog {
             segment,
             segment_number,
             segment_bytes: segment_bytes.min(MAX_SEGMENT_BYTES),
+            marker_seed,
             latch: FailureLatch::default(),
             sync_mutex: Arc::default(),
             _lock: None,
@@ -272,7 +295,10 @@ impl RecordLog {
         let segments = &self.reader.segments;
         let (number, size_bytes) = (self.segment_number, self.segment.end_offset);
         let path = segments.files.get_path(number + 1);
-        self.segment = self.latch.guard_write(|| create_segment(&path))?;
+        let marker = derive_marker(self.marker_seed, number + 1);
+        self.segment = self
+            .latch
+            .guard_write(|| SegmentWriter::create_with_marker(&path, marker, NO_RECORDS))?;
         self.segment_number += 1;
         segments.defer_edit(StoreEdit::SealSegment { number, size_bytes });
         segments.defer_edit(StoreEdit::AddSegment(number + 1));
@@ -303,8 +329,17 @@ fn list_seal_edits(
     edits
 }
 
-fn create_segment(path: &DiskPath) -> Result<SegmentWriter> {
-    SegmentWriter::create_file(path, std::iter::empty::<&[u8]>())
+/// Returns the edits that import the markers which the manifest lacks for the local segments below `active_number`.
+fn list_marker_edits(
+    segments: &SegmentStore,
+    local_numbers: &[u32],
+    active_number: u32,
+) -> Vec<StoreEdit> {
+    local_numbers
+        .iter()
+        .filter(|&&number| number < active_number && segments.get_marker(number).is_none())
+        .filter_map(|&number| Some(StoreEdit::SetMarker(number, segments.read_marker(number)?)))
+        .collect()
 }
 
 /// A sync from [`RecordLog::prepare_sync`].
@@ -353,17 +388,9 @@ impl RecordReader {
 
     /// Returns the payload at `location`, or [`StorageError::Corrupt`] if it is missing or altered.
     pub fn read_record(&self, location: Location) -> Result<Bytes> {
-        let Location {
-            position: Position { segment, offset },
-            length,
-            checksum,
-        } = location;
+        let (Position { segment, offset }, length) = (location.position, location.length);
         let file = self.segments.open_segment(segment)?;
-        let extent = Extent {
-            offset: offset.into(),
-            length,
-            checksum,
-        };
+        let extent = location.to_extent();
         let classify_error =
             |cause| StorageError::from_failed_read(&self.segments.files.get_path(segment), cause);
         if let Some(payload) = read_payload(&*file, extent).map_err(classify_error)? {
@@ -421,7 +448,8 @@ impl RecordReader {
             Err(error) if error.is_corruption() => return Ok(None),
             result => result?,
         };
-        let scan = scan_segment(&*file, &path, start_offset, |extent, payload| {
+        let marker = self.segments.get_marker(number);
+        let scan = scan_segment(&*file, &path, start_offset, marker, |extent, payload| {
             visit(Location::from_extent(number, extent), payload)
         })?;
         let has_sealed_size = || match self.segments.get_sealed_bytes(number) {

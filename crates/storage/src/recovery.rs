@@ -46,6 +46,8 @@ pub(crate) struct Recovery {
     first_segments: BTreeMap<String, u32>,
     /// Whether the derived files above the kept block are gone.
     is_finished: bool,
+    /// Whether it comes from a backup. Its cuts apply, but the caller's other files may be older than it.
+    pub is_restored: bool,
 }
 
 /// A recovery as one store sees it.
@@ -114,6 +116,7 @@ pub fn commit_recovery(
         plan: plan.clone(),
         first_segments,
         is_finished: false,
+        is_restored: false,
     };
     let manifest = &batches.manifest;
     let index = manifest.get_state().recoveries.len() as u32;
@@ -140,15 +143,20 @@ fn sync_last_segment(store: &SegmentStore) -> Result<u32> {
     Ok(store.list_numbers()?.last().map_or(0, |last| last + 1))
 }
 
-/// Returns the committed recoveries, oldest first. It modifies no file.
+/// Returns the committed recoveries, oldest first. It omits those that the manifest has lost and regained from a
+/// backup, so that the caller applies them again. It modifies no file.
 pub fn list_recoveries(data_directory: impl Into<DiskPath>) -> Result<Vec<RecoveryPlan>> {
     let manifest = Manifest::open(data_directory)?;
     let state = manifest.get_state();
-    let recoveries = state.recoveries.values();
+    let recoveries = state
+        .recoveries
+        .values()
+        .filter(|recovery| !recovery.is_restored);
     Ok(recoveries.map(|recovery| recovery.plan.clone()).collect())
 }
 
-/// Removes the derived files that a committed recovery has invalidated. Every store does so before it writes.
+/// Removes the derived files that a committed recovery has invalidated, and backs up the manifest. Every store does
+/// so before it writes.
 pub(crate) fn finish_recoveries(manifest: &Manifest) -> Result<()> {
     let mut recoveries = manifest.get_state().recoveries.clone();
     recoveries.retain(|_, recovery| !recovery.is_finished);
@@ -164,7 +172,11 @@ pub(crate) fn finish_recoveries(manifest: &Manifest) -> Result<()> {
             remove_runs_above(&data_directory.join(name), kept_height)?;
         }
         recovery.is_finished = true;
-        manifest.commit_edits(&[Edit::SetRecovery(index, recovery)])?;
+        let edits = [Edit::SetRecovery(index, recovery)];
+        // In the backup it is finished, or else a restore would remove the derived files of the agreed chain.
+        manifest.apply_uncommitted(edits.to_vec());
+        manifest.write_backup(manifest.get_recovery_backup_path(index))?;
+        manifest.commit_edits(&edits)?;
     }
     Ok(())
 }

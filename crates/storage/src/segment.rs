@@ -35,7 +35,29 @@ const MAGIC: [u8; 4] = *b"VTRS";
 const FORMAT_VERSION: u32 = 1;
 const SCAN_BUFFER_BYTES: u64 = 1 << 20;
 
-type Marker = [u8; 8];
+pub(crate) type Marker = [u8; 8];
+
+pub(crate) fn encode_segment_header(marker: Marker) -> Vec<u8> {
+    let mut header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &marker].concat();
+    header.extend(crc32_iscsi(&header).to_le_bytes());
+    header
+}
+
+/// Returns the marker of `header`, if that is an intact segment header of the current version.
+pub(crate) fn decode_segment_header(header: &[u8]) -> Option<Marker> {
+    let marker = *header.get(8..)?.first_chunk()?;
+    (header == encode_segment_header(marker)).then_some(marker)
+}
+
+pub(crate) fn encode_record_header(marker: Marker, extent: Extent) -> Vec<u8> {
+    let record_bytes = RECORD_HEADER_BYTES as u32 + extent.length;
+    [
+        &marker[..],
+        &record_bytes.to_le_bytes(),
+        &extent.checksum.to_le_bytes(),
+    ]
+    .concat()
+}
 
 /// Where a record is in its segment, and the checksum of its payload.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +74,7 @@ pub(crate) struct SegmentWriter {
     pub(crate) file: Arc<dyn DiskFile>,
     pub(crate) path: DiskPath,
     pub(crate) end_offset: u64,
-    marker: Marker,
+    pub(crate) marker: Marker,
 }
 
 impl SegmentWriter {
@@ -61,9 +83,17 @@ impl SegmentWriter {
         path: &DiskPath,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<Self> {
-        let marker: Marker = path.get_disk().generate_random().to_le_bytes();
-        let mut header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &marker].concat();
-        header.extend(crc32_iscsi(&header).to_le_bytes());
+        let marker = path.get_disk().generate_random().to_le_bytes();
+        Self::create_with_marker(path, marker, records)
+    }
+
+    /// Like [`Self::create_file`]. `marker` must be unpredictable, and unused by any other file.
+    pub(crate) fn create_with_marker(
+        path: &DiskPath,
+        marker: Marker,
+        records: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<Self> {
+        let header = encode_segment_header(marker);
         replace_file(path, |temporary_path| {
             let file = track_sync(path, || temporary_path.open_file(OpenMode::Truncate))
                 .with_path("create", path)?;
@@ -120,19 +150,13 @@ impl SegmentWriter {
             length: size_bytes as u32,
             checksum: digest.finalize() as u32,
         };
-        let record_bytes = RECORD_HEADER_BYTES as u32 + extent.length;
-        let header = [
-            &self.marker[..],
-            &record_bytes.to_le_bytes(),
-            &extent.checksum.to_le_bytes(),
-        ]
-        .concat();
+        let header = encode_record_header(self.marker, extent);
         let slices = [&[&header[..]], parts].concat();
         track_sync(&self.path, || {
             self.file.write_parts_at(&slices, self.end_offset)
         })
         .with_path("write", &self.path)?;
-        self.end_offset += u64::from(record_bytes);
+        self.end_offset += RECORD_HEADER_BYTES + u64::from(extent.length);
         Ok(extent)
     }
 
@@ -180,7 +204,7 @@ pub(crate) fn iter_page_parts(
 /// What a scan found in one segment, besides the records.
 #[derive(Debug)]
 pub(crate) struct SegmentScan {
-    /// `None` if the header and the first scanned record are damaged, so no record was recognized.
+    /// `None` if neither the caller, the header nor the first scanned record supplies one, so no record was recognized.
     marker: Option<Marker>,
     /// The end of the last intact record, or the start of the scan if there was none.
     pub(crate) end_offset: u64,
@@ -190,7 +214,7 @@ pub(crate) struct SegmentScan {
     /// Whether the bytes after `end_offset` are anything but the beginning of a record.
     pub(crate) has_damaged_tail: bool,
     has_unreadable_page: bool,
-    /// Whether a scan from the beginning would recognize no record.
+    /// Whether the beginning of the file lacks `marker`.
     has_damaged_header: bool,
 }
 
@@ -208,10 +232,13 @@ impl SegmentScan {
 }
 
 /// Passes every intact record of `file` at or after `start_offset` to `visit`.
+///
+/// If any intact record has `expected_marker`, that overrides the first page, which may be damaged or stale.
 pub(crate) fn scan_segment(
     file: &dyn DiskFile,
     path: &Path,
     start_offset: u64,
+    expected_marker: Option<Marker>,
     mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
     let file_bytes = file
@@ -228,13 +255,17 @@ pub(crate) fn scan_segment(
     };
     let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
     let first_marker = scanner.read_marker()?;
+    let marker = match expected_marker {
+        Some(marker) if first_marker != expected_marker && scanner.has_record(marker)? => {
+            Some(marker)
+        }
+        // The caller knows that a record starts at `offset`.
+        _ if first_marker.is_none() => scanner.read_record_marker(offset)?,
+        _ => first_marker,
+    };
     let mut scan = SegmentScan {
-        marker: match first_marker {
-            // The caller knows that a record starts there.
-            None => scanner.read_record_marker(offset)?,
-            marker => marker,
-        },
-        has_damaged_header: first_marker.is_none(),
+        marker,
+        has_damaged_header: first_marker.is_none() || first_marker != marker,
         end_offset: offset,
         file_bytes,
         damaged: Vec::new(),
@@ -375,6 +406,15 @@ impl Scanner<'_> {
             .map(|payload| (extent, payload)))
     }
 
+    /// Returns whether the file has an intact record with `marker`.
+    fn has_record(&mut self, marker: Marker) -> Result<bool> {
+        let mut offset = SEGMENT_HEADER_BYTES;
+        while offset < self.file_bytes && self.read_record(marker, offset)?.is_none() {
+            offset = self.find_marker(marker, offset + 1)?;
+        }
+        Ok(offset < self.file_bytes)
+    }
+
     /// Returns the offset of the next marker at or after `offset`, or the size of the file.
     fn find_marker(&mut self, marker: Marker, mut offset: u64) -> Result<u64> {
         const STEP_BYTES: u64 = 4096;
@@ -475,7 +515,7 @@ pub(crate) mod tests {
         bad_range: Range<u64>,
     ) -> Result<(Vec<u8>, SegmentScan)> {
         let (file, mut numbers) = (FailingFile::with_bad_range(path, bad_range), Vec::new());
-        let scan = scan_segment(&file, path, 0, |_, payload| {
+        let scan = scan_segment(&file, path, 0, None, |_, payload| {
             numbers.push(payload[0]);
             Ok(())
         })?;

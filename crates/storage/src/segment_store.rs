@@ -12,6 +12,7 @@ use crate::error::{Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::manifest::{ArchivedCopy, Edit, Manifest, StoreEdit, StoreState};
 use crate::recovery::{Cut, finish_recoveries};
+use crate::segment::{Marker, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::{SEGMENT_DIRECTORY, archive, create_directory, migration, sync_directory};
 
 #[derive(Debug)]
@@ -77,6 +78,26 @@ impl SegmentStore {
 
     pub fn get_sealed_bytes(&self, number: u32) -> Option<u64> {
         self.read_state(|state| state.segments.get(&number)?.size_bytes)
+    }
+
+    pub fn get_marker(&self, number: u32) -> Option<Marker> {
+        self.read_state(|state| state.get_marker(number))
+    }
+
+    /// Returns the marker in the header of the segment `number`, if that is readable and intact.
+    pub fn read_marker(&self, number: u32) -> Option<Marker> {
+        let mut header = [0; SEGMENT_HEADER_BYTES as usize];
+        let file = self.open_uncached(number, OpenMode::Read).ok()?;
+        file.read_exact_at(&mut header, 0).ok()?;
+        decode_segment_header(&header)
+    }
+
+    /// Takes effect at once, and is durable after the next [`Self::commit_deferred`].
+    pub fn set_marker(&self, number: u32, marker: Marker) {
+        let edit = StoreEdit::SetMarker(number, marker);
+        self.manifest
+            .apply_uncommitted(self.wrap_edits([edit.clone()]));
+        self.defer_edit(edit);
     }
 
     pub fn list_unindexed(&self) -> BTreeSet<u32> {

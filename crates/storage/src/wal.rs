@@ -137,7 +137,7 @@ impl Wal {
 
 fn scan_file(file: &dyn DiskFile, path: &Path) -> Result<(Vec<Bytes>, SegmentScan)> {
     let mut records = Vec::new();
-    let scan = scan_segment(file, path, 0, |_, payload| {
+    let scan = scan_segment(file, path, 0, None, |_, payload| {
         records.push(Bytes::copy_from_slice(payload));
         Ok(())
     })?;

@@ -197,6 +197,14 @@ impl LogScan<'_> {
             // It says nothing about the record, which the next pass verifies.
             Err(_) => {}
         }
+        // The payloads are intact, so nothing is left to fetch.
+        let framing_count = self.reader.take_framing_damage_count();
+        if framing_count > 0 {
+            self.context
+                .record_damage(DataKind::Metadata, framing_count);
+            self.context
+                .record_repair(DataKind::Metadata, framing_count);
+        }
     }
 
     fn verify_batches(&mut self, header: &BlockHeader) {

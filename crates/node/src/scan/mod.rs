@@ -48,7 +48,7 @@ pub enum DataKind {
     SequenceIndex,
     FeedIndex,
     Snapshot,
-    /// The manifest, the checkpoints of headers and results, and the chain id.
+    /// The manifest, the checkpoints of headers and results, the chain id, and the framing of segments.
     Metadata,
 }
 

@@ -237,3 +237,21 @@ fn recovered_node_refuses_only_the_abandoned_change() {
     });
     assert!(accepts_change(&chain[2].header, &boundary));
 }
+
+/// An old copy may have been restored over the data directory, so the write-ahead log may be old too.
+#[test]
+fn backup_of_the_manifest_does_not_vouch_for_the_write_ahead_log() {
+    let nodes = create_nodes(&create_chain(8), &[Progress::create_uniform(5)]);
+    let (decision, node) = (decide_from_nodes(&nodes).unwrap(), &nodes[0]);
+    node.apply_decision(&decision).unwrap();
+    assert!(!has_lost_data(node));
+    node.disk.remove_tree("/node/data/manifest").unwrap();
+    assert_eq!(
+        resume_recovery(node.get_root()).unwrap(),
+        Some(decision.compute_point())
+    );
+    assert!(has_lost_data(node));
+    let mutation_count = node.disk.get_mutation_count();
+    resume_recovery(node.get_root()).unwrap();
+    assert_eq!(node.disk.get_mutation_count(), mutation_count);
+}

@@ -191,7 +191,7 @@ mod tests {
             file: Some(file),
             workers: Arc::default(),
         };
-        scan_segment(&file, &file.path, 0, |_, _| {
+        scan_segment(&file, &file.path, 0, None, |_, _| {
             record_count += 1;
             Ok(())
         })?;

@@ -96,7 +96,7 @@ impl ManifestCopy {
         }
         let mut commits = Vec::new();
         let start_offset = self.get_scan().map_or(0, |scan| scan.end_offset);
-        let scan = scan_segment(&*file, path, start_offset, |_, record| {
+        let scan = scan_segment(&*file, path, start_offset, None, |_, record| {
             decode_commit(path, record).map(|commit| commits.push(commit))
         })?;
         self.has_damage |= !scan.damaged.is_empty() || !scan.can_append();

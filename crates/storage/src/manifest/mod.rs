@@ -14,11 +14,11 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use self::copy::{ManifestCopy, encode_commit};
 pub(crate) use self::state::{
-    ArchivedCopy, Edit, ManifestState, StoreEdit, StoreState, StoredPath,
+    ArchivedCopy, Edit, ManifestState, StoreEdit, StoreState, StoredPath, derive_marker,
 };
 pub use self::state::{DamagedRecord, KnownDamage};
 use crate::disk::{DiskPath, OpenMode};
-use crate::error::{Result, StorageError};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, remove_durably, sync_ancestors, sync_directory};
 
 const MANIFEST_DIRECTORY: &str = "manifest";
@@ -50,10 +50,12 @@ struct ManifestLog {
     is_synced: bool,
     /// Whether the state may have commits that the files lack, because both were deleted or replaced.
     is_rewrite_due: bool,
+    /// Whether the state has a recovery's backup, which is newer than the files.
+    is_restored: bool,
 }
 
 impl Manifest {
-    /// Reads the manifest, and modifies no file. An absent one is empty.
+    /// Reads the manifest, and modifies no file. An absent one is empty, or has the state of the last recovery.
     pub fn open(data_directory: impl Into<DiskPath>) -> Result<Self> {
         let directory = data_directory.into().join(MANIFEST_DIRECTORY);
         let manifest = Self {
@@ -64,11 +66,42 @@ impl Manifest {
                 last_edits: Vec::new(),
                 is_synced: false,
                 is_rewrite_due: false,
+                is_restored: false,
             }),
             directory,
         };
         manifest.refresh_state()?;
+        manifest.restore_recoveries()?;
         Ok(manifest)
+    }
+
+    /// Returns the path of the backup that the recovery with `index` writes.
+    pub(crate) fn get_recovery_backup_path(&self, index: u32) -> DiskPath {
+        self.get_data_directory()
+            .join(format!("recovery-{}.manifest", index + 1))
+    }
+
+    /// Applies the backup of each recovery that the state lacks. Otherwise a lost or old manifest would return an
+    /// abandoned chain to use. The next writer makes the result durable.
+    fn restore_recoveries(&self) -> Result<()> {
+        loop {
+            let index = self.get_state().recoveries.len() as u32;
+            let path = self.get_recovery_backup_path(index);
+            if !path.try_exists().with_path("inspect", &path)? {
+                return Ok(());
+            }
+            let mut backup = Self::read_backup(path.clone())?;
+            if backup.recoveries.len() <= index as usize {
+                return Err(StorageError::RecoveryLost {
+                    path: path.to_path_buf(),
+                });
+            }
+            for recovery in backup.recoveries.values_mut() {
+                recovery.is_restored = true;
+            }
+            self.apply_uncommitted(backup.list_edits());
+            self.log.lock().is_restored = true;
+        }
     }
 
     /// Returns the records that await their repair.
@@ -175,7 +208,7 @@ impl Manifest {
         let sequence = log.last_sequence;
         let is_usable =
             |copy: &ManifestCopy| copy.is_intact() && copy.last_sequence + 1 >= sequence;
-        if log.is_rewrite_due || !log.copies.iter().all(is_usable) {
+        if log.is_rewrite_due || log.is_restored || !log.copies.iter().all(is_usable) {
             self.rewrite_copies(log)?;
             return Ok(true);
         }
@@ -193,7 +226,7 @@ impl Manifest {
         for copy in &log.copies {
             copy.replace_records(&records)?;
         }
-        log.is_rewrite_due = false;
+        (log.is_rewrite_due, log.is_restored) = (false, false);
         self.read_commits(log)
     }
 

@@ -6,9 +6,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vatrena_types::{Height, SignedBatchHeader};
+use vatrena_types::{Digest, Height, SignedBatchHeader};
 
 use crate::recovery::Recovery;
+use crate::segment::{Marker, copy_array};
 use crate::{LanePosition, Location};
 
 /// A path, which need not be UTF-8.
@@ -50,6 +51,10 @@ pub(crate) struct StoreState {
     /// The store has had the records of every block up to this height, so an absent one is damage.
     pub complete_height: Height,
     pub quarantined_batches: BTreeMap<Location, SignedBatchHeader>,
+    /// By segment: the markers that `marker_seeds` does not yield.
+    markers: BTreeMap<u32, Marker>,
+    /// By the first segment that uses the seed, so a marker is durable before its segment exists.
+    marker_seeds: BTreeMap<u32, u64>,
 }
 
 /// A record of the log that awaits its repair.
@@ -92,9 +97,25 @@ pub(crate) enum StoreEdit {
     MarkIndexed(u32),
     SetCompleteHeight(Height),
     QuarantineBatch(Location, SignedBatchHeader),
+    SetMarker(u32, Marker),
+    SetMarkerSeed { first_number: u32, seed: u64 },
+}
+
+pub(crate) fn derive_marker(seed: u64, number: u32) -> Marker {
+    copy_array(
+        &Digest::hash_value("vatrena/6/marker", &(seed, number)).0,
+        0,
+    )
 }
 
 impl StoreState {
+    pub fn get_marker(&self, number: u32) -> Option<Marker> {
+        self.markers.get(&number).copied().or_else(|| {
+            let (_, &seed) = self.marker_seeds.range(..=number).next_back()?;
+            Some(derive_marker(seed, number))
+        })
+    }
+
     pub fn get_copy(&self, number: u32) -> Option<&ArchivedCopy> {
         self.segments.get(&number)?.copy.as_ref()
     }
@@ -119,6 +140,10 @@ impl StoreState {
             StoreEdit::QuarantineBatch(location, header) => {
                 self.quarantined_batches.insert(location, header);
             }
+            StoreEdit::SetMarker(number, marker) => _ = self.markers.insert(number, marker),
+            StoreEdit::SetMarkerSeed { first_number, seed } => {
+                self.marker_seeds.insert(first_number, seed);
+            }
         }
     }
 
@@ -136,6 +161,12 @@ impl StoreState {
         edits.extend(numbers.map(StoreEdit::MarkUnindexed));
         for (&location, &header) in &self.quarantined_batches {
             edits.push(StoreEdit::QuarantineBatch(location, header));
+        }
+        for (&number, &marker) in &self.markers {
+            edits.push(StoreEdit::SetMarker(number, marker));
+        }
+        for (&first_number, &seed) in &self.marker_seeds {
+            edits.push(StoreEdit::SetMarkerSeed { first_number, seed });
         }
         edits
     }

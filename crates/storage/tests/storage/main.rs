@@ -3,6 +3,7 @@
 mod archive;
 mod batch_store;
 mod block_store;
+mod framing;
 mod manifest;
 mod memory_node;
 mod pinned_directories;

@@ -136,3 +136,35 @@ fn unordered_batches_at_assembled_heights_are_quarantined() {
         .list_quarantined();
     assert!(quarantined.contains(&(*sibling.get_signed_header(), location)));
 }
+
+#[test]
+fn a_lost_or_old_manifest_does_not_restore_the_abandoned_chain() {
+    let chain = create_chain(0);
+    for is_old in [false, true] {
+        let disk = create_disk(&chain);
+        let copy_path = disk.get_path("/data/manifest/first.log");
+        let old_contents = copy_path.read_file(u64::MAX).unwrap();
+        commit_recovery(disk.get_path("/data"), &create_plan(&chain)).unwrap();
+        disk.remove_tree("/data/manifest").unwrap();
+        if is_old {
+            create_directory(copy_path.get_parent()).unwrap();
+            write_atomically(&copy_path, &old_contents).unwrap();
+        }
+        assert_is_set_aside(&Node::open(&disk).unwrap(), &chain);
+        // The first start has made the manifest complete again.
+        disk.remove_tree("/data/recovery-1.manifest").unwrap();
+        remove_checkpoints(&disk);
+        assert_is_set_aside(&Node::open(&disk).unwrap(), &chain);
+    }
+}
+
+#[test]
+fn a_node_whose_recovery_is_damaged_in_every_copy_refuses_to_start() {
+    let chain = create_chain(0);
+    let disk = create_disk(&chain);
+    commit_recovery(disk.get_path("/data"), &create_plan(&chain)).unwrap();
+    disk.remove_tree("/data/manifest").unwrap();
+    write_atomically(disk.get_path("/data/recovery-1.manifest"), b"damaged").unwrap();
+    let error = Node::open(&disk).err().unwrap().to_string();
+    assert!(error.contains("lacks the recovery"), "{error}");
+}
