@@ -1,4 +1,4 @@
-# The scan does not notice a corrupt record header (open)
+# The scan does not notice a corrupt record header
 
 **Found by** the node simulator, in two of about 700 seeds.
 
@@ -8,8 +8,6 @@
 **Cause.** Reads and the scan locate a record by the index, and verify only its payload. A start and an audit read the records after the last checkpoint by their framing. So the next start
 drops such a record and fetches it from peers, and until then the node counts as correct. By reading, a crash could likewise drop batches that a validator has acknowledged since its last checkpoint. No run has lost a payment.
 
-**Remedy.** Restart the node while its peers run.
+**Fix.** The scan verifies and overwrites the framing, and [the manifest has each marker](manifest.md#a-bad-first-page).
 
-**Proposed fix.** The scan verifies the segment's header and each record's framing. On damage, the store seals the segment and writes a checkpoint.
-
-**Test.** `scan_repairs_the_framing_of_a_record` in `crates/node-simulator/tests/seeds.rs` is an expected failure. With the fix, delete `has_corrupt_framing` from that crate.
+**Test.** `scan_repairs_the_framing_of_a_record` in `crates/node-simulator/tests/seeds.rs`. Random runs still allow one restart after such damage (`has_corrupt_framing`), since framing on a bad sector cannot be overwritten.

@@ -68,7 +68,7 @@ Four mutations tested the checks themselves. No mutation has yet triggered the c
 - [The scan raced with the snapshot writer](bug-scan-races-with-snapshot-writer.md).
 - In its first 60 seeds, 25 failed because a start by state transfer listed a result store that did not exist yet. That regression was minutes old, and was fixed independently.
 - The scan does not read the framing of records, or a segment's header. Damage there after the last checkpoint is unreported until the next start, and `audit` refuses the directory until then.
-  Two seeds met that. It is [an open bug](bug-scan-skips-framing.md). Only after such damage does a random run restart the nodes once before it requires the audit to pass.
+  Two seeds met that. It has [since been fixed](bug-scan-skips-framing.md). Only after such damage does a random run restart the nodes once before it requires the audit to pass.
   A first version did so after any corruption, which a review by another model rejected as weaker.
 - A node that starts while `vatrena archive` adds a store to a lost manifest exits once, since that store is locked. The service manager restarts it, and the run accepts that exit.
 

@@ -233,7 +233,7 @@ pub fn audit_nodes(cluster: &mut Cluster, height: Height) -> Result<()> {
     stop_nodes_after(cluster, CHECKPOINT_DELAY);
     for member in cluster.list_honest_members() {
         let mut result = audit_node(cluster, member, height);
-        // A known issue, which the scenario `corrupt-framing` shows: only a start repairs such damage.
+        // The scan cannot overwrite framing on a bad sector, so only a start repairs such damage.
         if cluster.nodes[member].has_corrupt_framing
             && result
                 .as_ref()

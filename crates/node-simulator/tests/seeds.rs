@@ -121,7 +121,6 @@ fn recovery_keeps_every_payment_of_a_surviving_voter() {
 }
 
 #[test]
-#[should_panic(expected = "the headers are incomplete")]
 fn scan_repairs_the_framing_of_a_record() {
     run_simulator("--scenario corrupt-framing");
 }
