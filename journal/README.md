@@ -5,7 +5,7 @@ the time of its decision; [docs/](../docs) describes it today.
 
 [The review of the documents](document-review.md), and those of the weakened tests of [consensus](weakened-consensus-tests.md) and [lanes](weakened-lanes-tests.md), have a verdict per item.
 So do the [defects that were only suspected](suspected-defects.md).
-Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and its cost. [Limits of the fault model](limits-of-the-fault-model.md) and
+[bugs/](bugs/README.md) has one record per bug, and an index by cause. [Limits of the fault model](limits-of-the-fault-model.md) and
 [limits of access control](access-limits-review.md) argue what cannot be fixed. [Eleven reproductions](replaced-cases.md) needed a replacement.
 
 ## Ordering
@@ -22,6 +22,8 @@ Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and
 - [The price of each safety rule](safety-costs.md)
 - [Changing the committee](epochs.md)
 - [Review of committee changes](epochs-review.md)
+- [Protocol versions and rolling upgrades](protocol-versions.md)
+- [Recovery by reports and one decision](recovery-by-decision.md)
 - [Block and batch intervals](intervals.md)
 - [Input barriers, receive costs and the handshake thread](input-barriers.md)
 - [The control transport and its cost](control-plane.md)
@@ -48,6 +50,8 @@ Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and
 - [Small receipts, and who sends the certificate](receipts.md)
 - [Payment ids](payment-ids.md)
 - [The ledger decides a payment's identity](ids-in-the-ledger.md)
+- [A payment's status follows from receipts](payment-status-from-receipts.md)
+- [Generated sequences take random steps](generated-sequences.md)
 - [Payment ids on an old ledger](old-ledger.md), and [a model's review](old-ledger-review.md)
 - [Payment files: paying nobody twice without local state](payment-files.md)
 - [Edits that paid a row again](payment-edits.md)
@@ -73,6 +77,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)
 - [What a lookup and a proven balance cost](reads.md)
+- [One proof of freshness](freshness-lease.md)
 - [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
@@ -80,12 +85,16 @@ Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and
 
 - [Restructuring the node around IO-free machines](restructuring.md)
 - [Types for indexes and heights](index-and-height-types.md)
+- [Planned stops, and what a change still costs](planned-stops.md)
+- [Faults of the clients and the status that had one cause each](client-and-operator-faults.md)
 - [Monitoring that is right during an incident](monitoring.md)
 
 ## Verification
 
 - [Model checking rules whose safety depends on time](model-checker.md)
 - [The simulator, and the holes that it found](simulator.md)
+- [Simulating the whole node](node-simulator.md)
+- [Independent fault tests of the redesigns](fault-tests-of-0.6.0.md)
 - [Independent check of the promises](promise-check.md)
 - [Review of the protocol against the code](protocol-review.md)
 - [Second review of the protocol](protocol-review-2.md)
