@@ -18,7 +18,7 @@ The false assumption of the first was that a node can judge its own staleness. T
 | Followers forward each nonce | By arithmetic, 200 followers below one validator cost it 200 proofs of 2.5 KB per 750 ms, or 0.67 MB/s. With a Merkle tree at each hop it sends one proof per direct follower |
 | Forward every nonce at once | Two followers that are each other's upstreams would start rounds at the highest rate for ever. So only a client's nonce is urgent, for eight hops |
 
-**The wait of Δ** is [necessary](bug-read-misses-newest-block.md), and the lock makes it sufficient: a correct commit voter has written its lock to every peer before it votes. The wait begins and ends with a barrier, so a stalled signer stays correct.
+**The wait of Δ** is [necessary](bugs/bug-read-misses-newest-block.md), and the lock makes it sufficient: a correct commit voter has written its lock to every peer before it votes. The wait begins and ends with a barrier, so a stalled signer stays correct.
 
 **Counts,** from `followers_add_no_message_between_validators`: 64 validators exchange 129,024 control messages in 12 s, with 0 and with 300 followers. That is 168 a second from each, of at most 114 bytes, and they may wait 24 ms for another frame.
 

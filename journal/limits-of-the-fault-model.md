@@ -20,12 +20,12 @@ Without a Byzantine validator nothing is lost in any order of restarts, since ev
 ## More than f old or lost disks
 
 A quorum that is restored whole, and cut off from the rest, is in a state that the network really had, with f validators crashed. It must continue from there. Bodies that only those disks held are gone.
-What is attainable is done: empty disks wait, [a restore of `data/` reopens no ended epoch](bug-fork-in-ended-epoch.md), [every such fork leaves evidence](bug-fork-across-change-leaves-no-evidence.md), and
-[the chain with the confirmed payments can continue](bug-fork-recovery-hangs.md).
+What is attainable is done: empty disks wait, [a restore of `data/` reopens no ended epoch](bugs/bug-fork-in-ended-epoch.md), [every such fork leaves evidence](bugs/bug-fork-across-change-leaves-no-evidence.md), and
+[the chain with the confirmed payments can continue](bugs/bug-fork-recovery-hangs.md).
 
 ## A quorum of retired keys
 
 A verifier that knows only epoch e must accept what q keys of e sign, or it could not follow a network without changes. So those keys can show it any continuation, or state. An offline verifier of a receipt of epoch e
 is in that position even if it knows the later changes, unless each receipt is linked to the boundary, which a receipt issued before the change cannot be. Expiring the trust in a genesis file would only
 move the decision to a channel outside the protocol, which `change list` already offers. The remedy is to destroy retired keys, and E6 ensures that tolerated faults do not suffice.
-A client that knows the change can be protected, and [its feeds are](bug-retired-keys-replace-feed-entry.md).
+A client that knows the change can be protected, and [its feeds are](bugs/bug-retired-keys-replace-feed-entry.md).

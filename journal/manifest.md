@@ -4,7 +4,7 @@
 
 A node inferred what it stores from the files that were visible. An archived segment was a symbolic link, and a dangling link could mean a lost file, an unmounted volume
 or a restore in progress. The node guessed from neighboring files and marker files, and an index rebuild made the guess permanent. Eight known issues of 0.5.0 concerned archives,
-rebuilds and repairs. Two attempts to [rebuild a second time](bug-restored-file-ignored-after-rebuild.md) had caused six further bugs. All of it could be tested only with real files, and never at a chosen crash point.
+rebuilds and repairs. Two attempts to [rebuild a second time](bugs/bug-restored-file-ignored-after-rebuild.md) had caused six further bugs. All of it could be tested only with real files, and never at a chosen crash point.
 
 ## Decisions
 

@@ -102,7 +102,7 @@ keeps a selection of unchanged text. Only the table of blocks still waits, and s
 **The disk warning and the refusal** had separate formulas, which were equal up to 20 GiB. The warning is now derived from the refusal.
 
 The first review had left four faults. Reads of the data directory now have a thread and a timeout, and the rate uses the median clock. The other
-two are in [bug-stranger-raises-findings.md](bug-stranger-raises-findings.md) and [bug-follower-names-leader-of-view-zero.md](bug-follower-names-leader-of-view-zero.md).
+two are in [bug-stranger-raises-findings.md](bugs/bug-stranger-raises-findings.md) and [bug-follower-names-leader-of-view-zero.md](bugs/bug-follower-names-leader-of-view-zero.md).
 
 Three tests repeated a step until they saw their result. Making the one for `leader_churn` exact showed that a follower never reported it.
 The one for `lane_fork` submits to one validator, and sends the rival batch first. The one for a healthy network now allows no finding in any sample.

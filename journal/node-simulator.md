@@ -43,14 +43,14 @@ Each fix was disabled by one condition in the present code, and random seeds ran
 
 | Bug | First failing seed | Failure |
 |---|---|---|
-| [A damaged changes file prevents the start](bug-lost-changes-file.md) | 3 | The node exits |
-| [An empty results directory does](bug-results-directory-empty.md) | 7 | The node exits |
-| [A bad sector does](bug-bad-sector-at-start-up.md) | 24 | The node exits |
-| [Results deleted everywhere after a change](bug-results-deleted-after-change.md) | 27 | No recovery: certified height 0 |
-| [A restore reopens an ended epoch](bug-fork-in-ended-epoch.md) | None of 240; seed 0 of `restored-quorum` | The node reports epoch 0 |
-| [Lost batches do not count as a fault](bug-lost-batches-not-counted.md) | Seed 0 of the script that is now `lost-log`; random seeds do not check the mark | No mark |
-| [Results lost during a backfill](bug-results-lost-during-backfill.md) | **None of 240** | Probably because the backfill of a short log ends within a second |
-| [An old head signed after a power loss](bug-power-loss-witness-signs-old-head.md) | **None of 240** | It needs a partition, a power loss and a read to coincide |
+| [A damaged changes file prevents the start](bugs/bug-lost-changes-file.md) | 3 | The node exits |
+| [An empty results directory does](bugs/bug-results-directory-empty.md) | 7 | The node exits |
+| [A bad sector does](bugs/bug-bad-sector-at-start-up.md) | 24 | The node exits |
+| [Results deleted everywhere after a change](bugs/bug-results-deleted-after-change.md) | 27 | No recovery: certified height 0 |
+| [A restore reopens an ended epoch](bugs/bug-fork-in-ended-epoch.md) | None of 240; seed 0 of `restored-quorum` | The node reports epoch 0 |
+| [Lost batches do not count as a fault](bugs/bug-lost-batches-not-counted.md) | Seed 0 of the script that is now `lost-log`; random seeds do not check the mark | No mark |
+| [Results lost during a backfill](bugs/bug-results-lost-during-backfill.md) | **None of 240** | Probably because the backfill of a short log ends within a second |
+| [An old head signed after a power loss](bugs/bug-power-loss-witness-signs-old-head.md) | **None of 240** | It needs a partition, a power loss and a read to coincide |
 
 So random seeds found four, and two more needed a script that was written with the bug in mind. The two misses keep their own tests.
 
@@ -65,10 +65,10 @@ Four mutations tested the checks themselves. No mutation has yet triggered the c
 
 ## What it found
 
-- [The scan raced with the snapshot writer](bug-scan-races-with-snapshot-writer.md).
+- [The scan raced with the snapshot writer](bugs/bug-scan-races-with-snapshot-writer.md).
 - In its first 60 seeds, 25 failed because a start by state transfer listed a result store that did not exist yet. That regression was minutes old, and was fixed independently.
 - The scan does not read the framing of records, or a segment's header. Damage there after the last checkpoint is unreported until the next start, and `audit` refuses the directory until then.
-  Two seeds met that. It has [since been fixed](bug-scan-skips-framing.md). Only after such damage does a random run restart the nodes once before it requires the audit to pass.
+  Two seeds met that. It has [since been fixed](bugs/bug-scan-skips-framing.md). Only after such damage does a random run restart the nodes once before it requires the audit to pass.
   A first version did so after any corruption, which a review by another model rejected as weaker.
 - A node that starts while `vatrena archive` adds a store to a lost manifest exits once, since that store is locked. The service manager restarts it, and the run accepts that exit.
 

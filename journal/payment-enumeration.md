@@ -51,7 +51,7 @@ A credential with only the scope `submit` could still be told `rejected` in the 
 
 ## Without exceptions
 
-Version 0.5.0 [ends the inference](bug-retention-reused-txid-paid-twice.md), so the oracle lost its exceptions for reused `TxId`s, for `InstrId`s and for withheld rows. It also compares a dry run
+Version 0.5.0 [ends the inference](bugs/bug-retention-reused-txid-paid-twice.md), so the oracle lost its exceptions for reused `TxId`s, for `InstrId`s and for withheld rows. It also compares a dry run
 with each run outside a race. Four families are new. Version 0.4.0 fails the default sample of 8 of the 11 families.
 
 | Family | Sequences on the final code | Violations |

@@ -32,7 +32,7 @@ where a rolled-back release would find it. And its lane would be marked as Byzan
 ## The envelope of a change
 
 The bytes of a change are hashed into stored boundary blocks, so they could not get a new header. One last action tag wraps every later action with its length. Any payload decodes, and an unknown one is rejected
-only at the majority, as an invalid one is. So a later release that knows the action replays the same outcomes, which [0.5.0 needed a new operation for](bug-upgrade-reexecutes-rejected-approval.md).
+only at the majority, as an invalid one is. So a later release that knows the action replays the same outcomes, which [0.5.0 needed a new operation for](bugs/bug-upgrade-reexecutes-rejected-approval.md).
 That release must reject its new actions until its version is in force, also within the activating change. Version 2 is exempt, since no release has the envelope without it.
 
 The first draft refused an activation of an unknown version in `apply_changes`. An outdated node then could not store the end of its epoch, and would have voted in it again after a restart, which opens its key.

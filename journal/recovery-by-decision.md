@@ -44,7 +44,7 @@ by a file identity that no copy has and that `apply` destroys. A token written b
 | `recovery-at-boundary-stays-stopped.py` | `network_continues_from_a_boundary_block_whose_change_no_node_has_stored`* |
 | `recovery-cannot-end-before-change.py` | `log_ends_before_a_change_whose_earlier_batches_are_lost`* |
 | `survivor-keeps-abandoned-lane.py` | `survivor_with_a_batch_of_an_abandoned_member_continues_its_chain`*, and the unlinked blocks of `recovery_keeps_every_durable_block` |
-| [The only copy is on a node without headers](bug-node-without-block-has-only-transactions.md), an expected failure | `recovery_keeps_the_batches_of_a_node_without_headers`* |
+| [The only copy is on a node without headers](bugs/bug-node-without-block-has-only-transactions.md), an expected failure | `recovery_keeps_the_batches_of_a_node_without_headers`* |
 | A kept batch of an abandoned chain is ordered again | `recovery_does_not_settle_a_lost_payment_of_nodes_without_headers`*, `node_that_returns_with_an_abandoned_change_disturbs_nobody_until_it_applies_the_decision`* |
 | Stored batches' signatures were not verified in epoch 0 | `stored_batch_with_the_signature_of_another_key_is_not_held_in_epoch_0` |
 | The tests that `confirm-log` keeps a new lock | `repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk`, and the test of the returning node above |

@@ -274,11 +274,11 @@ From seed 800,000,000 on, a quarter of the scenarios with Byzantine validators p
 | First seed | Seeds | Code | Failures |
 |---|---|---|---|
 | 810,000,000 | 20,000 | f849fe8, without that profile | None |
-| 820,000,000, 832,000,000, 840,000,000; 830,000,000 with `--change` | 8,000, 20,000, 30,000; 5,000 | Between the fixes of 4ef39f3 | [832006931](bug-responsive-peer-misses-tip.md) |
-| 831,000,000 | Stopped at a failure | The same | [831005291](bug-complaints-fall-behind-a-lane.md) |
+| 820,000,000, 832,000,000, 840,000,000; 830,000,000 with `--change` | 8,000, 20,000, 30,000; 5,000 | Between the fixes of 4ef39f3 | [832006931](bugs/bug-responsive-peer-misses-tip.md) |
+| 831,000,000 | Stopped at a failure | The same | [831005291](bugs/bug-complaints-fall-behind-a-lane.md) |
 | 900,000,000 | 100,000 | The consensus of 4ef39f3, on 6945ea2 | None |
-| 910,000,000 | 100,000 | 70d395b | [910013844](bug-round-zero-dated-in-the-past.md), fixed |
+| 910,000,000 | 100,000 | 70d395b | [910013844](bugs/bug-round-zero-dated-in-the-past.md), fixed |
 | 920,000,000 with `--change` | 5,000 | a427936, with a check of blames that has since been tightened | None |
 | 930,000,000 | 100,000 | a21bc18 | None |
 
-Each of the three is a test in `crates/simulator/tests/time_bounds.rs`. The two older failures [have their own file](bug-simulator-seeds-miss-time-bounds.md).
+Each of the three is a test in `crates/simulator/tests/time_bounds.rs`. The two older failures [have their own file](bugs/bug-simulator-seeds-miss-time-bounds.md).

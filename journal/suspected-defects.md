@@ -9,10 +9,10 @@ A model that wrote none of the code tried to reproduce each at 7f9e12b, on one b
 | A starved host explains the collapses | `tight-links-crash` with 3 of 7 validators down, and a tenth of the load and the links; then again with the load process stopped for 4 s | **Consistent.** The longest wait was 711 ms, and 5,303 ms with the stop. The backlog drained in 7 s, and every payment settled. The original waits of 16 to 22 s did not occur |
 | Seed 4095840 | Its scenario, printed at 6ce8c64, with 100 consecutive seeds | **No longer fails:** 21 failures at 6ce8c64, none now. The longest recovery is 3.9 s |
 | Seed 4017225 | The same | **No longer fails:** 6 failures, none now. The longest recovery is 1.9 s |
-| Seed 4072238 | The same, with 1,500 seeds now | That seed passes. **Two others fail,** by [a slow catch-up](bug-slow-catch-up-on-narrow-links.md) |
+| Seed 4072238 | The same, with 1,500 seeds now | That seed passes. **Two others fail,** by [a slow catch-up](bugs/bug-slow-catch-up-on-narrow-links.md) |
 | Relaxed checks | Read against the verdicts for [consensus](weakened-consensus-tests.md) and [lanes](weakened-lanes-tests.md) | Each has a verdict, and each named test exists. The benchmark's P4 check stays weak on noisy hosts |
 | State requests and saved-up complaints | Not run again | [Measured before](weakened-consensus-tests.md#attacks-that-were-only-reasoned-about), except for the delay of a barrier |
-| Forged answers, and a chain of small batches | Not run again | [Bounded, with tests](bug-uncharged-record-reads.md) |
+| Forged answers, and a chain of small batches | Not run again | [Bounded, with tests](bugs/bug-uncharged-record-reads.md) |
 
 `crates/simulator/tests/earlier_scenarios.rs` keeps the three scenarios.
 

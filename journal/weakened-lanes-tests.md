@@ -5,7 +5,7 @@ The tests are in `crates/lanes/tests`, and `traffic.rs` in `crates/simulator/tes
 
 | Test, and how it was relaxed | Strict form today | Verdict |
 |---|---|---|
-| `false_reports_of_progress_do_not_let_…`: ended after 10 s | The backlog stops growing | [Fixed](bug-withheld-bodies-stall-settlement.md) |
+| `false_reports_of_progress_do_not_let_…`: ended after 10 s | The backlog stops growing | [Fixed](bugs/bug-withheld-bodies-stall-settlement.md) |
 | `false_reports_of_lag_do_not_slow_a_hot_lane`: p99 from 2 s, for the maximum from 1 s | 111 ms against 120 | Restored |
 | `byzantine_validators_cost_little_more_than_crashed_ones`: twice a crash's p99 for two seeds | 182 and 164 ms against 345. Of seeds 0 to 7, seed 4 has 471 | Restored. The defect stays: `withholding_costs_little_more_than_a_crash_in_every_seed` |
 | `load_beyond_the_links_…`: the mean goodput, for that of each second | Each second has 81% or more | Restored, beside the mean. Seeds 1 to 7 have means of 83 to 87%, but six have a second of 73 to 78%, since full batches commit in bursts |

@@ -1,15 +1,0 @@
-# A suspended validator misses the simulator's recovery timeout on narrow links
-
-**Found by** a model that wrote none of the code, with [an earlier scenario](suspected-defects.md): seeds 4072265 and 4072948, of 1,500. **Open.** Neither run forks.
-
-**Symptom.** With links rated at 200 kB/s, one of four validators has not settled a new batch 10 s after the last fault.
-
-**Cause.** In 4072265 it is suspended for 57 s, and misses 2,200 blocks. It finalizes the newest block at once, and has assembled all after 7 s, but settles only about 200 a second: 1,921 by the timeout.
-In 4072948 it also returns after a minute, and is still advancing at the timeout.
-Each of the three peers serves it about 100 kB/s, the whole serving budget. A chunk of 256 headers has 129 kB, but both fetchers ask a further peer after two round trips and 100 ms, whatever the size.
-So many ranges are sent two or three times: in 4072265, 1.96 MB for 1.1 MB of missing headers, and 0.96 MB for 0.66 MB of result certificates. One copy of each would take about 6 s.
-It is not [the back-off in uncertified runs](bug-uncertified-run-backs-off-honest-peers.md): both seeds still fail with that fix.
-
-**Why it stays.** The hedge delay must include the transfer time. That delay is also what each silent peer costs, so it needs an estimate that Byzantine peers and the node's own pauses cannot inflate. None has been tried.
-
-**Test.** `suspended_validator_catches_up_within_the_recovery_timeout_on_narrow_links`, expected to fail.

@@ -1,0 +1,597 @@
+# Bug records
+
+Each file records one bug: its symptom, its cause, the fix, its test and its cost. A record describes the code at its time, so it may name a command, a file or a test that no longer exists.
+The [known issues](../../README.md#known-issues) list the bugs that are open today.
+
+This index groups the records by cause. The groups are model-labelled, from each record's name and title, and a record is in only one group. The record itself has the exact cause.
+
+| Cause | Records |
+|---|---|
+| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 87 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 43 |
+| [Input was misread](#input-was-misread) | 30 |
+| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 22 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 20 |
+| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 39 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 22 |
+| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 22 |
+| [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
+| [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
+| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 34 |
+| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 22 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 32 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 41 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 26 |
+| [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 29 |
+| [Other and unknown causes](#other-and-unknown-causes) | 13 |
+
+## Payment identity was inferred by the client
+
+A client concluded from lookups, reservations and markers whether a payment was a repetition. [The ledger decides that](../ids-in-the-ledger.md) since 0.6.0.
+
+- [The marker of an added id went to the wrong transfer](bug-added-id-marks-wrong-transfer.md)
+- [With id retention, a batch id lapsed before the ids of its rows](bug-batch-id-lapses-before-rows.md)
+- [With retention, a payer's marker was forgotten before its batch](bug-batch-marker-forgotten-early.md)
+- [A UUID of 32 digits in braces was paid again as a UETR](bug-braced-unhyphenated-uuid-paid-twice.md)
+- [The cancellation of another payment rejected a paid transfer](bug-cancellation-overrides-marker.md)
+- [A cancelled id hid the payment that had settled under the other one](bug-cancelled-added-id-hides-settled-payment.md)
+- [Concurrent runs with one id as `TxId` and as `InstrId` both paid](bug-concurrent-moved-id-paid-twice.md)
+- [`vatrena pay` and a concurrent run with its reference in another field both pay](bug-concurrent-pay-moved-id-paid-twice.md)
+- [With retention, a concurrent rerun reported the file's own rows as duplicates](bug-concurrent-rerun-reports-duplicates.md)
+- [Two versions with a UUID as their `InstrId` withheld each other for good](bug-concurrent-versions-both-withheld.md)
+- [Linked rows of a file can all stay unpaid](bug-corrected-group-withheld.md)
+- [A paid CSV file could not be rerun after a change of a BIC](bug-csv-rerun-refused-after-bic-change.md)
+- [A duplicate stayed `PDNG` from its 32nd attempt](bug-duplicate-withheld-after-32-attempts.md)
+- [A new row takes the `InstrId` of a settled row of its file](bug-earlier-row-takes-settled-rows-instrid.md)
+- [`find_payment` did not find a reference that is a UUID in braces or a URN](bug-find-payment-braced-reference-unknown.md)
+- [`find_payment` returned `None` for a reserved UETR](bug-find-payment-none-for-reserved-uetr.md)
+- [A growing file reported its paid rows as duplicates once an empty column gained a value](bug-growing-file-empty-column-withheld.md)
+- [The paid rows of a growing file are withheld when its title changes](bug-growing-file-ignored-title-withheld.md)
+- [A rejected row was paid after a version was withheld for it](bug-id-model-unsent-original.md)
+- [A batch paid with `--ignore-title` was refused once its empty column was ignored](bug-ignored-title-batch-refused-with-ignored-column.md)
+- [A paid `InstrId` was paid again as a `TxId` or `payment_id`](bug-instrid-moved-to-txid-paid-twice.md)
+- [An invalid transaction withheld its correction in the same file](bug-invalid-row-withholds-its-correction.md)
+- [A run without the payer's key confirmed an added id without reserving it](bug-keyless-rerun-added-id-paid-twice.md)
+- [A lapsed reservation withheld an unpaid row](bug-lapsed-reservation-withholds-unpaid-row.md)
+- [Two versions with a lapsed UUID were both paid](bug-lapsed-uuid-paid-twice.md)
+- [A row that was withheld after the submissions did not reserve its `InstrId`](bug-late-withheld-row-instrid-unreserved.md)
+- [`lookup --reference` answered with another bank's payment](bug-lookup-returns-other-banks-payment.md)
+- [The marker of a reused id withheld another payer's transfer](bug-marker-withholds-other-payers-transfer.md)
+- [`--dry-run` misses an `InstrId` that moves within one file](bug-moved-instrid-in-one-file.md)
+- [A recurring row is withheld after 2R + 2 days](bug-new-marker-withholds-recurring-row.md)
+- [After Ctrl-C, a row was withheld by the marker of its own run](bug-own-marker-withholds-interrupted-row.md)
+- [A partial cancellation skipped the markers of a row](bug-partial-cancellation-skips-marker.md)
+- [Python reserved no added id after the deadline](bug-python-deadline-added-id-paid-twice.md)
+- [Python missed the marker of an id with U+FF9E, and paid twice](bug-python-misses-marker-of-non-ascii-id.md)
+- [Python's `send_payment` paid a UUID again in another field](bug-python-moved-uuid-paid-twice.md)
+- [Defects that random resendings still show](bug-random-resendings.md)
+- [A refused row loses its UETR to the `InstrId` of another row](bug-refused-row-loses-uetr.md)
+- [A refused row is withheld by its own repetition](bug-refused-row-withheld-by-own-repetition.md)
+- [A rejection under the original id left its added id without a marker](bug-rejected-original-id-unmarks-added-id.md)
+- [A rejected repetition under a lapsed UETR hid the payment](bug-rejected-repetition-hides-payment.md)
+- [A rejected row kept its reference reserved](bug-rejected-row-keeps-reference-reserved.md)
+- [A rejected attempt withholds a recurring row](bug-rejection-withholds-recurring-row.md)
+- [With retention, a withheld resending hid the payment from `lookup`](bug-renewal-hides-payment-from-lookup.md)
+- [With retention, a batch was paid again while a rerun had renewed its batch id](bug-renewed-batch-id-paid-twice.md)
+- [With retention, another payer's withheld row let a resent transfer pay twice](bug-renewed-instrid-other-payer-paid-twice.md)
+- [The `InstrId` of a row that repeats a refused one was paid again](bug-repeated-row-instrid-released.md)
+- [A repeated row withheld its original](bug-repeated-row-withholds-original.md)
+- [A row is paid although a repetition links it to a settled one](bug-repetition-links-two-first-rows.md)
+- [A row is paid although its repetition's UETR is a settled `InstrId`](bug-repetition-uetr-reserved-as-instrid.md)
+- [A rerun withheld a cancelled row and its correction](bug-rerun-withholds-cancelled-row.md)
+- [A rerun withholds the correction of a row with one cancelled id](bug-rerun-withholds-partially-cancelled-row.md)
+- [A file with many duplicates never reached its new rows](bug-resent-file-never-finishes.md)
+- [The reservation of a lapsed UETR hid its payment](bug-reserved-lapsed-uetr-hides-payment.md)
+- [With retention, `pay` paid an added reference again](bug-retention-added-id-pay-twice.md)
+- [A withheld version with a past date renewed no id](bug-retention-backdated-version-not-renewed.md)
+- [With retention, a lapsed `InstrId` withholds another payer](bug-retention-instrid-other-payer-withheld.md)
+- [With retention, a second payer's `InstrId` was paid again as a `TxId`](bug-retention-moved-instrid-second-payer-paid-twice.md)
+- [With id retention, one bad date refused a whole pacs.008 file](bug-retention-one-date-refuses-file.md)
+- [`pay` stopped at a forgotten reservation, and paid twice](bug-retention-pay-misses-forgotten-reservation.md)
+- [With retention, `pay` repeated a transfer that a file had paid one day earlier](bug-retention-pay-misses-successor.md)
+- [`pay` stopped at its own lapsed reservation, and paid twice](bug-retention-pay-stops-at-own-lapsed-holder.md)
+- [With retention, a repetition blocks the correction of a refused row](bug-retention-repetition-blocks-correction.md)
+- [A resent transaction under a reused TxId was paid twice](bug-retention-reused-txid-paid-twice.md)
+- [With id retention, a growing file with sequences never finished](bug-retention-sequence-file-never-finishes.md)
+- [With retention, a row with a used id skipped the check of its UUID](bug-retention-uuid-check-skipped.md)
+- [With retention, the reuse of an id hid its earlier payment](bug-reused-id-hides-paid-transfer.md)
+- [The reuse of a lapsed id hid a payment without markers](bug-reused-lapsed-id-hides-unmarked-payment.md)
+- [With retention, a paid file with sequences became a duplicate](bug-salt-forgotten-sequence-rerun-withheld.md)
+- [An id that was added within one file was paid again](bug-same-file-added-id-paid-twice.md)
+- [A row that was withheld within its file did not bind its `InstrId`](bug-same-file-withheld-instrid-paid.md)
+- [An id that a program adds in its own transaction is paid again](bug-self-signed-added-id.md)
+- [A row whose two ids were cancelled separately stayed `PDNG`](bug-separately-cancelled-row-withheld.md)
+- [A new transaction was rejected because its UETR was the `InstrId` of another row](bug-shared-uuid-instrid-rejects-own-row.md)
+- [Statements lacked the TxId of a payment under a reused one](bug-statement-lacks-reused-txid.md)
+- [After a BIC moved to another member, an unchanged file was paid again or rejected](bug-transferred-bic-paid-twice.md)
+- [A file was paid again when its heading `uetr` became `payment_id`](bug-uetr-as-payment-id-paid-twice.md)
+- [The cancellation of an undecided id hid a payment](bug-undecided-id-cancellation-hides-payment.md)
+- [A UUID without hyphens was paid again under another column](bug-unhyphenated-uuid-paid-twice.md)
+- [An attempt with a used UETR withholds a recurring row](bug-used-uetr-withholds-recurring-row.md)
+- [The reserved `InstrId` of a withheld row was paid again](bug-withheld-holder-with-used-uetr-released.md)
+- [The ids of a withheld row were paid in a later version](bug-withheld-ids-paid-later.md)
+- [The `InstrId` of a repetition is paid after the corrected first row](bug-withheld-repetition-instrid-paid-after-correction.md)
+- [With retention, the renewal of a marker let the next run pay its row again](bug-withheld-rerun-then-paid-twice.md)
+- [The `InstrId` of a withheld row was paid in the same file](bug-withheld-row-instrid-paid-in-same-file.md)
+- [A withheld row's InstrId was paid again](bug-withheld-row-instrid-unreserved.md)
+- [A version of a withheld row was rejected](bug-withheld-version-rejected-for-named-uetr.md)
+- [A new transaction in a wrong currency was never rejected if its `InstrId` was shared](bug-wrong-currency-row-never-rejected.md)
+
+## A status did not follow from a proof
+
+A client reported an outcome that no receipt showed, or never reached one. See [the rule of 0.6.0](../payment-status-from-receipts.md).
+
+- [A resending with another account was reported as `ACSC`](bug-changed-account-reported-acsc.md)
+- [A sequence lookup with a business date reported a paid sequence as absent](bug-dated-sequence-absence.md)
+- [With only `submit` and a replaced key, a deadline never ended the wait](bug-deadline-wrong-key-never-final.md)
+- [A dry run exited with 0 although it reported a rejection](bug-dry-run-exits-0-for-rejection.md)
+- [A dry run accepted a batch id without a business date](bug-dry-run-misses-business-date.md)
+- [Next month's file was reported as settled after one with empty comments](bug-empty-comment-false-settled.md)
+- [One validator chose the reason of a final rejection](bug-expired-reason-unverified.md)
+- [A deadline was final although a row of a payment file was valid](bug-file-attempt-expired-then-settles.md)
+- [A deadline reported "expired" after a concurrent attempt had settled](bug-finished-attempt-reported-expired.md)
+- [A repeated sequence had no final outcome after the retention](bug-forgotten-sequence-never-final.md)
+- [An id that a frozen payer added was reported as rejected](bug-frozen-payer-added-id-rjct.md)
+- [With a full disk, a deadline ignored a recorded attempt](bug-full-disk-hides-recorded-attempt.md)
+- [With `--ignore-title`, next month's file was reported as settled](bug-ignore-title-false-settled.md)
+- [Next month's file was reported as settled if only its comments differed](bug-ignored-column-false-settled.md)
+- [A settled transaction was `RJCT` when it was resent with an illegible amount](bug-illegible-amount-settled-rjct.md)
+- [A refused version of a settled transaction was `RJCT` in three more cases](bug-illegible-version-still-rjct.md)
+- [An illegible version that keeps only its `InstrId` is `RJCT`](bug-illegible-version-with-other-end-to-end-id.md)
+- [Repeating `issue` with a new approval reported a rejection](bug-issue-retry-new-approval.md)
+- [A repeated transaction of a payer without a key made every run exit with 4](bug-keyless-duplicate-row-exits-4-forever.md)
+- [A group of a payer without a key makes every run exit with 4](bug-keyless-first-row-exits-4-forever.md)
+- [The refusal of a file listed paid rows as having too long a sequence](bug-long-sequence-advice-for-paid-rows.md)
+- [The advice for a long sequence paid a row twice](bug-long-sequence-advice-with-delayed-attempt.md)
+- [A marked or settled transaction was reported as `RJCT` when its resending was refused](bug-marked-attempt-reported-rjct.md)
+- [One receipt settled two rows](bug-one-receipt-settles-two-rows.md)
+- [A settled transaction was reported as rejected to the creditor's bank](bug-other-bank-settled-reported-rjct.md)
+- [A deadline missed an attempt that started during its wait](bug-overlapping-attempt-expired-then-settles.md)
+- [A paid row was told to replace its id beside a row that could not be parsed](bug-paid-row-listed-as-error.md)
+- [A payment with one cancelled id of two was reported as expired](bug-partly-cancelled-ids-reported-expired.md)
+- [A refused transaction was reported as `RJCT` while an earlier attempt was valid](bug-pending-attempt-reported-rjct.md)
+- [Python's `cancel_transaction` returned a rejection for a settled payment](bug-python-cancel-reports-paid-as-rejected.md)
+- [With retention, Python reported unsent payments as unknown](bug-python-retention-unsent-reported-unknown.md)
+- [Python rejected the repetition of a settled payment](bug-python-settled-reported-rejected.md)
+- [A payment with two ids was rejected, and then settled under one](bug-rejected-two-ids-then-settles.md)
+- [With retention, `pay --deadline` gives up during a stall](bug-retention-deadline-gives-up-in-stall.md)
+- [A paid sequence below a retired gap was reported as absent](bug-retired-paid-sequence-absent.md)
+- [A retired sequence never had a final outcome](bug-retired-sequence-never-final.md)
+- [A payment was rejected as expired, and then settled](bug-retry-expired-then-settles.md)
+- [A credential that was revoked during a rerun turned settled transactions into rejections](bug-revoked-mid-run-settled-rjct.md)
+- [A settled row was rejected when `pay` repeated it with identical values](bug-same-remittance-after-file-rejected.md)
+- [A settled payment was rejected when its repetition added a detail](bug-sequence-retry-with-detail-rejected.md)
+- [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
+- [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)
+- [The repetition of a settled payment with an added UETR was reported as expired](bug-until-final-expired-for-settled-id.md)
+
+## Input was misread
+
+A parser accepted an ambiguous value, or refused a valid one.
+
+- [An id that starts with a currency code refused its file](bug-currency-prefixed-id-refuses-file.md)
+- [An empty column `amount_usd` refused the file](bug-empty-amount-column-refused.md)
+- [A file that was re-saved as UTF-8 was misread and paid again](bug-encoding-option-paid-twice.md)
+- [The header notes `Ref 11` and `Ref 12` did not distinguish two files](bug-header-note-numbered-label-ignored.md)
+- [The header notes `Supplier payment` and `Employee payment` did not distinguish two files](bug-header-note-of-listed-words-ignored.md)
+- [A unit, currency, date or period in a CSV header row was ignored](bug-header-row-note-ignored.md)
+- [An IBAN with hyphens named another member's account](bug-hyphenated-iban-pays-other-member.md)
+- [An unquoted `CNH 17,234.50` was paid as 234.50](bug-network-currency-code-splits-amount.md)
+- [An unquoted `1,234.50` was paid as 1.00 or as 234.50](bug-omitted-field-splits-amount.md)
+- [Python reported its own payment as `SEQUENCE_USED` if `attributes` was a list](bug-python-attribute-list-sequence-used.md)
+- [Python refused an infinite `timeout_s` or `max_answer_age_s`](bug-python-refuses-infinite-limits.md)
+- [Python refused a payment with an id from a payer written `=NAME`](bug-python-verbatim-payer-refused.md)
+- [Re-saving a date counted as an edit](bug-resaved-date-refuses-file.md)
+- [Re-saving a CSV file changed accepted ids](bug-resaved-ids-paid-twice.md)
+- [A re-saved CSV file with long sequences was paid again](bug-resaved-long-sequence-paid-twice.md)
+- [An invalid row above the header was skipped](bug-row-above-header-skipped.md)
+- [An unquoted `-1,234.50` was paid as 234.50](bug-split-amount-after-text-paid.md)
+- [An unquoted `CNH 1,234.50` was paid as 234.50](bug-split-amount-exemptions-paid-in-part.md)
+- [With only `submit`, a reference with an outer space was refused](bug-submit-scope-padded-reference.md)
+- [A Swift pilot message, or the copy in a report, was paid](bug-swift-pilot-message-paid.md)
+- [A test file was paid if its `TstCode` was inside a header](bug-test-code-in-header-paid.md)
+- [A title in three cells was refused as a payment](bug-title-cells-taken-for-payment.md)
+- [A future month below the title line `Payment date` was paid at once](bug-title-month-below-label-paid.md)
+- [A title with a future day or a currency before `payments` was accepted](bug-title-month-day-paid.md)
+- [A title with a unit or a future date was ignored](bug-title-unit-ignored.md)
+- [A title with a weekday, a month or a compact date was paid at once](bug-title-weekday-or-month-paid.md)
+- [A CSV file that ended inside a quoted field was paid](bug-truncated-quoted-csv-paid.md)
+- [A wrong payee_bic passed the check, so a file was partly paid](bug-wrong-payee-bic-partly-paid.md)
+- [The date `27.03.15` was paid two months early](bug-year-first-date-paid-early.md)
+- [One amount of zero rejected its whole message](bug-zero-amount-rejects-message.md)
+
+## Data or programs of an earlier release were overlooked
+
+See [protocol versions](../protocol-versions.md).
+
+- [One unknown payment stopped the commands of 0.4.0](bug-attempts-table-breaks-old-client.md)
+- [One rejected transaction of a customer stopped the log readers of 0.4.0](bug-new-operation-stops-old-log-readers.md)
+- [A file that 0.2.0 or 0.3.0 paid without ids was paid again with ids](bug-old-batch-resent-with-ids.md)
+- [An `InstrId` that a client of 0.4.0 sent late was paid again](bug-old-client-instrid-after-feed-check.md)
+- [The reservation of a rejected reference hid a payment of version 0.4.0](bug-rejected-reference-hides-legacy-payment.md)
+- [A row is paid although version 0.4.0 paid the `InstrId` of its repetition](bug-repetition-instrid-paid-by-0.4.0.md)
+- [The reservation of an `InstrId` hides a payment of version 0.4.0](bug-reserved-instrid-hides-legacy-payment.md)
+- [The reservation of a reference hid a payment of version 0.4.0](bug-reserved-reference-hides-legacy-payment.md)
+- [A paid row was told to take a new id after its IBAN was corrected](bug-upgrade-corrected-iban-needs-new-id.md)
+- [A file that 0.4.0 paid with `--ignore-title` is withheld in a rerun](bug-upgrade-ignored-title-rerun-withheld.md)
+- [A CSV row of 0.2.0 whose payee and id are both invalid today was paid twice](bug-upgrade-invalid-iban-and-id-paid-twice.md)
+- [A transaction that was paid with an invalid IBAN was RJCT after an upgrade](bug-upgrade-invalid-iban-settled-rjct.md)
+- [A row that 0.2.0 had paid was an error, and its correction was paid](bug-upgrade-invisible-id-paid-twice.md)
+- [Settled rows were told to change their ids](bug-upgrade-paid-rows-told-to-change-ids.md)
+- [An approval that 0.4.0 had rejected stopped every node after the upgrade](bug-upgrade-reexecutes-rejected-approval.md)
+- [A settled transaction with a repeated id was RJCT after an upgrade](bug-upgrade-repeated-id-settled-rjct.md)
+- [An `InstrId` that equalled a reused `TxId` was paid again after the upgrade](bug-upgrade-reused-instrid-paid-twice.md)
+- [A file of version 0.2.0 with sequences and references was paid again](bug-upgrade-sequence-reference-paid-twice.md)
+- [An upgrade step named an option that did not exist](bug-upgrade-step-names-removed-option.md)
+- [A file of version 0.2.0 was paid again after the upgrade](bug-upgrade-substitute-id-paid-twice.md)
+- [A titled file with ids was withheld after the upgrade](bug-upgrade-titled-rerun-withheld.md)
+- [A row that 0.2.0 had not paid was ACSC](bug-upgrade-unpaid-row-reported-acsc.md)
+
+## The manual recovery kept or removed the wrong files
+
+[A recovery by decision](../recovery-by-decision.md) replaced it in 0.6.0.
+
+- [A node did not start after a recovery had abandoned an added member](bug-checkpoint-keeps-abandoned-lane.md)
+- [`confirm-log` misjudged the log of a killed node](bug-confirm-log-after-kill.md)
+- [`member confirm-log` as root left files that the service could not open](bug-confirm-log-as-root.md)
+- [The recovery procedure let lagging nodes fork the chain](bug-confirm-log-drops-agreed-block.md)
+- [`confirm-log` dropped a lock of the continued chain](bug-confirm-log-drops-new-lock.md)
+- [`confirm-log` refused a first recovery](bug-confirm-log-refuses-first-recovery.md)
+- [`confirm-log` took a boundary in an unmounted archive for unreached](bug-confirm-log-unmounted-archive.md)
+- [An evidence file made the recovery remove the only copy of confirmed payments](bug-evidence-file-discards-only-transactions.md)
+- [The recovery from a fork hung unless the majority kept its chain](bug-fork-recovery-hangs.md)
+- [The continued chain ordered batches of an abandoned validator key](bug-kept-segments-have-abandoned-key.md)
+- [Nodes with a batch of an abandoned member did not start](bug-kept-segments-have-abandoned-lane.md)
+- [A payment that a recovery had lost settled after its replacement](bug-kept-segments-repeat-lost-payment.md)
+- [A recovery loses transactions that only a node without headers stores](bug-node-without-block-has-only-transactions.md)
+- [The documented recovery hung if only a follower had the agreed block](bug-recovery-ignores-follower-log.md)
+- [The recovery manual asked for one confirmation too many](bug-recovery-manual-requires-quorum.md)
+- [A second `confirm-log` with a reprinted time dropped a new lock](bug-reprinted-time-drops-new-lock.md)
+- [The recovery procedure kept a block above the agreed block](bug-step-5-keeps-abandoned-block.md)
+- [The recovery procedure kept a change above the agreed block](bug-step-5-keeps-abandoned-change.md)
+- [The recovery procedure disabled the client of an added member](bug-step-5-removes-admission.md)
+- [The recovery procedure removed the only copy of confirmed payments](bug-step-5-removes-only-batches.md)
+
+## The state of an archive was inferred from visible files or failed reads
+
+[The manifest](../manifest.md) records it since 0.6.0. Other faults of archiving are here too.
+
+- [`archive` wrote below the mount point of an unmounted archive](bug-archive-below-unmounted-archive.md)
+- [The archive check ignored every link above a gap](bug-archive-check-stops-at-gap.md)
+- [`archive` could not free space on a full disk](bug-archive-fails-on-full-disk.md)
+- [`archive` freed nothing on a small disk](bug-archive-frees-nothing-on-small-disk.md)
+- [Read errors of the archive filled the node's disk](bug-archive-read-errors-fill-disk.md)
+- [Two runs of `archive` could publish a truncated segment](bug-archive-shared-destination-truncates.md)
+- [One bad sector stopped `archive` for good](bug-archive-stops-at-bad-sector.md)
+- [Archived segments of headers and results stayed allocated](bug-archived-segment-stays-open.md)
+- [A change runs the second rebuild, and settlement pauses](bug-change-runs-second-rebuild.md)
+- [One node's first `archive` disabled the mount check of the others](bug-first-archive-defeats-mount-check.md)
+- [Closing a file of a hung archive stopped a node at the next change](bug-hung-archive-close-stops-node.md)
+- [A read of a hung archive prevented the node's exit](bug-hung-archive-prevents-exit.md)
+- [An index rebuild without the archive forgot the archived log](bug-index-rebuild-drops-archive.md)
+- [Intermittent read errors of an intact archive fill the disk](bug-intermittent-archive-errors-fill-disk.md)
+- [A batch with known damage is not fetched while its archive is unmounted](bug-known-damage-in-unmounted-archive-not-fetched.md)
+- [The link to a lost file was removed before the repair was durable](bug-link-removed-before-repair-is-durable.md)
+- [After a lost archive, a rebuild of the sequence index filled the disk, and `archive` freed nothing](bug-lost-archive-index-rebuild-pins-disk.md)
+- [A lost archive was fetched again at 37 blocks a second](bug-lost-archive-repair-slow.md)
+- [Without the archive, no new row of a payer of `InstrId`s was paid](bug-new-file-needs-old-archive.md)
+- [An index rebuild reads an archived file that is still being restored](bug-rebuild-indexes-partial-copy.md)
+- [A rebuild during a partial restore fetches the archived log, and fills the disk](bug-rebuild-refetch-fills-disk.md)
+- [A rebuild skips an archive that has only markers, and fills the disk](bug-rebuild-refetches-emptied-archive.md)
+- [After an index rebuild, a node removed the link to an unrepaired segment](bug-rebuild-unlinks-unrepaired-segment.md)
+- [A node that peers can repair does not start](bug-rebuild-waits-for-emptied-archive.md)
+- [`archive_unavailable` outlasted the repair of the newest archived file](bug-repaired-archive-stays-unavailable.md)
+- [After a replay, the next restart needed the archive too](bug-replayed-state-needs-archive.md)
+- [A gradual restore restarts a validator once per file](bug-restart-per-restored-file.md)
+- [A restored file stops a validator while the reads of another archive fail](bug-restore-stops-node-with-failing-archive.md)
+- [A restored archived file blocked the removal of later links](bug-restored-file-blocks-link-removal.md)
+- [An index that was rebuilt without an archived file ignores the restored file](bug-restored-file-ignored-after-rebuild.md)
+- [Restored headers delayed the repair of other damage](bug-restored-headers-delay-repairs.md)
+- [Restored headers stayed reported as damaged](bug-restored-headers-stay-damaged.md)
+- [Restoring one file halts a network that was settling](bug-second-rebuild-discards-usable-index.md)
+- [The second rebuild fills the disk, and the node cannot start](bug-second-rebuild-fills-disk.md)
+- [A file that changes during the second rebuild makes it discard a usable index](bug-second-rebuild-races-with-restore.md)
+- [The loss of a node's only archived file counted as an unmounted archive](bug-shared-archive-only-file-unrepaired.md)
+- [Today's statement failed while the archives were unmounted](bug-statement-needs-old-archive.md)
+- [An unmounted archive made damaged result records count as repaired](bug-unmounted-archive-clears-damaged-results.md)
+- [A rebuild of the sequence index filled the disk while the archive was unmounted](bug-unmounted-archive-index-rebuild-fills-disk.md)
+
+## Damage was missed, forgotten or repaired wrongly
+
+- [`audit` passed a damaged log](bug-audit-passes-damaged-log.md)
+- [One unreadable sector prevented every start](bug-bad-sector-at-start-up.md)
+- [A crash just after a repair undoes it, and the damage is forgotten](bug-crash-after-repair-forgets-damage.md)
+- [Execution stopped for a whole rebuild of the index of ids](bug-execution-stops-for-index-rebuild.md)
+- [A damaged page of the header index stopped a single validator](bug-header-index-page-stops-execution-until-scan.md)
+- [A damaged index entry was repaired only from a peer](bug-inner-index-entry-needs-peer.md)
+- [A damaged last index entry halted a ledger of one validator](bug-last-index-entry-halts-single-validator.md)
+- [A lost segment of results was repaired at 37 to 50 records a second](bug-lost-results-segment-slow-repair.md)
+- [With little free space, one corrupt batch stopped the rebuild of the feed index](bug-low-disk-feed-index-not-rebuilt.md)
+- [A corrupt batch was not repaired during a long backfill](bug-no-repair-during-backfill.md)
+- [Damage that a read had found did not stop a removal](bug-read-damage-not-reported.md)
+- [An index rebuild could select a batch with the signature of a retired key](bug-rebuild-indexes-retired-signature.md)
+- [A rebuilt index of the results was not saved](bug-rebuilt-results-index-not-saved.md)
+- [A restart cleared known damage, so a change removed the last holder of a batch](bug-restart-forgets-unrepaired-damage.md)
+- [An empty results directory prevented every start after a change](bug-results-directory-empty.md)
+- [Results that were lost during a backfill were never fetched](bug-results-lost-during-backfill.md)
+- [The repair of result records stalled after a race with a reader](bug-results-repair-stalls.md)
+- [The scan deleted intact files that it could not open](bug-scan-deletes-unopenable-file.md)
+- [The repair of a corrupt snapshot could stop the node](bug-scan-races-with-snapshot-writer.md)
+- [The scan does not notice a corrupt record header](bug-scan-skips-framing.md)
+- [The scan stopped at thousands of records that no peer could repair](bug-scan-waits-for-unrepairable-records.md)
+- [An empty directory cancelled the state transfer](bug-state-transfer-skipped-after-kill.md)
+
+## An answer was trusted without a quorum or a proof of freshness
+
+See [the lease](../freshness-lease.md).
+
+- [An altered receipt file verified if its change was already known](bug-altered-receipt-verifies.md)
+- [One follower made `lookup` report a settled payment as unused](bug-follower-denial-as-absence.md)
+- [Concurrent head proofs exhaust the quota of a distant follower](bug-follower-head-attempts-exhaust-quota.md)
+- [A follower with a slow clock and a detached upstream serves a revoked credential](bug-follower-of-detached-upstream-serves-revoked-credential.md)
+- [An outdated balance verified](bug-future-timestamp-stale-balance.md)
+- [A lagging validator signed the absence of a settled payment](bug-lagging-witness-signs-absence.md)
+- [One validator made `lookup` report a forgotten use of an id](bug-lookup-replays-forgotten-use.md)
+- [A lookup returned an earlier use of a reused id](bug-lookup-returns-superseded-receipt.md)
+- [A minority proved a settled payment absent](bug-minority-forges-absence.md)
+- [One node's answer made `pay` sign the wrong member](bug-one-node-confirms-wrong-member.md)
+- [After a power loss, a validator signed an old height as current](bug-power-loss-witness-signs-old-head.md)
+- [A follower's proof failed above a round trip of about 5 s, whatever the age limit](bug-proof-timeout-below-age-limit.md)
+- [A read can miss the newest block](bug-read-misses-newest-block.md)
+- [A restarted node whose clock was behind its log served a revoked credential](bug-restarted-node-serves-revoked-credential.md)
+- [A restarting validator signed an old height as current](bug-restarted-witness-signs-old-head.md)
+- [Retired keys could replace the content of a feed entry](bug-retired-keys-replace-feed-entry.md)
+- [A reused id was absent while its new use was not certified](bug-reused-id-unsigned-absence.md)
+- [With `min_clock_skew_ms`, a node with a slow clock served a revoked credential](bug-revoked-credential-reads-with-slow-clock.md)
+- [With `min_clock_skew_ms`, a revoked credential read after `credential revoke` had returned](bug-revoked-credential-reads-with-timing-bound.md)
+- [A minority omitted payments from a `read-own` log](bug-scoped-log-witness-count.md)
+- [Balances, statements and payment files failed on slow bulk links](bug-slow-bulk-stops-balance-reads.md)
+- [One validator selected the member of a payer](bug-validator-selects-payers-member.md)
+
+## Wall clocks and block timestamps were assumed to agree
+
+- [Approvals and proposals were expired while the log was dated ahead](bug-approval-expires-by-wall-clock.md)
+- [A backward correction of all clocks stopped balance reads](bug-backward-clock-step-stops-reads.md)
+- [A checkpoint of the write-ahead log dropped `confirm-clock`](bug-checkpoint-drops-clock-confirmation.md)
+- [A forward correction of all clocks stopped service for 64 times the step](bug-clock-correction-stops-service.md)
+- [The recovery with `min_clock_skew_ms` could not make its change](bug-clock-skew-recovery-refused.md)
+- [After one start with clocks ahead, every payment expired](bug-future-timestamp-expires-payments.md)
+- [The recovery with `min_clock_skew_ms` failed under the slowest clock](bug-min-clock-skew-recovery-fails.md)
+- [Python could not cancel while the log was dated ahead](bug-python-cancellation-expired-when-dated-ahead.md)
+- [A timely leader is blamed after it dated round 0 in the past](bug-round-zero-dated-in-the-past.md)
+
+## A change counted on a validator that could not serve
+
+- [A change counted on a validator that could not vote](bug-change-counts-nonvoting-validator.md)
+- [A change removed the only holders of old batches](bug-change-counts-validator-with-lost-archive.md)
+- [A change counted on a validator with a skewed clock](bug-change-counts-validator-with-skewed-clock.md)
+- [A change counted on a validator without bulk links](bug-change-counts-validator-without-bulk-links.md)
+- [A change counted on a validator that was still fetching the log](bug-change-ignores-backfill.md)
+- [A change suspended the only validator that accepted payments](bug-change-leaves-only-refusing-validators.md)
+- [A change removed the only holders of old batches while their archive was unmounted](bug-change-removes-holders-with-unmounted-archive.md)
+- [An accepted change left clients no endpoint](bug-clients-ignore-resumed-members.md)
+- [`change submit` counted the endpoint of a validator that was down](bug-kept-endpoint-is-down.md)
+- [A node without its voting key counted toward the quorum of a change](bug-keyless-validator-counts-as-ready.md)
+- [A change relied on an archive check that was minutes old](bug-readiness-uses-stale-archive-check.md)
+- [Resuming members that had replaced their disks halted the network](bug-resume-after-disk-replacement.md)
+- [A change counted a resumed member that had no control link](bug-resume-ignores-control-port.md)
+- [The probe of a resumed member's control link trusted any listener](bug-resume-trusts-any-control-listener.md)
+- [One permitted change of `delta_ms` halted the network permanently](bug-unmeetable-delta-halts.md)
+
+## Code assumed a fixed committee, or missed a change
+
+- [Adding a member invalidated every batch index](bug-add-member-archive-halt.md)
+- [Adding a member stopped payments while every node rebuilt its index](bug-add-member-rebuilds-index.md)
+- [`audit` rejected the intact log of a removed member](bug-audit-fails-removed-node.md)
+- [`audit` reported an unapproved change in an intact log](bug-audit-rejects-lagging-node-after-change.md)
+- [After any change, a backfilling validator served no absence, feed or payment](bug-backfilling-validator-no-assertions.md)
+- [Genuine evidence was rejected after a change](bug-evidence-rejected-after-change.md)
+- [`feed --follow` stored no change](bug-follow-loses-changes.md)
+- [A follower kept dialing the old address of a moved upstream](bug-follower-moved-upstream.md)
+- [A follower of followers did not start without its changes](bug-follower-of-follower-lost-changes.md)
+- [A follower stopped when its only upstream replaced its transport key](bug-follower-replaced-upstream-key.md)
+- [A fork across a change left no evidence](bug-fork-across-change-leaves-no-evidence.md)
+- [Tolerated faults continued an ended epoch](bug-fork-in-ended-epoch.md)
+- [A fork with a change on each chain left no evidence](bug-fork-with-two-changes-undetected.md)
+- [Validators panicked once many members were inactive](bug-inactive-members-panic-validators.md)
+- [The log reader panicked once a member was inactive](bug-log-reader-panic.md)
+- [`lookup` reported an added member's payment as unused](bug-lookup-misses-new-member.md)
+- [A follower without its changes and its batch checkpoint aborted at every start](bug-lost-changes-and-batch-checkpoint-panics.md)
+- [A node without its changes did not start](bug-lost-changes-file.md)
+- [A validator could not learn of an admission from the new member](bug-missed-admission-halts-network.md)
+- [A member could take a joining bank's settlement account](bug-new-member-settlement-account.md)
+- [Python refused the repetition of a settled payment after an admission](bug-python-repeat-refused-after-admission.md)
+- [A rejected transaction executes again for an account that a change creates](bug-rejected-transaction-executes-for-new-issuer.md)
+- [A settled sequence of a renamed account was reported as unused](bug-renamed-account-lookup-absent.md)
+- [A settled transaction paid again after its payer was renamed](bug-renamed-account-replay.md)
+- [A rerun pays again after its payer's name has passed to another member](bug-reopened-name-rerun-paid-twice.md)
+- [Repeating `change submit` waited for a change that nobody could complete](bug-replaced-approval-reported-settled.md)
+- [A validator that backfills aborted when a replaced node connected](bug-replaced-node-aborts-backfilling-validator.md)
+- [A replaced validator exited as the only holder of the change](bug-replaced-node-exits-with-change.md)
+- [Deleting the results everywhere halted a network that had made a change](bug-results-deleted-after-change.md)
+- [A member feed lags by 8 to 20 s behind a node without its new voting key](bug-retired-node-delays-member-feed.md)
+- [A node without its new voting key, and its followers, refused all reads](bug-retired-upstream-stops-reads.md)
+- [A settlement account that another member held received payments](bug-settlement-account-holder-unchecked.md)
+- [A validator in state transfer could not be offered a change](bug-state-transfer-misses-offered-change.md)
+- [`change submit` could not observe a change that ended its own credential](bug-submit-own-suspension-unknown.md)
+
+## A scope or a revocation was not enforced, or a scope did not suffice
+
+- [`change submit` returned while a lagging node still accepted a replaced key's credentials](bug-account-key-change-no-delay.md)
+- [`cancel_transaction` reported a revocation before it was in force](bug-cancellation-skips-revocation-delay.md)
+- [A credential survived the rotation to a staged key](bug-credential-survives-key-rotation.md)
+- [The time of a denial could show that a sequence was used](bug-denial-time-shows-receipt.md)
+- [`feed --follow` did not end after a revocation while a follower was down](bug-follow-outlives-revocation.md)
+- [Any credential learned the used sequences of other members](bug-forgotten-sequence-scope.md)
+- [`log --follow` never ended after a revocation](bug-log-follow-revoked.md)
+- [A marker confirms a guess of another payer's transfer](bug-marker-confirms-other-payers-transfer.md)
+- [The next holder of a name could read the renamed account's receipts](bug-next-holder-reads-renamed-payments.md)
+- [A payee's member could read a later payment under a reused id](bug-old-credit-reads-reused-id.md)
+- [With another member's credential, an expired deadline stayed unknown](bug-other-members-credential-deadline-unknown.md)
+- [Python with only `submit` could not pay a settlement account](bug-python-submit-scope-settlement-account.md)
+- [A removed member got new batches from a validator that had replaced its disk](bug-removed-member-receives-payments.md)
+- [A `read-own` log reader missed the revocation of its credential](bug-revoked-own-log-never-denied.md)
+- [A pending read outlived its credential](bug-revoked-pending-lookup.md)
+- [After a suspension, a titled file exited with 4 in every rerun](bug-salt-suspended-member-never-finishes.md)
+- [The attribute `source` of a credit confirmed guesses of the file's other payments](bug-source-digest-reveals-other-rows.md)
+- [With only `submit`, `pay` could not pay in an added currency](bug-submit-scope-added-currency.md)
+- [With only the scope `submit`, a repetition with an added id was settled once and then unknown](bug-submit-scope-added-id-unknown.md)
+- [A suspended bank's customer could not pay](bug-suspended-banks-customer-cannot-pay.md)
+- [After a suspension, a file with 1,000 payers was never paid](bug-suspended-many-payers-never-paid.md)
+- [A file could not be finished after its member's suspension](bug-suspended-member-batch-never-finishes.md)
+
+## Memory, disk space or a quota was unbounded or shared unfairly
+
+- [The backfill filled a replacement disk instead of pausing](bug-backfill-fills-disk.md)
+- [One credential that filled the API's buffers closed the connections of its member's other credentials](bug-buffer-eviction-ignores-credentials.md)
+- [A copy of a certificate had new quotas](bug-credential-quota-copies.md)
+- [Damaged headers are fetched without spare disk space](bug-damaged-headers-fetched-without-disk-space.md)
+- [Transactions that consume no claim filled every disk](bug-disk-share-bypass.md)
+- [With one validator down, the disk shares stopped every lane](bug-down-validator-stops-all-lanes.md)
+- [A member's copies exhausted another member's quota](bug-duplicate-front-running.md)
+- [One error made a node hold 1.2 MiB, outside `api_buffer_mib`](bug-error-header-memory.md)
+- [Transactions that are exempt from the quotas could fill the disks](bug-exempt-transactions-fill-disks.md)
+- [A merge of the feed index filled the disk at every start](bug-feed-merge-fills-disk.md)
+- [After a lost archive, the rebuild of the feed index filled the disk](bug-feed-rebuild-fills-disk.md)
+- [Forged revocations were verified without a limit](bug-forged-revocation-verification.md)
+- [An honest owner accepted payments beyond its lane's disk share](bug-hot-lane-stops-with-free-disk.md)
+- [With two overloading members, an idle credential of one is refused](bug-idle-credential-refused.md)
+- [A file of 1.9 MB needed 2,433 MiB](bug-ignored-columns-memory-per-payer.md)
+- [An index rebuild kept the whole log in memory](bug-index-rebuild-exhausts-memory.md)
+- [One credential delayed the absences of its whole member](bug-one-credential-takes-absence-permits.md)
+- [One member's own lane filled the other disks](bug-own-lane-fills-disks.md)
+- [A log stream that stalled during a read held uncharged proofs](bug-pending-read-proofs-uncharged.md)
+- [After a restart, a down validator stopped every lane](bug-restart-and-down-validator-stop-all-lanes.md)
+- [Saved damage was fetched without spare disk space](bug-saved-damage-fetched-without-disk-space.md)
+- [One member's forgeries delayed everyone's settlements](bug-settlement-thread-stall.md)
+- [One credential's burst put its whole member into debt](bug-signature-quota-debt.md)
+- [A sole reader could not pass a chunk larger than `api_buffer_mib`](bug-sole-reader-evicted-forever.md)
+- [Stalled log streams held settlement proofs outside `api_buffer_mib`](bug-stalled-own-log-memory.md)
+- [A stolen credential kept its member from revoking it](bug-stolen-credential-blocks-revocation.md)
+- [A client without a credential made a node hold 1 MiB per connection](bug-stranger-header-table-memory.md)
+- [A small transaction kept its whole request allocated](bug-transaction-retains-request.md)
+- [Two overloading members took the admission reserve](bug-two-members-take-admission-reserve.md)
+- [A peer could make a node read large result records for free](bug-uncharged-record-reads.md)
+- [An idle connection made a node hold 20 MiB, outside `api_buffer_mib`](bug-unread-frames-memory.md)
+- [One member's unread responses closed other members' busy streams](bug-unread-responses-close-other-members.md)
+
+## A timeout, a rate or a protocol rule did not cover slow or Byzantine peers
+
+- [A backfill deadlocked when the quorum needed that validator](bug-backfill-deadlock-stops-settlement.md)
+- [Byzantine leaders doubled the timeouts, and kept them](bug-byzantine-leaders-keep-doubled-timeouts.md)
+- [A cancelled read put a connection's receipts into the class of reads](bug-cancelled-read-slows-payments.md)
+- [A validator that was far behind discarded live batches, and never caught up](bug-catch-up-discards-live-batches.md)
+- [Control delays that varied within Δ held catch-up at 2 to 8% of the link](bug-catch-up-limit-collapses.md)
+- [A closed receive window could go undetected](bug-closed-window-undetected.md)
+- [Python never got a feed page on an idle 25 Mbit/s link](bug-cold-read-limit-fails-python.md)
+- [Complaint notices kept honest leaders from activating their views](bug-complaint-notices-halt-leaders.md)
+- [A censored lane fell behind without bound](bug-complaints-fall-behind-a-lane.md)
+- [Byzantine owners multiply the leader's control traffic](bug-complaints-multiply-leader-traffic.md)
+- [A sender can fill a validator's downlink](bug-downlink-flood.md)
+- [A feed reader that was behind never caught up on a large network](bug-feed-reader-never-catches-up.md)
+- [The Rust feed reader never got a page on a slow link](bug-feed-stalls-on-slow-link.md)
+- [Finality can take over a second while a minority lies](bug-finality-exceeds-a-second.md)
+- [`lookup --uetr` failed while one of two followers was down](bug-follower-down-fails-uetr-lookup.md)
+- [A forged copy of an owner's next batch stopped its lane](bug-forged-own-batch-stops-lane.md)
+- [A Byzantine validator started a recovery without a stall](bug-fragments-force-recovery.md)
+- [A lane stayed stuck after its owner lost a branch](bug-lane-stuck-after-lost-disk.md)
+- [One `vatrena log --transactions` made a third of all control messages late](bug-log-reader-breaches-delta.md)
+- [The Rust log reader never advanced on a slow link](bug-log-reader-slow-link.md)
+- [Log readers made votes late, and one Byzantine leader forked the chain](bug-log-readers-fork-chain.md)
+- [Byzantine validators near everyone replaced correct leaders](bug-near-byzantine-validators-replace-leaders.md)
+- [The first burst of peer traffic breaches Δ on an overstated link](bug-overstated-link-peer-burst.md)
+- [Python never read a backlog over a slow link](bug-python-feed-slow-link.md)
+- [Python's own settlements did not advance on a slow link with f validators down](bug-python-own-log-slow-link.md)
+- [Python's own settlements fell behind an idle log while f validators were silent](bug-python-own-settlements-fall-behind.md)
+- [One silent log stream failed Python's `follow_log`](bug-python-silent-log-stream.md)
+- [Validators that censor few payments keep their clients](bug-rare-censors-keep-clients.md)
+- [Repeated stalls restart the wait for a silent peer](bug-repeated-stalls-renew-dead-peer.md)
+- [A peer that became responsive again waited for a lane's tip](bug-responsive-peer-misses-tip.md)
+- [Two simulator seeds missed a time bound](bug-simulator-seeds-miss-time-bounds.md)
+- [A suspended validator misses the simulator's recovery timeout on narrow links](bug-slow-catch-up-on-narrow-links.md)
+- [On a slow link or token, no rerun of `pay-file` finished a large file](bug-slow-link-file-never-finishes.md)
+- [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
+- [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
+- [An overloaded network keeps itself overloaded with state requests](bug-state-request-storm.md)
+- [A state transfer never ended if it had to wait for offers and snapshots were frequent](bug-state-transfer-stale-offers.md)
+- [Unauthenticated connections can delay a peer's connection](bug-strangers-delay-reconnection.md)
+- [A long run of uncertified blocks made header sync back off from honest peers](bug-uncertified-run-backs-off-honest-peers.md)
+- [Reconnecting clients starved `OfferChange` during a state transfer](bug-waiting-clients-starve-offer.md)
+- [Withheld bodies delayed settlement for as long as the attack lasted](bug-withheld-bodies-stall-settlement.md)
+
+## Monitoring missed or misattributed a fault
+
+- [A validator whose volume blocked writes was healthy](bug-blocked-write-not-reported.md)
+- [A change raised a fork alarm with every validator up](bug-change-raises-fork-alarm-by-abstention.md)
+- [A change raised a fork alarm if validators restarted over 2Δ apart](bug-change-still-raises-fork-alarm.md)
+- [The disk metric measured another volume than the log's](bug-disk-metric-measures-wrong-volume.md)
+- [The finality time was 0 while the log was dated ahead](bug-finality-time-zero-while-dated-ahead.md)
+- [A node's first status said that its API refuses nothing](bug-first-status-reports-no-refusal.md)
+- [A follower without a block named a leader](bug-follower-names-leader-of-view-zero.md)
+- [Every change raised a fork alarm](bug-fork-alarm-at-change.md)
+- [A validator with a hung batch volume counted as correct](bug-hung-batch-volume-not-counted.md)
+- [A validator with a hung write-ahead log was healthy](bug-hung-wal-reported-healthy.md)
+- [A peer that was killed during a pause stayed paused](bug-killed-peer-reported-as-paused.md)
+- [Late peers were listed last, and not named](bug-late-peers-listed-last.md)
+- [A validator that lost only its batches or headers counted as correct](bug-lost-batches-not-counted.md)
+- [The fault count omitted a validator that had lost its disk](bug-lost-disk-not-counted.md)
+- [A lost disk was not counted if the peers had no snapshot](bug-lost-disk-without-snapshot-not-counted.md)
+- [A validator that lost only some of its segments counted as correct](bug-lost-segments-not-counted.md)
+- [Refusals for the quota of failures raised no finding](bug-quota-refusals-healthy.md)
+- [A removed member reported that payments had stopped](bug-removed-member-reports-halt.md)
+- [Refusals after a key rotation raised no finding](bug-rotated-key-refusals-not-reported.md)
+- [Slow write-ahead log syncs raised a fork alarm](bug-slow-sync-raises-fork-alarm.md)
+- [`vatrena status` failed on a later finding code](bug-status-fails-on-unknown-finding.md)
+- [`status --dir` reported another node](bug-status-reports-another-node.md)
+- [A stranger could make a node degraded](bug-stranger-raises-findings.md)
+- [A suspended member was an anonymous, healthy follower](bug-suspended-member-reported-as-follower.md)
+- [Throughput was 0 while the log was dated ahead](bug-throughput-zero-while-dated-ahead.md)
+- [Validators' own calls were reported as refused clients](bug-validators-counted-as-refused-clients.md)
+
+## Local keys, state files or output were handled unsafely
+
+- [Two concurrent runs left a corrupt report](bug-concurrent-report-corrupted.md)
+- [A rotation of another member's key locked a bank out](bug-failed-rotation-locks-member-out.md)
+- [A client with a fast clock deleted the tokens of every other client](bug-fast-clock-deletes-sequence-tokens.md)
+- [`follower init` emptied `accounts.csv`](bug-follower-init-truncates-accounts.md)
+- [A network never started if the genesis file was saved in the members' directories](bug-join-in-place-never-starts.md)
+- [`member join` marked a lost disk as a first start](bug-join-marks-lost-disk-as-new.md)
+- [A failed rotation blocked `change approve`](bug-leftover-key-blocks-approval.md)
+- [Polling for the client's lock starved concurrent commands](bug-lock-polling-starves-commands.md)
+- [Each timeout of the client's lock leaked a file descriptor](bug-lock-timeout-leaks-descriptors.md)
+- [`account open` failed on a read-only key directory](bug-open-needs-writable-key-directory.md)
+- [A parse error printed a secret key](bug-parse-error-prints-secret-key.md)
+- [A stopped reader blocked every command of its client without a time limit](bug-paused-reader-blocks-pay.md)
+- [`pay-file` ignored SIGINT after its send phase](bug-pay-file-ignores-sigint-after-sending.md)
+- [39 failed rotations locked a member out](bug-pending-keys-overflow-credential.md)
+- [A prepared transport key blocked the start of a single-key validator](bug-prepared-transport-key-blocks-start.md)
+- [A rejected `account open` locked a bank out](bug-rejected-open-locks-member-out.md)
+- [A report that could not be written exited with 1 after all rows were paid](bug-report-failure-exits-1.md)
+- [`--report /dev/stdout` destroyed the log to which standard output was appended](bug-report-to-stdout-replaces-log.md)
+- [A restored state file gave two payments one sequence](bug-restored-state-shares-pending-sequence.md)
+- [A failed write in `rotate-key` blocked the account](bug-rotate-key-crash-blocks-account.md)
+- [A repeated `rotate-key` reported a settled rotation as rejected](bug-rotate-key-retry-rejected.md)
+- [`rotate-key` installed an old key from the disk](bug-rotate-key-reuses-stale-key.md)
+- [A registered `NAME.key.next-2` was not found](bug-second-pending-key-not-found.md)
+- [Each `pay` started a new sequence range](bug-sequence-range-per-command.md)
+- [A network that was installed as a service never started](bug-service-install-never-starts.md)
+- [A rehearsal's `known-changes` kept its members from launching another network](bug-stale-known-changes-blocks-relaunch.md)
+- [With a restored state file, a retry reported another payment](bug-stale-state-false-settled.md)
+- [With only `submit`, `pay` signed with the replaced key](bug-submit-scope-ignores-next-key.md)
+- [A staged file stopped the nodes at the next change](bug-unused-key-file-halts-change.md)
+
+## Other and unknown causes
+
+- [A validator once died from SIGSEGV in a new thread](bug-archive-thread-segfault.md)
+- [A failed node did not exit while its log was blocked](bug-blocked-log-prevents-exit.md)
+- [Polling the validators' health deadlocked the Rust client](bug-health-poll-deadlock.md)
+- [Five gaps in the members' commands](bug-launch-command-gaps.md)
+- [`balance MEMBER --json` failed](bug-member-key-not-readable.md)
+- [Two followers that listed each other never connected](bug-mutual-followers.md)
+- [Python raised built-in exceptions for malformed arguments](bug-python-built-in-exceptions.md)
+- [An empty response broke every Python call](bug-python-empty-response.md)
+- [Python raised exceptions outside `VatrenaError`](bug-python-foreign-exceptions.md)
+- [A scoped log printed 12.50 CHF as 1250](bug-scoped-log-amount-without-decimals.md)
+- [The simulator restarted hosts later than its fault model allows](bug-simulator-restarts-hosts-late.md)
+- [A statement listed each cancellation twice](bug-statement-lists-cancellation-twice.md)
+- [A test's `pay-file` process once died from a signal](bug-test-client-dies-from-a-signal.md)
