@@ -3,7 +3,7 @@
 
 Usage: scripts/payment-file-benchmark.py [--binary PATH] [--row-count N] [--run-count N]
 
-Each run pays a new file and then repeats it. The script checks every status and the payee's balance.
+Each run pays a new file and then repeats it. It checks every status and the payee's balance.
 """
 
 import argparse

@@ -137,7 +137,9 @@ def test_repetition_may_omit_details_and_renew_its_approval(devnet: Path) -> Non
         details = PaymentDetails(0, creditor_agent="BANK BB BB", debtor_name="Alice")
         assert pay_bob(client, devnet, sequence=1, details=details).is_settled
         assert pay_bob(client, devnet, sequence=1).is_repeated
-        with pytest.raises(OutcomeUnknownError, match=r"sequence 1 of alice has settled.*may be this one"):
+        with pytest.raises(
+            OutcomeUnknownError, match=r"sequence 1 of alice has settled.*may be this one"
+        ):
             pay_bob(client, devnet, sequence=1, details=PaymentDetails(0, debtor_name="Eve"))
 
         key = SecretKey.load_file(devnet / "keys/issuer-eur.key")

@@ -429,14 +429,14 @@ mod tests {
         assert_reserve_after_bursts(1);
     }
 
-    /// Open: journal/bug-two-members-take-admission-reserve.md.
+    /// Open: journal/bugs/bug-two-members-take-admission-reserve.md.
     #[test]
     #[should_panic(expected = "heavy_count is 2")]
     fn consecutive_bursts_leave_a_reserve_for_an_idle_member() {
         assert_reserve_after_bursts(1_000);
     }
 
-    /// Open: journal/bug-idle-credential-refused.md.
+    /// Open: journal/bugs/bug-idle-credential-refused.md.
     #[test]
     #[should_panic(expected = "the idle credential is refused")]
     fn overloading_members_leave_a_reserve_for_their_idle_credentials() {

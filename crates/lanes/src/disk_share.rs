@@ -207,7 +207,7 @@ mod tests {
         }
     }
 
-    /// Open bug: see `journal/bug-hot-lane-stops-with-free-disk.md`.
+    /// Open bug: see `journal/bugs/bug-hot-lane-stops-with-free-disk.md`.
     #[test]
     #[should_panic(expected = "the owner accepts payments that no holder stores")]
     fn restarted_owner_refuses_payments_while_its_lane_still_has_room() {

@@ -137,7 +137,7 @@ mod tests {
         }
     }
 
-    /// Open bug: see `journal/bug-fragments-force-recovery.md`. The driver and the balance are those of
+    /// Open bug: see `journal/bugs/bug-fragments-force-recovery.md`. The driver and the balance are those of
     /// the previous test. A reassembled segment counts once, and keeps the memory of all its fragments.
     #[test]
     #[should_panic(expected = "IP fragments put the window at risk")]

@@ -225,7 +225,7 @@ fn reads_do_not_starve_catch_up_on_an_overstated_link() {
     }
 }
 
-/// The limits of peers start at a fixed share of the configured rate; see `journal/bug-overstated-link-peer-burst.md`.
+/// The limits of peers start at a fixed share of the configured rate; see `journal/bugs/bug-overstated-link-peer-burst.md`.
 #[test]
 #[should_panic(expected = "the first burst of peer traffic exceeds Δ")]
 fn peer_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byte() {

@@ -369,14 +369,14 @@ fn oversized_segments_do_not_interrupt_the_input_of_a_host_with_small_pages() {
     assert!(!receiver.events.contains(&Event::InputInterrupted));
 }
 
-/// Open bug: see `journal/bug-fragments-force-recovery.md`.
+/// Open bug: see `journal/bugs/bug-fragments-force-recovery.md`.
 #[test]
 #[should_panic(expected = "the barrier skipped a written frame")]
 fn window_that_a_driver_with_several_pages_per_packet_closes_is_detected() {
     assert_no_frame_is_skipped(&fill_socket_without_stall(4 << 10));
 }
 
-/// Open bug: see `journal/bug-fragments-force-recovery.md`. The large segments stand for IP fragments.
+/// Open bug: see `journal/bugs/bug-fragments-force-recovery.md`. The large segments stand for IP fragments.
 #[test]
 #[should_panic(expected = "a peer interrupted the input without a stall")]
 fn oversized_segments_do_not_interrupt_the_input_of_a_host_with_large_pages() {
