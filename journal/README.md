@@ -22,6 +22,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [The price of each safety rule](safety-costs.md)
 - [Changing the committee](epochs.md)
 - [Review of committee changes](epochs-review.md)
+- [Can a parameter or a withholder prevent the next change?](changes-that-delay-a-network.md)
 - [Protocol versions and rolling upgrades](protocol-versions.md)
 - [Recovery by reports and one decision](recovery-by-decision.md)
 - [Block and batch intervals](intervals.md)

@@ -1,7 +1,7 @@
 # Bug records
 
 Each file records one bug: its symptom, its cause, the fix, its test and its cost. A record describes the code at its time, so it may name a command, a file or a test that no longer exists.
-The [known issues](../../README.md#known-issues) list the bugs that are open today.
+The [known issues](../../docs/known-issues.md) list the bugs that are open today.
 
 This index groups the records by cause. The groups are model-labelled, from each record's name and title, and a record is in only one group. The record itself has the exact cause.
 
