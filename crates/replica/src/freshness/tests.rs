@@ -9,6 +9,8 @@ use vatrena_types::{
 
 use super::*;
 
+mod slow_follower;
+
 const DELTA: Duration = Duration::from_millis(50);
 const CONTROL_DELAY: Duration = Duration::from_millis(10);
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
