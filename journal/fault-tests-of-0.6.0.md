@@ -40,6 +40,7 @@ Each reproduction passed after its fix. The random recoveries did not find the f
 ## Two suspicions about 0.5.0
 
 - **A member's own validator exceeds its quota.** Reproduced: 290 MiB in 60 s at a quota of 1 MiB/s. Quotas apply on admission, and holders limit a lane only to [a share of their disks](../docs/lanes.md#limits). That share excludes archived data, so archiving lifts the bound on the total.
+  It has no expected failure. The holders' state machines do not receive `member_quota_mib_s`, so a test of them cannot set it, and would still fail after a fix.
 - **A node keeps descriptors after its clients have closed.** Not reproduced in one run. After 100,000 abandoned handshakes, it released 5,000 closed connections at once, twice. It released 5,000 whose packets were dropped after 20 s.
 
 ## Wrong guesses

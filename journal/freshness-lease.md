@@ -42,3 +42,17 @@ and `restart_with_fast_clocks_dates_the_log_no_further_ahead_than_the_clocks` as
 | `follower_is_current_while_a_proof_exceeds_the_request_timeout` | The test above with the longer round trip |
 | `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads`, which required a connected follower with a fast clock to refuse reads | `follower_with_a_fast_clock_is_current`. `detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_skew` keeps its invariant: a lower bound does not extend the lease |
 | The wait of `node_with_a_fast_clock_counts_under_a_lower_bound_on_the_skew` until that node refuses reads | A wait until it is current. The rest of the test is unchanged |
+
+## Open: the round trip of a follower
+
+Let R be a follower's round trip to its upstreams, and L the lease duration. Real followers refuse reads from about R = L/4 to L/3. At Δ = 500 ms, where L is 24 s, one with R = 11 s served no read within 60 s.
+
+**Only R < L is necessary.** Without trusted clocks or a bound on the link's delay, a follower cannot distinguish a new message from a delayed one, unless that message depends on one that the follower sent.
+Such a message arrives at least R after the follower sent its own. The follower also cannot tell which direction took that time, so a block that it lacks may have been committed almost R earlier.
+No design can therefore answer at R > L and keep the lease's promise. The present proof adds Δ, a commit and the renewal interval of L/8, so it permits a little less than 7L/8.
+
+**The rest is a defect.** A body is requested after its header has arrived, and its certificates after its execution. Each request adds R to the age of the state, and the certificate fetcher has at most one request in flight per upstream.
+A subscription would close the gap: an upstream pushes each header, body and certificate as soon as it has them, within a window of bytes, and requests only repair losses. The proven height would then be certified about when its proof arrives. This was not built.
+
+**The expected failure** is `follower_stays_current_at_a_round_trip_of_two_thirds_of_the_lease`. It runs the real bulk planes and freshness machines in virtual time, with L = 24 s and R = 16 s. The follower assembles the block 24.02 s after the start, which is 1.5 R.
+The same assertion passes if the body arrives with its header. The test gives headers and certificates the one-way delay, so it needs a longer round trip than real nodes, and pushing only bodies would make it pass. A fix must also be checked on real nodes at R = 11 s.
