@@ -2,7 +2,8 @@
 //!
 //! Two rules of the ledger keep their payments from being repeated: their claims stay in force, and the
 //! activation moves the horizon past every date that they could pay. Releases 0.1.0 and 0.2.0 recorded too
-//! few ids for the first rule, and an undated file escapes the second, so this module also refuses files.
+//! few ids for the first rule, and an undated file or one that 0.1.0 paid escapes the second, so this module
+//! also refuses files.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -75,6 +76,23 @@ pub(crate) fn check_undated_rows(plan: &Plan, genesis: &Genesis) -> Result<()> {
         "a version before 0.3.0 launched this network and recorded too few ids, so nothing shows whether it \
          paid this undated file; if `vatrena statement` shows that no version before 0.6.0 has paid a row \
          of it, pass --unpaid-before-upgrade; nothing was sent"
+    );
+    Ok(())
+}
+
+/// Fails if release 0.1.0 may have paid a row of `plan` whose date the ledger accepts at `now_ms`. That release
+/// recorded no ids and ignored business dates, so neither a claim nor the horizon protects its payments.
+pub(crate) fn check_accepted_dates(plan: &Plan, genesis: &Genesis, now_ms: u64) -> Result<()> {
+    let rules = genesis.get_rules();
+    let is_payable = |payment: &Payment| {
+        let date = payment.details.business_date;
+        payment.sequence.is_none() && rules.check_date(date, now_ms).is_ok()
+    };
+    ensure!(
+        !is_first_release_network(genesis) || !plan.rows.iter().any(|row| is_payable(&row.payment)),
+        "version 0.1.0 launched this network and recorded neither ids nor dates, so nothing shows whether it \
+         paid this file; if `vatrena statement` shows that no version before 0.6.0 has paid a row of it, \
+         pass --unpaid-before-upgrade; nothing was sent"
     );
     Ok(())
 }

@@ -65,6 +65,7 @@ impl Plan {
         plan.check_dates(genesis.get_rules(), now_ms)?;
         if !plan.options.is_unpaid_before_upgrade {
             legacy::check_undated_rows(&plan, genesis)?;
+            legacy::check_accepted_dates(&plan, genesis, now_ms)?;
         }
         Ok(plan)
     }

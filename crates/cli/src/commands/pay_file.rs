@@ -50,7 +50,7 @@ pub struct Arguments {
     /// of the configuration]
     #[arg(long, value_name = "FIELDS", value_delimiter = ',')]
     id_fields: Option<Vec<IdFieldName>>,
-    /// State that no version before 0.6.0 has paid a row of this undated file, where the ledger cannot show it
+    /// State that no version before 0.6.0 has paid a row of this file, where the ledger cannot show it
     #[arg(long)]
     unpaid_before_upgrade: bool,
     /// The lines above the CSV header have no bearing on the payments

@@ -5,6 +5,7 @@
 
 mod cases;
 mod files;
+mod legacy;
 mod network;
 mod row;
 mod search;
