@@ -187,3 +187,43 @@ fn snapshot_of_another_chain_yields_valid_evidence() {
     let hashes = (find_conflict(Digest::ZERO).unwrap()).verify_evidence(&network.committee);
     assert_eq!(hashes, Ok([header.get_hash(), Digest::ZERO]));
 }
+
+/// A known issue: a signature covers the number of its epoch, but not the change that began the epoch.
+#[test]
+#[should_panic(expected = "the certificate of an abandoned epoch halts the node")]
+fn certificate_of_an_abandoned_epoch_does_not_halt_a_recovered_node() {
+    use std::time::Duration;
+
+    use vatrena_types::{ChangeAction, RecoveryPoint, testing::TestNetwork};
+
+    use crate::header_sync::{HeaderSync, fetcher::Fetcher};
+
+    // Returns the first block of epoch 1. The boundaries of the two chains differ in `timestamp_ms`.
+    let begin_epoch = |network: &mut TestNetwork, timestamp_ms| {
+        let action = ChangeAction::ProtectNames {
+            substituted_names: Vec::new(),
+        };
+        network.apply_change(vec![action], Height(5), timestamp_ms);
+        create_chain(network, 1, |_| true).remove(0)
+    };
+    let (mut abandoned, mut continued) = (NETWORK.clone(), NETWORK.clone());
+    let abandoned_block = begin_epoch(&mut abandoned, 1_000);
+    let own_block = begin_epoch(&mut continued, 2_000);
+    assert_ne!(abandoned_block.header, own_block.header);
+    continued.genesis.set_recovery(RecoveryPoint {
+        id: Digest::ZERO,
+        number: 1,
+        agreed: create_chain(&NETWORK, 1, |_| true).remove(0).header,
+    });
+
+    let now = Duration::ZERO;
+    let committee = continued.genesis.build_committee().into();
+    let fetcher = Fetcher::new(now, &[], 16, false, 1);
+    let mut machine = HeaderSync::with_fetcher(now, committee, true, fetcher);
+    let input = ChainInput::CheckCertificate(abandoned_block.certificate.unwrap());
+    let Ok(()) = machine.handle_input(now, input, &mut MemoryStore::new(&[own_block]));
+    assert!(
+        !machine.is_halted,
+        "the certificate of an abandoned epoch halts the node"
+    );
+}

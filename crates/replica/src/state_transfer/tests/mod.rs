@@ -368,3 +368,37 @@ fn state_with_an_approved_change_is_discarded_whoever_offers_it() {
     let (action, _) = State::create_with_approvals(2).run_download(&behaviors, 0);
     assert!(matches!(action, DownloadAction::Declined));
 }
+
+/// A known issue: the node stores the offered header as final, and halts when it meets the agreed chain.
+#[test]
+#[should_panic(expected = "the node downloads an abandoned snapshot")]
+fn abandoned_snapshot_is_not_downloaded_after_a_recovery() {
+    use vatrena_types::{BlockFields, RecoveryPoint};
+
+    let mut state = State::new();
+    let [_, abandoned] = state.offers;
+    // The recovery has kept the other branch of a fork.
+    state.network.genesis.set_recovery(RecoveryPoint {
+        id: Digest::ZERO,
+        number: 1,
+        agreed: BlockHeader::new(BlockFields {
+            view: 7,
+            ..BlockFields::clone(&abandoned.header)
+        }),
+    });
+    let peers = list_sources(3);
+    let mut download = Download::new(state.network.genesis.build_committee().into(), &peers, 1);
+    (0..peers.len()).for_each(|index| {
+        download.handle_input(Duration::ZERO, &PeerEvent::Connected(PeerIndex(index)))
+    });
+    download.handle_timers(Duration::ZERO);
+    // Only the Byzantine source answers within `STALL_TIMEOUT`.
+    let payload = Message::Offers(encode(&vec![abandoned]).into()).encode();
+    download.handle_input(STEP, &PeerEvent::Message(PeerIndex(0), payload));
+    download.handle_timers(STALL_TIMEOUT);
+    assert!(
+        !std::iter::from_fn(|| download.poll_action())
+            .any(|action| matches!(action, DownloadAction::Started(_))),
+        "the node downloads an abandoned snapshot"
+    );
+}
