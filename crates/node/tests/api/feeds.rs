@@ -280,9 +280,12 @@ async fn a_single_node_cannot_omit_repeat_reorder_or_alter_an_entry() {
     }
 }
 
-/// Answers every lookup with its first answer.
+/// Once `is_replaying` is set, answers every lookup with its last correct answer.
 #[derive(Default)]
-struct AnswerReplayer(Mutex<Option<GetSettlementResponse>>);
+struct AnswerReplayer {
+    last_response: Mutex<GetSettlementResponse>,
+    is_replaying: Mutex<bool>,
+}
 
 impl ApiFilter for AnswerReplayer {
     fn filter_settlement(
@@ -291,15 +294,19 @@ impl ApiFilter for AnswerReplayer {
         result: &mut Result<GetSettlementResponse, Status>,
     ) {
         if let Ok(response) = result {
-            *response = self.0.lock().get_or_insert(response.clone()).clone();
+            match *self.is_replaying.lock() {
+                true => *response = self.last_response.lock().clone(),
+                false => *self.last_response.lock() = response.clone(),
+            }
         }
     }
 }
 
 #[tokio::test]
-async fn an_absence_takes_one_call_and_cannot_be_replayed() {
+async fn an_absence_comes_from_one_node_and_cannot_be_replayed() {
     let mut cluster = Cluster::start().await;
-    restart_last_node_with(&mut cluster, Arc::new(AnswerReplayer::default())).await;
+    let replayer = Arc::new(AnswerReplayer::default());
+    restart_last_node_with(&mut cluster, replayer.clone()).await;
     let (client, alice) = (
         create_single_node_client(&cluster, ClientOptions::default().timeout),
         parse_account("alice"),
@@ -315,6 +322,7 @@ async fn an_absence_takes_one_call_and_cannot_be_replayed() {
         );
     }
 
+    *replayer.is_replaying.lock() = true;
     // This client has seen no block with the payment, and accepts an answer of any age.
     let client = client.get_group().create_client(ClientOptions {
         timeout: Duration::from_millis(300),
