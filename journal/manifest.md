@@ -49,9 +49,11 @@ segment there, it indexed that segment's records instead. The scan verified only
 The scan now compares the framing with what the index and the marker imply, and overwrites it. Treating such a record as corrupt would have reused the repair from peers, but would have made an intact
 last copy unreadable. A marker has no checksum in a record, so the scan uses one only if two sources agree on it. The cost to the scan, about one more 4 KiB read per segment, was not measured.
 
-Three cases are open, each with an expected failure in `framing.rs`:
+The write-ahead log is not in the manifest, since its thread shares no file with the others. Storing each rewrite's marker would add two syncs to a rewrite, which votes wait for.
+So a rewrite increments the marker, and `wal/base-marker` is replaced once in 1,024 rewrites. A scan takes the highest marker of that range that an intact record has.
 
-- The write-ahead log gets a new marker at each rewrite, and is not in the manifest. A bad first page still drops all of it.
+Two cases are open, each with an expected failure in `framing.rs`:
+
 - A rebuild skips a record whose own framing is damaged, if the scan has not repaired that yet, or cannot because it is archived.
 - If the manifest lacks a marker, and the first page and the index are lost too, nothing proves where a record starts.
 

@@ -241,18 +241,8 @@ pub(crate) fn scan_segment(
     expected_marker: Option<Marker>,
     mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
-    let file_bytes = file
-        .read_metadata()
-        .map_err(|cause| StorageError::from_failed_read(path, cause))?
-        .size_bytes;
-    let mut scanner = Scanner {
-        file,
-        path,
-        file_bytes,
-        buffer: Vec::new(),
-        buffer_offset: 0,
-        unreadable_pages: BTreeSet::new(),
-    };
+    let mut scanner = Scanner::new(file, path)?;
+    let file_bytes = scanner.file_bytes;
     let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
     let first_marker = scanner.read_marker()?;
     let marker = match expected_marker {
@@ -296,6 +286,32 @@ pub(crate) fn scan_segment(
     Ok(scan)
 }
 
+/// Returns the last of the markers `base..=base + max_offset` that an intact record of `file` has. It reads the
+/// whole file into memory.
+pub(crate) fn find_newest_marker(
+    file: &dyn DiskFile,
+    path: &Path,
+    base: u64,
+    max_offset: u64,
+) -> Result<Option<Marker>> {
+    let mut scanner = Scanner::new(file, path)?;
+    let contents = scanner
+        .read_range(0, scanner.file_bytes)?
+        .unwrap_or_default();
+    let offsets: BTreeSet<u64> = contents
+        .array_windows()
+        .map(|window| u64::from_le_bytes(*window).wrapping_sub(base))
+        .filter(|&offset| offset <= max_offset)
+        .collect();
+    for offset in offsets.into_iter().rev() {
+        let marker = base.wrapping_add(offset).to_le_bytes();
+        if scanner.has_record(marker)? {
+            return Ok(Some(marker));
+        }
+    }
+    Ok(None)
+}
+
 struct Scanner<'a> {
     file: &'a dyn DiskFile,
     path: &'a Path,
@@ -306,7 +322,21 @@ struct Scanner<'a> {
     unreadable_pages: BTreeSet<u64>,
 }
 
-impl Scanner<'_> {
+impl<'a> Scanner<'a> {
+    fn new(file: &'a dyn DiskFile, path: &'a Path) -> Result<Self> {
+        let metadata = file
+            .read_metadata()
+            .map_err(|cause| StorageError::from_failed_read(path, cause))?;
+        Ok(Self {
+            file,
+            path,
+            file_bytes: metadata.size_bytes,
+            buffer: Vec::new(),
+            buffer_offset: 0,
+            unreadable_pages: BTreeSet::new(),
+        })
+    }
+
     /// Returns `length` bytes at `offset`, or `None` if the file ends before them.
     fn read_range(&mut self, offset: u64, length: u64) -> Result<Option<&[u8]>> {
         if offset + length > self.file_bytes {

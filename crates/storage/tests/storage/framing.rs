@@ -212,19 +212,25 @@ fn a_bad_first_page_costs_only_its_own_records_without_manifest_and_index() {
     );
 }
 
-/// Open bug: see `journal/manifest.md`.
 #[test]
-#[should_panic(expected = "the write-ahead log has dropped an intact record")]
 fn a_bad_first_page_of_the_write_ahead_log_costs_only_its_own_records() {
-    let disk = MemoryDisk::new(0);
-    let open_wal = || Wal::open(disk.get_path("/wal")).unwrap();
-    open_wal()
-        .0
-        .rewrite_records([[1; PAGE_BYTES], [2; PAGE_BYTES]])
-        .unwrap();
-    disk.fail_reads("/wal/wal.segment", 0..1);
-    assert!(
-        open_wal().1 == [&[2; PAGE_BYTES][..]],
-        "the write-ahead log has dropped an intact record"
-    );
+    for damage_range in FAULTS {
+        // The marker file is replaced after 1,024 rewrites.
+        for rewrite_count in [1, 2, 1_024, 1_025, 1_026] {
+            let disk = MemoryDisk::new(0);
+            let open_wal = || Wal::open(disk.get_path("/wal")).unwrap();
+            let (mut wal, _) = open_wal();
+            for _ in 0..rewrite_count {
+                wal.rewrite_records([[1; PAGE_BYTES], [2; PAGE_BYTES]])
+                    .unwrap();
+            }
+            drop(wal);
+            damage_range(&disk, "/wal/wal.segment".into(), 0..PAGE_BYTES as u64);
+            let expected = [&[2; PAGE_BYTES][..]];
+            assert!(Wal::read_records(disk.get_path("/wal")).unwrap() == expected);
+            let (wal, records) = open_wal();
+            assert!(records == expected, "rewrite_count {rewrite_count}");
+            assert_eq!(wal.get_damage().len(), 1);
+        }
+    }
 }
