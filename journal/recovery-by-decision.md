@@ -11,7 +11,7 @@
 | Question | Options | Choice |
 |---|---|---|
 | How to know that a lock is from before the recovery | A time, as in 0.5.0; a marker; a fence | A fence: the decision's id is part of the peers' handshake. A node cannot vote on the continued chain before it has applied the decision, so there is nothing to infer. The cost is that later members and followers apply it too |
-| How to invalidate abandoned certificates | A new epoch or signing domain; a jump in views | The jump, by 2^24 terms per recovery. No quorum of the old chain may be left to certify a new epoch, and every client would have to trust the decision. A view is in every lock, commit certificate and boundary block, and needs no clock |
+| How to invalidate abandoned certificates | A new epoch or signing domain; a jump in views | The jump, by 2^32 views per recovery. No quorum of the old chain may be left to certify a new epoch, and every client would have to trust the decision. A view is in every lock, commit certificate and boundary block, and needs no clock |
 | How consensus restarts | Write the agreed block's commit certificate and the last blame certificate to the write-ahead log; start from the block as from an epoch's first one | The second. A locked block and a boundary block may have no commit certificate, and no blame certificate survives if only a follower has the log |
 | Which blocks count | Whatever a store has; only what a quorum has signed | Only that. A node skips the signatures of a finalized batch, so a forged report could otherwise move money |
 | What a report has | Every header; samples | The last 256 blocks, the incomplete ones, and 1,024 hashes at each power of two. By arithmetic, the hashes of a billion blocks take 0.4 MB |
@@ -49,4 +49,10 @@ by a file identity that no copy has and that `apply` destroys. A token written b
 | Stored batches' signatures were not verified in epoch 0 | `stored_batch_with_the_signature_of_another_key_is_not_held_in_epoch_0` |
 | The tests that `confirm-log` keeps a new lock | `repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk`, and the test of the returning node above |
 
-**Not solved.** A state certificate has no view, and a signature covers only the number of its epoch. So the certificates of an abandoned snapshot, or of an abandoned later epoch with the same keys, still verify.
+## Abandoned certificates
+
+At first only the epoch of the recovery started in a high view. A signature covers only the number of its epoch, so a block of an abandoned later epoch with the same keys passed for a fork, and stopped the node.
+Now every later epoch starts there too, and the view alone dates a block. A state certificate has no view, but the header in a snapshot's offer has.
+
+**Not solved for clients.** A client can refuse an abandoned receipt only if it gets the decision from outside the network. The statements of settlements and balances have no view, so it would also need a bound on their
+timestamps, or a signing domain per recovery, with which no client verifies anything until it has the decision. Neither was built.

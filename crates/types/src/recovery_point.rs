@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockHeader, BlockRef, Committee, Digest, StatementScope};
+use crate::{BlockHeader, BlockRef, Committee, Digest};
 
-/// More terms than an epoch ever has.
-const TERMS_PER_RECOVERY: u64 = 1 << 24;
+/// More views than an epoch ever has.
+const VIEWS_PER_RECOVERY: u64 = 1 << 32;
 
 /// The result of a recovery (`docs/recovery.md`). It affects no signature, so clients need not know it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,42 +19,35 @@ pub struct RecoveryPoint {
 }
 
 impl RecoveryPoint {
-    /// `committee` is that of the agreed block's epoch.
-    fn get_start_view(&self, committee: &Committee) -> u64 {
-        committee.get_election_view(u64::from(self.number) * TERMS_PER_RECOVERY)
+    /// Returns a bound that every view before this recovery is below, and no later one, in any epoch.
+    fn get_min_view(&self) -> u64 {
+        u64::from(self.number) * VIEWS_PER_RECOVERY
     }
 }
 
 impl Committee {
-    fn find_recovery_in_epoch(&self) -> Option<&RecoveryPoint> {
-        self.recovery
-            .as_deref()
-            .filter(|point| point.agreed.height >= self.get_first_height())
-    }
-
     /// Returns the block from which consensus starts. It is final without a commit certificate.
     pub fn get_start_block(&self) -> BlockHeader {
-        self.find_recovery_in_epoch().map_or_else(
-            || BlockHeader::create_genesis(self),
-            |point| point.agreed.clone(),
-        )
+        match &self.recovery {
+            Some(point) if point.agreed.height >= self.get_first_height() => point.agreed.clone(),
+            _ => BlockHeader::create_genesis(self),
+        }
     }
 
-    /// Returns the view in which consensus starts. After a recovery, it exceeds every view that was used
-    /// before, so no validator contradicts a vote that it has lost.
+    /// Returns the view in which consensus starts. In every epoch after a recovery, it exceeds all views that
+    /// were used before, so no validator contradicts a vote that it has lost.
     pub fn get_start_view(&self) -> u64 {
-        self.find_recovery_in_epoch()
-            .map_or(0, |point| point.get_start_view(self))
+        self.recovery.as_ref().map_or(0, |point| {
+            self.get_election_view(self.get_term(point.get_min_view()) + 1)
+        })
     }
 
     /// Returns whether `block` was proposed before the last recovery. If such a block contradicts the log, it
     /// is abandoned, and no evidence of a new fork.
     pub fn precedes_recovery(&self, block: &BlockRef) -> bool {
-        self.recovery.as_ref().is_some_and(|point| {
-            let [own, recovered] = [block.height, point.agreed.height]
-                .map(|height| self.select_epoch(StatementScope::Block(height)));
-            (own.get_epoch(), block.view) < (recovered.get_epoch(), point.get_start_view(recovered))
-        })
+        self.recovery
+            .as_ref()
+            .is_some_and(|point| block.view < point.get_min_view())
     }
 
     /// Returns whether `block` is above the agreed block of the last recovery, and was proposed before it.

@@ -337,6 +337,13 @@ fn node_that_returns_with_an_abandoned_change_disturbs_nobody_until_it_applies_t
     apply_decision(&cluster, &format!("{late} --abandon-unreported")).assert_exit(0);
     cluster.start_node(late);
     assert_network_continues(&mut cluster, 0, &balance);
+
+    // This epoch has the number and the keys of the abandoned one.
+    let balance = read_balance(&cluster);
+    apply_change(&cluster, "--quota member-0=16");
+    wait_for_voter(&cluster, late, 1);
+    assert_eq!(read_balance(&cluster), balance);
+    cluster.run_command(PAY).assert_exit(0);
 }
 
 /// No write-ahead log survives, so no node knows the view of the last block.

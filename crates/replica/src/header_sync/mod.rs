@@ -178,7 +178,8 @@ impl HeaderSync {
             ChainInput::SafetyViolation { height, proof } => {
                 self.report_conflict(height, proof, store)
             }
-            // Results state no view, so in the epoch of a recovery they may be those of an abandoned block.
+            // Results state no view, so after a recovery they may be those of an abandoned block.
+            // A new fork still shows in its commit certificates.
             ChainInput::ForeignResults(certificate)
                 if self.committee.precedes_recovery(&BlockRef {
                     view: 0,

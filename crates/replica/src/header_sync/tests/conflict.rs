@@ -188,9 +188,7 @@ fn snapshot_of_another_chain_yields_valid_evidence() {
     assert_eq!(hashes, Ok([header.get_hash(), Digest::ZERO]));
 }
 
-/// A known issue: a signature covers the number of its epoch, but not the change that began the epoch.
 #[test]
-#[should_panic(expected = "the certificate of an abandoned epoch halts the node")]
 fn certificate_of_an_abandoned_epoch_does_not_halt_a_recovered_node() {
     use std::time::Duration;
 

@@ -369,9 +369,7 @@ fn state_with_an_approved_change_is_discarded_whoever_offers_it() {
     assert!(matches!(action, DownloadAction::Declined));
 }
 
-/// A known issue: the node stores the offered header as final, and halts when it meets the agreed chain.
 #[test]
-#[should_panic(expected = "the node downloads an abandoned snapshot")]
 fn abandoned_snapshot_is_not_downloaded_after_a_recovery() {
     use vatrena_types::{BlockFields, RecoveryPoint};
 
