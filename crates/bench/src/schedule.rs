@@ -16,12 +16,20 @@ const ROLLBACK_AGE_S: f64 = 5.0;
 /// Time after a fault's end in which its validators still restart and exchange state.
 const RECOVERY_MARGIN_S: f64 = 2.0;
 
+/// The parameters of a `slow_cpu` fault.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct CpuLimit {
+    pub withheld_percent: f64,
+    pub core_count: Option<usize>,
+}
+
 /// A fault with absolute times, in seconds from the start of the first phase.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct ScheduledFault {
     pub kind: FaultKind,
     pub behavior: Option<Behavior>,
     pub delay_ms: Option<f64>,
+    pub cpu_limit: Option<CpuLimit>,
     #[serde(default)]
     pub except_byzantine: bool,
     pub start_s: f64,
@@ -79,6 +87,10 @@ impl FaultSchedule {
                 kind: fault.kind,
                 behavior: fault.behavior,
                 delay_ms: fault.delay_ms,
+                cpu_limit: fault.withheld_percent.map(|withheld_percent| CpuLimit {
+                    withheld_percent,
+                    core_count: fault.core_count,
+                }),
                 except_byzantine: fault.except_byzantine,
                 start_s: fault.at_s,
                 // A fault that ends when it begins, such as an immediate restart, must begin first.
@@ -103,7 +115,7 @@ impl FaultSchedule {
             candidates.shuffle(&mut generator);
             candidates.sort_by_key(|&validator| {
                 faults.iter().any(|other| {
-                    other.kind.counts_as_faulty()
+                    other.kind != FaultKind::SlowBulk
                         && other.overlaps_fault(&faults[index])
                         && other.affects_validator(validator)
                 })
@@ -220,6 +232,16 @@ mod tests {
         ]);
         assert_eq!(schedule.faults[1].validators, Some(vec![3, 5, 7]));
         assert_eq!(schedule.faults[1].end_s, 20.0);
+    }
+
+    #[test]
+    fn random_target_spares_validators_with_a_slow_cpu() {
+        let schedule = build_schedule(&[
+            "at_s = 1; kind = 'slow_cpu'; withheld_percent = 50; validators = [0, 1, 2, 4, 6]",
+            "at_s = 3; kind = 'kill'; validators = { random = 3 }",
+        ]);
+        assert_eq!(schedule.faults[1].validators, Some(vec![3, 5, 7]));
+        assert!(!schedule.is_faulty_between(0, 0.0, 20.0));
     }
 
     #[test]

@@ -178,6 +178,21 @@ fn payments_with_ids_settle_once_and_are_found_by_id() {
     assert_fully_checked(&fixture.read_report());
 }
 
+#[test]
+fn validator_with_a_slow_cpu_is_late_but_completes_the_quorum() {
+    let fixture = Fixture::new();
+    let faults = "[network]\npace_api = true\n\
+        [[fault]]\nat_s = 0\nkind = 'slow_cpu'\nvalidators = [0]\nwithheld_percent = 60\ncore_count = 2\n\
+        [[fault]]\nat_s = 1\nkind = 'kill'\nvalidators = [1]\n";
+    fixture.write_file("slow.toml", &format!("{SMALL_WORKLOAD}{faults}"));
+    fixture.run_command("run slow.toml --dir run --report report.json", 0);
+    let report = fixture.read_report();
+    assert_fully_checked(&report);
+    // Each stop lasts 12 ms.
+    let delay_ms = report.validators[0].control_delay_max_ms;
+    assert!(delay_ms >= 10.0, "control_delay_max_ms is {delay_ms}");
+}
+
 /// A partition that the leader bridges breaks the assumption on Δ, so its equivocation forks the
 /// log. This shows that the lies can do harm and that the checker sees it.
 #[test]

@@ -8,4 +8,6 @@ pub struct Hooks {
     pub control: MeshHooks,
     pub bulk: MeshHooks,
     pub api_filter: Option<std::sync::Arc<dyn vatrena_api::ApiFilter>>,
+    /// Charges clients to the link budget even if the peer ports listen only on loopback.
+    pub paces_loopback_clients: bool,
 }

@@ -42,10 +42,14 @@ pub(crate) struct Stores {
     pub recovered: Recovered,
 }
 
-fn start_link_budget(supervisor: &Supervisor, config: &NodeConfig) -> Result<LinkBudget> {
+fn start_link_budget(
+    supervisor: &Supervisor,
+    config: &NodeConfig,
+    hooks: &Hooks,
+) -> Result<LinkBudget> {
     let peer_addresses = [config.control_listen, config.bulk_listen];
     let has_remote_peers = (peer_addresses.iter()).any(|address| !address.ip().is_loopback());
-    let link_budget = LinkBudget::new(has_remote_peers);
+    let link_budget = LinkBudget::new(has_remote_peers || hooks.paces_loopback_clients);
     let dispatcher = link_budget.clone();
     supervisor.spawn_responsive_thread("link-budget", move |supervisor| {
         dispatcher.run_dispatcher(|| supervisor.is_stopping());
@@ -91,7 +95,7 @@ pub(crate) fn start_subsystems(
     let (executed_height_writer, executed_height) = create_watch();
     let (connected_count_writer, connected_count) = create_watch();
     let (round_trip_writer, bulk_round_trip) = create_watch();
-    let link_budget = start_link_budget(supervisor, config)?;
+    let link_budget = start_link_budget(supervisor, config, &hooks)?;
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
     let freshness = Freshness::new(&genesis.parameters, to_freshness.clone());

@@ -8,6 +8,7 @@ mod monitor;
 mod process;
 mod status;
 mod supervisor;
+mod throttle;
 
 use std::path::PathBuf;
 use std::process::Command;

@@ -11,6 +11,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::throttle::CpuThrottle;
+use crate::schedule::CpuLimit;
 use crate::system::isolate_child;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -19,6 +21,7 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct ChildProcess {
     child: Child,
     output: Option<BufReader<ChildStdout>>,
+    throttle: Option<CpuThrottle>,
 }
 
 impl ChildProcess {
@@ -41,7 +44,11 @@ impl ChildProcess {
         let mut child = (command.stdin(Stdio::piped()).spawn())
             .with_context(|| format!("cannot start {}", command.get_program().display()))?;
         let output = child.stdout.take().map(BufReader::new);
-        Ok(Self { child, output })
+        Ok(Self {
+            child,
+            output,
+            throttle: None,
+        })
     }
 
     pub fn get_id(&self) -> u32 {
@@ -76,6 +83,17 @@ impl ChildProcess {
         Ok(())
     }
 
+    /// Replaces the limit on the CPU time of this process, which runs `validator`.
+    pub fn set_cpu_limit(&mut self, validator: usize, limit: Option<CpuLimit>) -> Result<()> {
+        if self.throttle.as_ref().map(|throttle| throttle.limit) != limit {
+            self.throttle = None;
+            let create_throttle =
+                |limit| CpuThrottle::new(Pid::from_child(&self.child), validator, limit);
+            self.throttle = limit.map(create_throttle).transpose()?;
+        }
+        Ok(())
+    }
+
     pub fn poll_exit(&mut self) -> Result<Option<ExitStatus>> {
         Ok(self.child.try_wait()?)
     }
@@ -93,6 +111,7 @@ impl ChildProcess {
 
 impl Drop for ChildProcess {
     fn drop(&mut self) {
+        self.throttle = None;
         // Both calls fail only if the process has been reaped already.
         _ = self.child.kill();
         _ = self.child.wait();

@@ -17,7 +17,7 @@ use super::monitor::Monitor;
 use super::process::ChildProcess;
 use super::status::StatusClient;
 use crate::result::ValidatorResult;
-use crate::schedule::ScheduledFault;
+use crate::schedule::{CpuLimit, ScheduledFault};
 use crate::system::{MinutePeaks, USAGE_INTERVAL, UsageMeter, read_rss_bytes};
 use crate::validator::read_lie_counts;
 use crate::workload::FaultKind;
@@ -71,6 +71,7 @@ impl SupervisorHandle {
             state: state.clone(),
             process: None,
             is_paused: false,
+            cpu_limit: None,
             counts_cpu: false,
             meter: UsageMeter::default(),
             disk_bytes: MinutePeaks::default(),
@@ -123,6 +124,7 @@ struct Supervisor {
     status_client: StatusClient,
     process: Option<ChildProcess>,
     is_paused: bool,
+    cpu_limit: Option<CpuLimit>,
     counts_cpu: bool,
     meter: UsageMeter,
     disk_bytes: MinutePeaks,
@@ -189,10 +191,11 @@ impl Supervisor {
     }
 
     fn apply_faults(&mut self, faults: &[ScheduledFault]) -> Result<()> {
-        let own_kinds: Vec<_> = (faults.iter())
-            .filter(|fault| fault.affects_validator(self.validator))
-            .map(|fault| fault.kind)
-            .collect();
+        let own_faults = faults
+            .iter()
+            .filter(|fault| fault.affects_validator(self.validator));
+        let own_kinds: Vec<_> = own_faults.clone().map(|fault| fault.kind).collect();
+        self.cpu_limit = own_faults.rev().find_map(|fault| fault.cpu_limit);
         if own_kinds.iter().any(|kind| kind.stops_process()) {
             self.kill_process();
             return Ok(());
@@ -234,10 +237,13 @@ impl Supervisor {
         self.state.lock().status = None;
     }
 
+    /// Also applies `cpu_limit`, but not during a pause, which its SIGCONT would end.
     fn set_paused(&mut self, is_paused: bool) -> Result<()> {
-        if let Some(process) = &mut self.process
-            && self.is_paused != is_paused
-        {
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
+        process.set_cpu_limit(self.validator, self.cpu_limit.filter(|_| !is_paused))?;
+        if self.is_paused != is_paused {
             process.send_signal(if is_paused {
                 Signal::STOP
             } else {

@@ -53,7 +53,13 @@ pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
     apply_faults(read_faults().context("no list of faults on standard input")?);
     spawn_thread(move || std::iter::from_fn(read_faults).for_each(apply_faults))?;
     let create_hooks = || {
-        let mut hooks = Hooks::default();
+        let mut hooks = Hooks {
+            paces_loopback_clients: workload
+                .network
+                .as_ref()
+                .is_some_and(|network| network.pace_api),
+            ..Hooks::default()
+        };
         if shaper.is_needed() {
             hooks.control.link_layer = Some(Box::new(shaper.clone()));
             hooks.bulk.link_layer = Some(Box::new(shaper.clone()));

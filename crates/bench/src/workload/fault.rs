@@ -12,6 +12,10 @@ pub struct Fault {
     pub kind: FaultKind,
     /// Additional one-way delay of `slow_bulk` and `slow_control`.
     pub delay_ms: Option<f64>,
+    /// The share of the time for which `slow_cpu` stops the process.
+    pub withheld_percent: Option<f64>,
+    /// Also confines the process of a `slow_cpu` fault to this many cores.
+    pub core_count: Option<usize>,
     /// Behavior of `byzantine`.
     pub behavior: Option<Behavior>,
     /// Makes a `partition` spare the links of Byzantine validators, which then reach both sides.
@@ -51,6 +55,7 @@ pub enum FaultKind {
     RollbackDisk,
     SlowBulk,
     SlowControl,
+    SlowCpu,
     Byzantine,
 }
 
@@ -70,7 +75,7 @@ impl FaultKind {
 
     /// Returns whether an affected validator counts toward the fault limit.
     pub fn counts_as_faulty(self) -> bool {
-        self != Self::SlowBulk
+        !matches!(self, Self::SlowBulk | Self::SlowCpu)
     }
 }
 

@@ -129,6 +129,9 @@ pub struct Network {
     #[serde(default)]
     pub bulk_jitter_ms: f64,
     pub bulk_mbit_s: Option<f64>,
+    /// Whether clients on loopback draw on the validators' link budgets, as remote ones do.
+    #[serde(default)]
+    pub pace_api: bool,
     /// Validator I is in region I modulo this count. Default: one region.
     pub regions: Option<usize>,
     /// Added to both planes between two regions, and drawn once per pair of regions.

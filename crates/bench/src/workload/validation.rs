@@ -128,6 +128,21 @@ fn validate_fault(fault: &Fault, workload: &Workload) -> Result<()> {
             == matches!(fault.kind, FaultKind::SlowBulk | FaultKind::SlowControl),
         "delay_ms is required for kinds slow_bulk and slow_control, and invalid for any other"
     );
+    let is_slow_cpu = fault.kind == FaultKind::SlowCpu;
+    ensure!(
+        fault.withheld_percent.is_some() == is_slow_cpu,
+        "withheld_percent is required for kind slow_cpu, and invalid for any other"
+    );
+    ensure!(
+        fault.core_count.is_none() || is_slow_cpu,
+        "core_count is valid only for kind slow_cpu"
+    );
+    check_range(
+        "withheld_percent",
+        fault.withheld_percent.unwrap_or(0.0),
+        0.0..=90.0,
+    )?;
+    check_range("core_count", fault.core_count.unwrap_or(1), 1..=1_024)?;
     ensure!(
         !fault.except_byzantine || fault.kind == FaultKind::Partition,
         "except_byzantine is valid only for kind partition"

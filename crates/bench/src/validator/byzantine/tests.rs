@@ -31,6 +31,7 @@ impl LeaderFixture {
             kind: FaultKind::Byzantine,
             behavior: Some(behavior),
             delay_ms: None,
+            cpu_limit: None,
             except_byzantine: false,
             role: None,
             start_s: 0.0,
