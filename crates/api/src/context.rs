@@ -23,7 +23,6 @@ pub struct ApiConfig {
     pub followers: Vec<vatrena_types::PublicKey>,
     pub socket_budget: SocketBudget,
     pub member_quota_mib_s: u64,
-    pub min_free_disk_mib: Option<u64>,
     pub batches_directory: PathBuf,
     pub admin_keys_path: PathBuf,
     pub api_buffer_mib: usize,

@@ -69,7 +69,6 @@ pub use self::{
     freshness::{Freshness, FreshnessInput, FreshnessQueues},
     listener::SocketBudget,
     metrics::{ApiMetrics, ApiReport, CredentialExpiry},
-    monitor::compute_min_free_bytes,
     offer_listener::OfferListener,
     own_lane::OwnLane,
     paced_stream::{PacedStream, ReadBacklog},

@@ -1,7 +1,6 @@
 //! The monitor thread, which follows the ledger and the disk on behalf of the other threads.
 
 use std::{
-    path::Path,
     sync::atomic::{
         AtomicU64,
         Ordering::{Acquire, Release},
@@ -12,16 +11,12 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::LocalSegmentMeter;
+use vatrena_storage::{DiskBudget, DiskSpace, LocalSegmentMeter};
 
 use crate::ApiState;
 
 /// How often the idle streams of expired credentials are ended, and the disk is measured.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
-/// The free space at which payments are refused, unless `min_free_disk_mib` is set: this many
-/// bytes, or this fraction of a small file system. It takes what other validators still order.
-const DEFAULT_MIN_FREE_BYTES: u64 = 2 << 30;
-const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
 
 /// Why the disk has no room for payments, if it has none.
 pub(crate) struct DiskShortage {
@@ -48,14 +43,16 @@ impl DiskShortage {
         self.usable_bytes.load(Acquire)
     }
 
-    fn measure_free_space(&self, directory: &Path, min_free_mib: Option<u64>) {
+    fn measure_free_space(&self, budget: &DiskBudget) {
         // The stores report a file system that fails.
-        let Ok(statistics) = rustix::fs::statvfs(directory) else {
+        let Ok(DiskSpace {
+            free_bytes,
+            min_free_bytes,
+            ..
+        }) = budget.measure_space()
+        else {
             return;
         };
-        let [free_bytes, total_bytes] = [statistics.f_bavail, statistics.f_blocks]
-            .map(|block_count| block_count.saturating_mul(statistics.f_frsize));
-        let min_free_bytes = compute_min_free_bytes(min_free_mib, total_bytes);
         self.usable_bytes
             .store(free_bytes.saturating_sub(min_free_bytes), Release);
         *self.reason.lock() = (free_bytes < min_free_bytes).then(|| {
@@ -66,12 +63,6 @@ impl DiskShortage {
             )
         });
     }
-}
-
-/// Returns the free space below which a node refuses payments, on a file system of `total_bytes`.
-pub fn compute_min_free_bytes(min_free_mib: Option<u64>, total_bytes: u64) -> u64 {
-    let default_bytes = DEFAULT_MIN_FREE_BYTES.min(total_bytes / DEFAULT_MIN_FREE_DIVISOR);
-    min_free_mib.map_or(default_bytes, |mib| mib << 20)
 }
 
 pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
@@ -102,7 +93,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         if is_review_due {
             review_at = Instant::now() + REVIEW_INTERVAL;
             api.disk_shortage
-                .measure_free_space(&config.batches_directory, config.min_free_disk_mib);
+                .measure_free_space(api.context.log.get_disk_budget());
             // The next review repeats a listing that has failed.
             if let Ok(Some(unarchived_bytes)) = segment_meter.measure_after_change() {
                 api.volume_quotas.limit_disk_usage(unarchived_bytes);

@@ -135,17 +135,21 @@ pub fn start_threads(
     context.metrics.executed_timestamp_ms.set(timestamp_ms);
     context.metrics.certified_height.set(u64::from(height));
 
+    let disk_budget = context.log.get_disk_budget();
     let shared = Arc::new(Shared {
         first_height: context.committee.get_first_height(),
         index: SequenceIndex::open(
-            context.directory.get_sequence_index_directory(),
+            disk_budget.limit_path(context.directory.get_sequence_index_directory()),
             (
                 height + 1,
                 context.genesis.find_horizon(height, timestamp_ms),
             ),
             context.id_filter_bytes,
         )?,
-        feed_index: FeedIndex::open(context.directory.get_feed_index_directory(), height + 1)?,
+        feed_index: FeedIndex::open(
+            disk_budget.limit_path(context.directory.get_feed_index_directory()),
+            height + 1,
+        )?,
         assertions: assertions.sender,
         results,
         backlog: Backlog::default(),

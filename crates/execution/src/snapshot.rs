@@ -63,7 +63,8 @@ pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
 ) -> Result<SnapshotScheduler> {
-    let directory = context.directory.get_snapshot_directory();
+    let disk_budget = context.log.get_disk_budget();
+    let directory = disk_budget.limit_path(context.directory.get_snapshot_directory());
     let (writer, snapshots) = crossbeam_channel::bounded(1);
     let (shared, is_writing) = (shared.clone(), Arc::new(AtomicBool::new(false)));
     let last_height = shared.results.get_certified_height();

@@ -55,8 +55,10 @@ pub struct NodeConfig {
     /// The sustained size of one member's transactions, over all validators, above which this one
     /// refuses them.
     pub member_quota_mib_s: u64,
+    /// The most space that the data directory may take. By default, that of its volume.
+    pub disk_budget_mib: Option<u64>,
     /// The free disk space below which payments are refused. By default 2 GiB, or a tenth of a
-    /// smaller file system.
+    /// smaller disk budget.
     pub min_free_disk_mib: Option<u64>,
     /// Beyond it, the member with the most connections loses one. Each costs about 40 KiB.
     pub max_api_connections: usize,
@@ -101,6 +103,7 @@ impl Default for NodeConfig {
             api_threads: 4,
             anonymous_access: false,
             member_quota_mib_s: 64,
+            disk_budget_mib: None,
             min_free_disk_mib: None,
             max_api_connections: 50_000,
             api_buffer_mib: 1_024,
@@ -188,6 +191,11 @@ impl NodeConfig {
             (
                 "min_free_disk_mib",
                 self.min_free_disk_mib.unwrap_or(1),
+                1 << 40,
+            ),
+            (
+                "disk_budget_mib",
+                self.disk_budget_mib.unwrap_or(1),
                 1 << 40,
             ),
             ("api_threads", self.api_threads as u64, 64),

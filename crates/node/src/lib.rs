@@ -8,7 +8,6 @@ mod chain;
 mod change_poller;
 pub mod config;
 pub mod control;
-mod disk_space;
 pub mod epochs;
 pub mod evidence_file;
 mod finality;

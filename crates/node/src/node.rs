@@ -14,8 +14,8 @@ use tokio::{
 use vatrena_api::{Drain, SocketBudget};
 use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{
-    BatchStore, BlockStore, FinalizedLog, StorageError, disk::PinnedDirectories, read_checksummed,
-    set_archive_timeout, write_checksummed,
+    BatchStore, BlockStore, DiskBudget, FinalizedLog, StorageError, disk::PinnedDirectories,
+    read_checksummed, set_archive_timeout, write_checksummed,
 };
 use vatrena_types::{Digest, Genesis};
 
@@ -215,7 +215,12 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         batch_reader,
         recovered.assembled_height,
         config.batch_cache_mib << 20,
-    );
+    )
+    .with_disk_budget(DiskBudget::new(
+        directory.get_data_directory(),
+        config.disk_budget_mib,
+        config.min_free_disk_mib,
+    ));
     Ok(Stores {
         log: Arc::new(log),
         batch_writer,

@@ -1,6 +1,9 @@
 //! Creates the queues and watches between the subsystems, and gives each subsystem its own ends.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use vatrena_api::{
@@ -9,8 +12,8 @@ use vatrena_api::{
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::{LinkBudget, UsageMeter};
 use vatrena_replica::Role;
-use vatrena_runtime::{Supervisor, watch::create_watch};
-use vatrena_storage::{BatchWriter, FinalizedLog, LogGap, Recovered};
+use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor, watch::create_watch};
+use vatrena_storage::{BatchWriter, DiskBudget, FinalizedLog, LogGap, Recovered};
 use vatrena_types::Signer;
 
 use crate::{
@@ -58,6 +61,22 @@ fn start_link_budget(
     Ok(link_budget)
 }
 
+/// Measures the data directory continually, for at most a tenth of the time.
+fn start_disk_budget(supervisor: &Supervisor, budget: DiskBudget) -> Result<()> {
+    supervisor.spawn_thread("disk-budget", move |supervisor| {
+        let mut due_at = Instant::now();
+        while !supervisor.is_stopping() {
+            let started_at = Instant::now();
+            if started_at >= due_at {
+                budget.refresh_usage();
+                due_at = started_at + 10 * started_at.elapsed();
+            }
+            std::thread::sleep(STOP_CHECK_INTERVAL);
+        }
+        Ok(())
+    })
+}
+
 pub(crate) fn start_subsystems(
     supervisor: &Supervisor,
     status: &Arc<Status>,
@@ -96,6 +115,9 @@ pub(crate) fn start_subsystems(
     let (connected_count_writer, connected_count) = create_watch();
     let (round_trip_writer, bulk_round_trip) = create_watch();
     let link_budget = start_link_budget(supervisor, config, &hooks)?;
+    if config.disk_budget_mib.is_some() {
+        start_disk_budget(supervisor, log.get_disk_budget().clone())?;
+    }
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
     let freshness = Freshness::new(&genesis.parameters, to_freshness.clone());
@@ -276,7 +298,6 @@ pub(crate) fn start_subsystems(
             followers: config.followers.clone(),
             socket_budget,
             member_quota_mib_s: config.member_quota_mib_s,
-            min_free_disk_mib: config.min_free_disk_mib,
             batches_directory: directory.get_batches_directory(),
             admin_keys_path: directory.get_admin_keys_path(),
             batch_total_wait: std::time::Duration::from_millis(config.batch_total_wait_ms),
@@ -340,7 +361,6 @@ pub(crate) fn start_subsystems(
             committee: committee.clone(),
             peers: peers.clone(),
             log: log.clone(),
-            min_free_disk_mib: config.min_free_disk_mib,
             bulk: to_bulk,
             status: status.clone(),
         },

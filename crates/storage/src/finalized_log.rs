@@ -15,7 +15,7 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
-use crate::{BatchReader, BlockStore, Location, LogGap, StorageError};
+use crate::{BatchReader, BlockStore, DiskBudget, Location, LogGap, StorageError};
 
 /// Execution and live readers follow within milliseconds, so older batches only occupy memory.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
@@ -50,6 +50,7 @@ pub enum LogError {
 pub struct FinalizedLog {
     blocks: BlockStore,
     batches: BatchReader,
+    disk_budget: DiskBudget,
     cache: Mutex<BatchCache>,
     corrupt_batches: Mutex<BTreeMap<LanePosition, RepairPriority>>,
     failed_reads: Mutex<BTreeSet<LanePosition>>,
@@ -66,7 +67,9 @@ impl FinalizedLog {
         cache_bytes: usize,
     ) -> Self {
         blocks.set_gap(&batches.get_gap());
+        let data_directory = batches.get_manifest().get_data_directory().to_path_buf();
         Self {
+            disk_budget: DiskBudget::new(data_directory, None, None),
             blocks,
             batches,
             cache: Mutex::new(BatchCache {
@@ -79,6 +82,18 @@ impl FinalizedLog {
             assembled_condition: Condvar::new(),
             assembled_watch: watch::Sender::new(assembled_height),
         }
+    }
+
+    /// Replaces the default budget, which is the whole volume.
+    pub fn with_disk_budget(self, disk_budget: DiskBudget) -> Self {
+        Self {
+            disk_budget,
+            ..self
+        }
+    }
+
+    pub fn get_disk_budget(&self) -> &DiskBudget {
+        &self.disk_budget
     }
 
     pub fn get_block_store(&self) -> &BlockStore {

@@ -32,6 +32,7 @@ mod block_store;
 mod bounded_read;
 mod direct_reader;
 pub mod disk;
+mod disk_budget;
 mod error;
 pub mod feed_index;
 mod file_cache;
@@ -55,8 +56,8 @@ pub mod snapshot_store;
 mod wal;
 
 pub use archive::{
-    Archive, ArchivePlan, LocalSegmentMeter, SealedSegment, SegmentMonitor, SegmentReport,
-    is_archive_read_at_restart, list_sealed_segments, plan_archive, set_archive_timeout,
+    Archive, ArchivePlan, SealedSegment, SegmentMonitor, SegmentReport, is_archive_read_at_restart,
+    list_sealed_segments, plan_archive, set_archive_timeout,
 };
 pub use batch_store::{
     BatchReader, BatchReindexer, BatchSearch, BatchStore, BatchWriter, Recovered,
@@ -64,6 +65,7 @@ pub use batch_store::{
 pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
 pub use direct_reader::{DirectReader, lower_io_priority};
+pub use disk_budget::{DiskBudget, DiskSpace, LocalSegmentMeter};
 pub use error::{Result, StorageError};
 pub use files::{
     DirectoryLock, MAX_CHECKSUMMED_BYTES, create_directory, decode_checksummed, read_checksummed,

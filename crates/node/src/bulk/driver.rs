@@ -398,14 +398,12 @@ impl Driver {
     fn run_maintenance(&mut self, now: Duration) {
         self.change_sync.handle_timers(now);
         // The operator's thread reports a failure of this call.
-        if let Ok(disk) = rustix::fs::statvfs(self.context.directory.get_batches_directory()) {
-            let total_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
-            let min_free_mib = self.context.config.min_free_disk_mib;
+        if let Ok(disk) = self.context.log.get_disk_budget().measure_space() {
             let space = vatrena_lanes::DiskSpace {
                 // The next call repeats a listing that has failed.
                 unarchived_bytes: self.segment_meter.measure_after_change().unwrap_or(None),
-                free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
-                min_free_bytes: vatrena_api::compute_min_free_bytes(min_free_mib, total_bytes),
+                free_bytes: disk.free_bytes,
+                min_free_bytes: disk.min_free_bytes,
             };
             self.plane.handle_input(now, Input::DiskSpace(space));
         }

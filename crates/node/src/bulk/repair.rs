@@ -18,7 +18,6 @@ use vatrena_storage::{BatchSearch, FinalizedLog, LanePosition, RepairPriority};
 use vatrena_types::{Height, LaneEntry, MAX_BATCH_BYTES, ValidatorIndex};
 
 use super::BulkContext;
-use crate::disk_space::DiskSpace;
 
 /// The scan pauses while this many batches are being fetched.
 const MAX_REQUESTED_BATCHES: usize = 512;
@@ -71,11 +70,11 @@ pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) 
 impl Repairer<'_> {
     /// Returns whether there is space for `priority` beyond what the requested batches may take.
     fn has_disk_space(&self, priority: RepairPriority) -> bool {
-        let BulkContext {
-            directory, config, ..
-        } = self.context;
         let requested_bytes = (self.requested.len() * MAX_BATCH_BYTES) as u64;
-        DiskSpace::measure_disk(directory, config.min_free_disk_mib)
+        self.context
+            .log
+            .get_disk_budget()
+            .measure_space()
             .map_or(priority == RepairPriority::Required, |space| {
                 space.get_repair_bytes(priority) > requested_bytes
             })

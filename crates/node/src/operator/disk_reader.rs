@@ -5,8 +5,8 @@ use std::{io::ErrorKind, os::unix::fs::MetadataExt, path::Path, sync::Weak, time
 
 use anyhow::{Context as _, Result};
 use tokio::sync::{mpsc, oneshot};
-use vatrena_api::compute_min_free_bytes;
 use vatrena_runtime::spawn_thread;
+use vatrena_storage::DiskSpace;
 use vatrena_types::Height;
 
 use super::{
@@ -26,6 +26,7 @@ const DISK_WARNING_PERCENT: u64 = 10;
 #[derive(Default)]
 pub(super) struct DiskStatus {
     space: DiskSpace,
+    warning_bytes: u64,
     low_space_volumes: Vec<String>,
     evidence: Vec<EvidenceReport>,
     recent_blocks: Vec<BlockReport>,
@@ -34,10 +35,10 @@ pub(super) struct DiskStatus {
 
 impl DiskStatus {
     pub fn fill_report(self, report: &mut StatusReport) {
-        report.disk_available_bytes = self.space.available_bytes;
+        report.disk_available_bytes = self.space.free_bytes;
         report.disk_total_bytes = self.space.total_bytes;
-        report.disk_warning_bytes = self.space.warning_bytes;
-        report.disk_refusal_bytes = self.space.refusal_bytes;
+        report.disk_warning_bytes = self.warning_bytes;
+        report.disk_refusal_bytes = self.space.min_free_bytes;
         report.low_space_volumes = self.low_space_volumes;
         if let Some(block) = self.recent_blocks.first() {
             report.finalized.timestamp_ms = report.finalized.timestamp_ms.max(block.timestamp_ms);
@@ -46,14 +47,6 @@ impl DiskStatus {
         report.evidence = self.evidence;
         report.disk_errors = self.errors;
     }
-}
-
-#[derive(Default)]
-struct DiskSpace {
-    available_bytes: u64,
-    total_bytes: u64,
-    warning_bytes: u64,
-    refusal_bytes: u64,
 }
 
 /// Owns a thread that ends after this is dropped. Nothing joins that thread, since it may be blocked.
@@ -91,11 +84,16 @@ impl DiskReader {
 fn read_directory(context: &OperatorContext) -> DiskStatus {
     let mut status = DiskStatus::default();
     let results = [
-        measure_space(
-            &context.directory.get_batches_directory(),
-            context.config.min_free_disk_mib,
-        )
-        .map(|space| status.space = space),
+        context
+            .log
+            .get_disk_budget()
+            .measure_space()
+            .with_context(|| describe_failure(&context.directory.get_batches_directory()))
+            .map(|space| {
+                status.warning_bytes =
+                    compute_warning_bytes(space, context.config.min_free_disk_mib);
+                status.space = space;
+            }),
         list_low_space_volumes(context).map(|volumes| status.low_space_volumes = volumes),
         list_evidence(context).map(|evidence| status.evidence = evidence),
         list_recent_blocks(context).map(|blocks| status.recent_blocks = blocks),
@@ -123,9 +121,10 @@ fn list_low_space_volumes(context: &OperatorContext) -> Result<Vec<String>> {
         };
         if !devices.is_empty() && !devices.contains(&device) {
             // `min_free_disk_mib` describes the volume of the batches, which may be much larger.
-            let space = measure_space(&path, None)?;
-            if space.available_bytes < space.warning_bytes {
-                let available_mib = space.available_bytes >> 20;
+            let space =
+                DiskSpace::measure_volume(&path).with_context(|| describe_failure(&path))?;
+            if space.free_bytes < compute_warning_bytes(space, None) {
+                let available_mib = space.free_bytes >> 20;
                 volumes.push(format!("{} ({available_mib} MiB left)", path.display()));
             }
         }
@@ -134,18 +133,13 @@ fn list_low_space_volumes(context: &OperatorContext) -> Result<Vec<String>> {
     Ok(volumes)
 }
 
-fn measure_space(directory: &Path, min_free_mib: Option<u64>) -> Result<DiskSpace> {
-    let disk = rustix::fs::statvfs(directory)
-        .with_context(|| format!("cannot get the free space of {}", directory.display()))?;
-    let total_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
-    let refusal_bytes = compute_min_free_bytes(min_free_mib, total_bytes);
-    let share_bytes = min_free_mib.map_or(total_bytes / 100 * DISK_WARNING_PERCENT, |_| 0);
-    Ok(DiskSpace {
-        available_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
-        total_bytes,
-        warning_bytes: share_bytes.max(DISK_WARNING_MULTIPLE * refusal_bytes),
-        refusal_bytes,
-    })
+fn describe_failure(directory: &Path) -> String {
+    format!("cannot get the free space of {}", directory.display())
+}
+
+fn compute_warning_bytes(space: DiskSpace, min_free_mib: Option<u64>) -> u64 {
+    let share_bytes = min_free_mib.map_or(space.total_bytes / 100 * DISK_WARNING_PERCENT, |_| 0);
+    share_bytes.max(DISK_WARNING_MULTIPLE * space.min_free_bytes)
 }
 
 fn list_evidence(context: &OperatorContext) -> Result<Vec<EvidenceReport>> {

@@ -8,7 +8,6 @@ use vatrena_storage::{LocalSegmentMeter, is_archive_read_at_restart};
 use vatrena_types::Height;
 
 use super::ScanContext;
-use crate::disk_space::DiskSpace;
 
 /// A run and new snapshots are due once the log has grown by this fraction of the usable space.
 const GROWTH_DIVISOR: u64 = 16;
@@ -72,9 +71,11 @@ impl ArchiveWindow {
             return false;
         };
         let growth_bytes = size_bytes.saturating_sub(self.base_bytes);
-        let has_grown =
-            DiskSpace::measure_disk(&context.directory, context.config.min_free_disk_mib)
-                .is_some_and(|space| growth_bytes > space.get_usable_bytes() / GROWTH_DIVISOR);
+        let has_grown = context
+            .log
+            .get_disk_budget()
+            .measure_space()
+            .is_ok_and(|space| growth_bytes > space.get_usable_bytes() / GROWTH_DIVISOR);
         if has_grown || size_bytes < self.base_bytes {
             self.base_bytes = size_bytes;
         }

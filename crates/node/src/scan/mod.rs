@@ -30,7 +30,7 @@ use vatrena_storage::{
 };
 use vatrena_types::{Digest, Height};
 
-use crate::{config::NodeConfig, disk_space::measure_spare_bytes, status::Status};
+use crate::{config::NodeConfig, status::Status};
 
 const POSITION_FILE_VERSION: u32 = 1;
 /// A crash repeats at most this much of a pass.
@@ -182,7 +182,7 @@ pub(crate) fn start_threads(context: ScanContext) -> Result<()> {
 impl ScanContext {
     /// Returns whether the disk has space for repairs for which nothing waits. If not, it defers those of headers.
     fn check_spare_disk_space(&self) -> bool {
-        let has_space = measure_spare_bytes(&self.directory, self.config.min_free_disk_mib) > 0;
+        let has_space = self.log.get_disk_budget().measure_spare_bytes() > 0;
         // The newest blocks are needed to assemble and to vote.
         let old_height = self.log.get_assembled_height().checked_sub(1);
         let deferred_height = old_height.filter(|_| !has_space).unwrap_or_default();

@@ -16,7 +16,6 @@ use vatrena_storage::{FinalizedLog, LogCursor, LogGap, ResultStore};
 use vatrena_types::{BlockHeader, Height, MAX_BATCH_BYTES};
 
 use super::TransferContext;
-use crate::disk_space::measure_spare_bytes;
 
 /// The look-ahead: at most this many blocks, and this many of their batches. The lanes pace the requests.
 const MAX_WINDOW_BLOCKS: usize = 2_048;
@@ -102,8 +101,7 @@ impl<'a> Backfill<'a> {
 
     fn extend_window(&mut self) -> Result<()> {
         // A header does not state the sizes of its batches.
-        let spare_bytes =
-            measure_spare_bytes(&self.context.directory, self.context.min_free_disk_mib);
+        let spare_bytes = self.context.log.get_disk_budget().measure_spare_bytes();
         let max_batch_count = spare_bytes
             .div_ceil(MAX_BATCH_BYTES as u64)
             .min(MAX_WINDOW_BATCHES);

@@ -61,7 +61,6 @@ pub(crate) struct TransferContext {
     pub committee: Arc<Committee>,
     pub peers: Arc<[Peer]>,
     pub log: Arc<FinalizedLog>,
-    pub min_free_disk_mib: Option<u64>,
     pub bulk: QueueSender<BulkInput>,
     pub status: Arc<Status>,
 }

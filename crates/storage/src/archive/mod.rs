@@ -18,7 +18,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use self::backup::{establish_backup_name, restore_entries};
 pub(crate) use self::file::{ArchiveFailure, get_copy_path, open_copy};
 use self::identity::{create_identity, read_identity};
-pub use self::monitor::{LocalSegmentMeter, SegmentMonitor, SegmentReport};
+pub use self::monitor::{SegmentMonitor, SegmentReport};
 pub use self::plan::{
     ArchivePlan, SealedSegment, is_archive_read_at_restart, list_sealed_segments, plan_archive,
 };

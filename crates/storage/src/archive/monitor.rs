@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use crate::SEGMENT_DIRECTORY;
 use crate::disk::{DiskPath, OpenMode};
 use crate::error::{Result, is_bad_sector};
 use crate::segment_store::SegmentStore;
@@ -111,37 +109,4 @@ fn take_sample(numbers: impl Iterator<Item = u32>, next_number: &mut u32) -> BTr
     let sample = numbers.by_ref().take(SAMPLED_COPY_COUNT).collect();
     *next_number = numbers.next().unwrap_or(0);
     sample
-}
-
-/// Measures the segments of a store that are not archived.
-pub struct LocalSegmentMeter {
-    directory: PathBuf,
-    modified_at: Option<SystemTime>,
-}
-
-impl LocalSegmentMeter {
-    pub fn new(store_directory: &Path) -> Self {
-        Self {
-            directory: store_directory.join(SEGMENT_DIRECTORY),
-            modified_at: None,
-        }
-    }
-
-    /// Returns their size in bytes, or `None` if no segment was added or archived since the last call.
-    #[expect(clippy::disallowed_methods, reason = "a disk has no clock")]
-    pub fn measure_after_change(&mut self) -> io::Result<Option<u64>> {
-        let modified_at = self.directory.metadata()?.modified()?;
-        if self.modified_at == Some(modified_at) {
-            return Ok(None);
-        }
-        let mut size_bytes = 0;
-        for entry in self.directory.read_dir()? {
-            let entry = entry?;
-            if entry.file_type()?.is_file() {
-                size_bytes += entry.metadata()?.len();
-            }
-        }
-        self.modified_at = Some(modified_at);
-        Ok(Some(size_bytes))
-    }
 }
