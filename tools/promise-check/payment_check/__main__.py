@@ -22,6 +22,9 @@ def _build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("payment_check", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     campaign = commands.add_parser("campaign", help="send random versions of payments")
+    campaign.add_argument(
+        "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
+    )
     campaign.add_argument("--seed", type=int, default=1)
     campaign.add_argument("--phase-count", type=int, default=10, help="each is on a later day")
     campaign.add_argument("--phase-duration-s", type=float, default=10)
@@ -29,6 +32,9 @@ def _build_parser() -> argparse.ArgumentParser:
     upgrade.add_argument("old_programs", type=_resolve_path, nargs="+", metavar="OLD_PROGRAM")
     upgrade.add_argument("--retention-days", type=int, help="id_retention_days of the network")
     upgrade.add_argument("--idle-days", type=int, default=0, help="the days before the upgrade")
+    upgrade.add_argument(
+        "--state-last-date", action="store_true", help="activate with --last-legacy-date"
+    )
     for command in (campaign, upgrade):
         command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
         command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
@@ -39,7 +45,11 @@ def _build_parser() -> argparse.ArgumentParser:
 def _create_check(arguments: argparse.Namespace, directory: Path) -> Campaign | UpgradeCheck:
     if arguments.command == "campaign":
         campaign = CampaignScenario(
-            arguments.program, arguments.seed, arguments.phase_count, arguments.phase_duration_s
+            arguments.program,
+            arguments.tls_proxy,
+            arguments.seed,
+            arguments.phase_count,
+            arguments.phase_duration_s,
         )
         return Campaign(campaign, directory, arguments.base_port)
     upgrade = UpgradeScenario(
@@ -47,6 +57,7 @@ def _create_check(arguments: argparse.Namespace, directory: Path) -> Campaign | 
         arguments.program,
         arguments.retention_days,
         arguments.idle_days,
+        arguments.state_last_date,
     )
     return UpgradeCheck(upgrade, directory, arguments.base_port)
 

@@ -2,10 +2,8 @@
 
 import contextlib
 import datetime
-import itertools
 import pickle
 import random
-import shutil
 import signal
 import threading
 import time
@@ -21,19 +19,27 @@ from promise_check.recorder import read_whole_log
 from promise_check.wallet import Wallet
 
 from .instructions import Channel, get_member, send_instruction
-from .library import send_with_library
-from .network import FOLLOWER, MEMBERS, Network
+from .library import look_up_with_library, send_with_library
+from .network import FOLLOWER, LIES_FILE_NAME, MEMBERS, Network
 from .oracle import Lookup, Oracle, Sending
 from .workload import OPENING_BALANCES, Workload
 
 _SENDER_COUNT = 12
-_SCOPES = {"all": "submit,read-all", "own": "submit,read-own", "submit": "submit"}
+_LYING_CLIENT = "lying"
+"""The suffix of the clients that ask a Byzantine node first."""
+_SCOPES = {
+    "all": "submit,read-all",
+    "own": "submit,read-own",
+    _LYING_CLIENT: "submit,read-own",
+    "submit": "submit",
+}
 _RETENTION_DAYS = (None, 1, 1, 2, 3)
 
 
 @dataclass(frozen=True)
 class CampaignScenario:
     program: Path
+    tls_proxy: Path
     seed: int
     phase_count: int
     phase_duration_s: float
@@ -56,8 +62,10 @@ class Campaign:
     def record_run(self) -> Oracle:
         network, retention_days = self._network, self._random.choice(_RETENTION_DAYS)
         network.directory.mkdir()
-        try:
+        with contextlib.ExitStack() as stack:
+            stack.callback(network.stop_nodes)
             self._launch_network(retention_days)
+            stack.enter_context(network.run_lying_node(self._scenario.tls_proxy))
             for phase in range(self._scenario.phase_count):
                 if phase > 0:
                     self._advance_clock()
@@ -70,8 +78,6 @@ class Campaign:
                     self._inject_fault()
                 network.wait_until_ready()
             return self._collect_log()
-        finally:
-            network.stop_nodes()
 
     def _launch_network(self, retention_days: int | None) -> None:
         network = self._network
@@ -82,15 +88,12 @@ class Campaign:
             network.open_account(account, get_member(account), balance)
         for member in MEMBERS[:2]:
             network.open_account(f"{member}.EUR", member, 0)
-        for member, name in itertools.product(MEMBERS[:2], [*_SCOPES, FOLLOWER]):
-            directory = network.directory / f"{member}-{name}"
-            ignored = shutil.ignore_patterns(f"{member}.key", "issuer-*")
-            shutil.copytree(network.directory / member / "keys", directory / "keys", ignore=ignored)
-            shutil.copy(network.directory / "genesis.toml", directory)
-            options = ("--scope", _SCOPES.get(name, "read-own"), "--out", directory / "client.pem")
-            network.require_success("credential", "issue", name, *options, client=member)
-            settings = 'credential = "client.pem"\nid_fields = ["uetr", "tx_id", "instr_id"]\n'
-            (directory / "client.toml").write_text(settings + follower_setting * (name == FOLLOWER))
+        settings = 'id_fields = ["uetr", "tx_id", "instr_id"]\n'
+        for member in MEMBERS[:2]:
+            network.create_client(member, FOLLOWER, "read-own", settings + follower_setting)
+            for name, scopes in _SCOPES.items():
+                network.create_client(member, name, scopes, settings)
+            network.redirect_to_lying_node(f"{member}-{_LYING_CLIENT}")
 
     def _advance_clock(self) -> None:
         """Move to a later day, or to just before its end, so that the phase spans midnight."""
@@ -150,7 +153,7 @@ class Campaign:
         row = instruction.rows[0]
         member = get_member(row.payer)
         is_file = instruction.channel in (Channel.PACS008, Channel.CSV)
-        client = f"{member}-{random.choice(list(_SCOPES)[: 2 if is_file else 3])}"
+        client = f"{member}-{random.choice(list(_SCOPES)[: 3 if is_file else 4])}"
         interruption = random.uniform(0, 0.3), random.choice([signal.SIGKILL, signal.SIGINT])
         if instruction.channel is Channel.PYTHON:
             answers = [send_with_library(network, instruction, client)]
@@ -169,10 +172,15 @@ class Campaign:
             payment_id = random.choice(
                 [text for text in (row.uetr, row.tx_id, row.instr_id) if text]
             )
-            option = "--uetr" if payment_id == row.uetr else "--reference"
-            client = f"{member}-{random.choice(['all', 'own', FOLLOWER])}"
-            arguments = ("lookup", "--json", "--timeout=3", "--member", member, option, payment_id)
-            result = network.run_command(*arguments, client=client)
+            client = (
+                f"{member}-{random.choice(['all', 'own', FOLLOWER, _LYING_CLIENT, _LYING_CLIENT])}"
+            )
+            if client.endswith(FOLLOWER) or random.randrange(2):
+                option = "--uetr" if payment_id == row.uetr else "--reference"
+                arguments = ("--json", "--timeout=3", "--member", member, option, payment_id)
+                result = network.run_command("lookup", *arguments, client=client)
+            else:
+                result = look_up_with_library(network, member, payment_id, client)
             self._lookups.append(Lookup(member, payment_id, result, period[1], network.get_time()))
 
     def _collect_log(self) -> Oracle:
@@ -185,4 +193,7 @@ class Campaign:
         arguments = record.Network(genesis_toml, b""), reads, record.Expectations()
         with (directory / "record.pickle").open("wb") as file:
             pickle.dump((arguments, self._sendings, self._lookups), file)
-        return Oracle(History(*arguments), self._sendings, self._lookups)
+        history = History(*arguments)
+        for kind in (directory / LIES_FILE_NAME).read_text().split():
+            history.findings.counts[f"answers with substituted {kind}"] += 1
+        return Oracle(history, self._sendings, self._lookups)

@@ -4,6 +4,7 @@ import datetime
 import json
 import select
 import sys
+import tomllib
 import uuid
 from dataclasses import asdict
 from pathlib import Path
@@ -12,7 +13,7 @@ from unittest import mock
 import vatrena
 
 from .instructions import Answer, Instruction, Status, get_member
-from .network import MEMBERS, Network
+from .network import MEMBERS, Network, Result
 
 
 def send_with_library(network: Network, instruction: Instruction, client: str) -> Answer:
@@ -26,13 +27,43 @@ def send_with_library(network: Network, instruction: Instruction, client: str) -
     return Answer(Status(status), reason)
 
 
-def _send_payment(directory: Path, request: dict[str, str]) -> vatrena.Settlement:
-    date, deadline = request["date"], request.get("deadline")
-    with vatrena.Client(
+def look_up_with_library(network: Network, member: str, payment_id: str, client: str) -> Result:
+    """Return the result of `find_payment` in the format of `vatrena lookup --json`."""
+    request = json.dumps({"member": member, "payment_id": payment_id, "timeout": 3})
+    result = network.run_command("-m", __name__, client, request, program=sys.executable)
+    if result.returncode != 0:
+        raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
+    return result
+
+
+def _open_client(directory: Path, request: dict[str, str]) -> vatrena.Client:
+    settings = tomllib.loads((directory / "client.toml").read_text())
+    return vatrena.Client(
         directory / "genesis.toml",
         credential=directory / "client.pem",
         timeout_s=float(request["timeout"]),
-    ) as client:
+        preferred_validator=settings.get("preferred_validator"),
+    )
+
+
+def _print_lookup(directory: Path, request: dict[str, str]) -> None:
+    try:
+        with _open_client(directory, request) as client:
+            receipt = client.find_payment(request["member"], request["payment_id"])
+    except vatrena.WithheldError:
+        print(json.dumps({"status": "unknown", "reason": "withheld"}))
+    except vatrena.VatrenaError as error:
+        print(repr(error), file=sys.stderr)
+    else:
+        outcome = receipt and receipt.proof.outcome
+        status = {None: "unknown", vatrena.Outcome.SETTLED: "settled"}.get(outcome, "rejected")
+        transaction_id = receipt and receipt.transaction.id.hex()
+        print(json.dumps({"status": status, "reason": repr(outcome), "id": transaction_id}))
+
+
+def _send_payment(directory: Path, request: dict[str, str]) -> vatrena.Settlement:
+    date, deadline = request["date"], request.get("deadline")
+    with _open_client(directory, request) as client:
         return client.send_payment(
             vatrena.SecretKey.load_file(directory / "keys" / f"{request['payer']}.key"),
             payer=request["payer"],
@@ -68,4 +99,8 @@ def _get_status(directory: Path, request: dict[str, str]) -> tuple[Status, str]:
 if __name__ == "__main__":
     # libfaketime shifts the monotonic deadline of `time.sleep`, which then fails with EINVAL.
     with mock.patch("time.sleep", lambda duration_s: select.select([], [], [], duration_s)):
-        print(json.dumps(_get_status(Path(sys.argv[1]), json.loads(sys.argv[2]))))
+        parsed_arguments = Path(sys.argv[1]), json.loads(sys.argv[2])
+        if "payment_id" in parsed_arguments[1]:
+            _print_lookup(*parsed_arguments)
+        else:
+            print(json.dumps(_get_status(*parsed_arguments)))

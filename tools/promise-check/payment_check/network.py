@@ -1,5 +1,6 @@
 """Members that are launched as docs/launch.md says, on loopback and with a movable clock."""
 
+import contextlib
 import datetime
 import json
 import os
@@ -10,15 +11,20 @@ import sys
 import time
 import tomllib
 import urllib.request
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from promise_check.keys import read_key_file
 
 MEMBERS = ("bank-a", "bank-b", "bank-c", "bank-d")
 BICS = dict(zip(MEMBERS, ("BANKAAAA", "BANKBBBB", "BANKCCCC", "BANKDDDD"), strict=True))
 FOLLOWER = "follower"
 PORTS_PER_NODE = 4
-PORT_COUNT = PORTS_PER_NODE * (len(MEMBERS) + 1)
+LYING_MEMBER = MEMBERS[-1]
+LIES_FILE_NAME = "lies.log"
 
+_LYING_PORT_OFFSET = PORTS_PER_NODE * (len(MEMBERS) + 1)
 _DELTA_MS = 100
 _SNAPSHOT_INTERVAL_BLOCKS = 32
 """Short enough that a node with an empty disk starts by state transfer."""
@@ -139,6 +145,50 @@ class Network:
         for member in MEMBERS:
             self.set_option(f"{member}/node.toml", "followers", [key])
         return f'followers = [{{ key = "{key}", api_address = "127.0.0.1:{port + 2}" }}]\n'
+
+    def create_client(self, member: str, name: str, scopes: str, settings: str = "") -> str:
+        """Set up a client with a credential and the customers' keys, and return its directory."""
+        directory = self.directory / f"{member}-{name}"
+        ignored = shutil.ignore_patterns(f"{member}.key", "issuer-*")
+        shutil.copytree(self.directory / member / "keys", directory / "keys", ignore=ignored)
+        shutil.copy(self.directory / "genesis.toml", directory)
+        options = ("--scope", scopes, "--out", directory / "client.pem")
+        self.require_success("credential", "issue", name, *options, client=member)
+        (directory / "client.toml").write_text(f'credential = "client.pem"\n{settings}')
+        return directory.name
+
+    def redirect_to_lying_node(self, client: str) -> None:
+        """Make `client` ask the API of `run_lying_node` first. The CLI uses its TLS proxy."""
+        text = (self.directory / "genesis.toml").read_text()
+        address = f':{self._get_base_port(LYING_MEMBER) + 2}"'
+        for name, offset in [("genesis.toml", 0), ("genesis-proxy.toml", 2)]:
+            port = self.base_port + _LYING_PORT_OFFSET + offset
+            (self.directory / client / name).write_text(text.replace(address, f':{port}"'))
+        self.set_option(f"{client}/client.toml", "genesis", "genesis-proxy.toml")
+        self.set_option(f"{client}/client.toml", "preferred_validator", LYING_MEMBER)
+
+    @contextlib.contextmanager
+    def run_lying_node(self, tls_proxy: Path) -> Iterator[None]:
+        """Serve a Byzantine API of `LYING_MEMBER`. Each lie adds a line to `LIES_FILE_NAME`."""
+        client = self.create_client(LYING_MEMBER, "upstream", "submit,read-all")
+        port = self.base_port + _LYING_PORT_OFFSET
+        arguments = LYING_MEMBER, f"{client}/client.pem", str(port)
+        with (
+            (self.directory / LIES_FILE_NAME).open("wb") as log,
+            subprocess.Popen(
+                [sys.executable, "-m", f"{__package__}.lying_node", *arguments],
+                cwd=self.directory,
+                env=self.build_environment() | {"LD_PRELOAD": ""},
+                stdin=subprocess.PIPE,
+                stdout=log,
+            ),
+            subprocess.Popen(
+                [tls_proxy, str(port + 2), str(port + 1)], bufsize=0, stdin=subprocess.PIPE
+            ) as proxy,
+        ):
+            assert proxy.stdin
+            proxy.stdin.write(read_key_file(self.directory / LYING_MEMBER / "transport.key"))
+            yield
 
     def set_option(self, file_name: str, key: str, value: object) -> None:
         path = self.directory / file_name

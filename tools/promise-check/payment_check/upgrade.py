@@ -37,6 +37,8 @@ class UpgradeScenario:
     retention_days: int | None
     idle_days: int
     """The days between the last old payment and the upgrade."""
+    states_last_date: bool
+    """Whether the activation has the true `--last-legacy-date`."""
 
 
 class Corpus:
@@ -174,9 +176,11 @@ class UpgradeCheck:
                 ]
             old_amounts = set(self._count_payments())
             self._findings.counts["payments of released programs"] = len(old_amounts)
+            last_date = network.get_time().date() + datetime.timedelta(1)
+            date_options = [f"--last-legacy-date={last_date}"] * scenario.states_last_date
             self._install_program(scenario.new_program, scenario.idle_days)
             self._send_instructions("before the activation", self._instructions)
-            network.make_change(*_ACTIVATION_OPTIONS)
+            network.make_change(*_ACTIVATION_OPTIONS, *date_options)
             self._send_instructions("without id_fields", self._instructions)
             network.set_option(f"{MEMBERS[0]}/client.toml", "id_fields", _ID_FIELDS)
             self._rerun_instructions()

@@ -17,6 +17,8 @@ from promise_check.scenarios import build_scenario
 
 _DEFAULT_BINARY = Path(__file__).parents[3] / "target" / "debug" / "vatrena"
 _BINARY = Path(os.environ.get("VATRENA_BINARY", _DEFAULT_BINARY)).resolve()
+_TLS_PROXY = _BINARY.parents[1] / "debug" / "examples" / "tls_proxy"
+"""Built by `cargo test --no-run` or `cargo build --examples`."""
 _SLOT_BASE_PORTS = range(24_000, 32_000, 32)
 
 
@@ -52,7 +54,7 @@ def record(run_directory: Path) -> EditedRecord:
 @pytest.fixture(scope="session")
 def oracle(tmp_path_factory: pytest.TempPathFactory) -> Oracle:
     """What the programs reported in a short campaign of payments with ids, and its log."""
-    scenario = CampaignScenario(_BINARY, seed=1, phase_count=2, phase_duration_s=5)
+    scenario = CampaignScenario(_BINARY, _TLS_PROXY, seed=1, phase_count=2, phase_duration_s=5)
     directory = tmp_path_factory.mktemp("payment-check") / "run"
     with reserve_port_slot() as base_port:
         return Campaign(scenario, directory, base_port).record_run()

@@ -1,0 +1,181 @@
+"""A Byzantine API for one validator, which answers with valid receipts of other transactions.
+
+It forwards each call to that validator. In the response it omits holders, adds unrelated ones, or
+substitutes another receipt that shares a payment id. It forges nothing, so every proof verifies.
+"""
+
+import collections
+import contextlib
+import datetime
+import random
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import grpc
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from google.protobuf.message import Message
+from vatrena._connection import Connection
+from vatrena.v1 import ledger_pb2
+
+from promise_check.encoding import sign_message
+from promise_check.genesis import Genesis, Validator
+from promise_check.keys import read_key_file
+from promise_check.raw_client import connect_validator
+from promise_check.transaction import CanonicalId, Transaction, is_duplicate
+
+_MAX_CONCURRENT_CALLS = 256
+_MAX_HOLDER_COUNT = 5
+_SERVICE = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"]
+
+
+def _create_server_credentials(transport_key: bytes) -> grpc.ServerCredentials:
+    """Return a certificate that `transport_key` endorses, as docs/formats.md specifies."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=vatrena")
+    key_info = key.public_key().public_bytes(
+        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    endorsement = sign_message(transport_key, "vatrena/1/api-certificate", key_info)
+    uri = x509.UniformResourceIdentifier(f"vatrena:endorsement:{endorsement.hex()}")
+    validity = datetime.datetime(2000, 1, 1), datetime.datetime(9999, 1, 1)
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
+        .add_extension(x509.SubjectAlternativeName([x509.DNSName("vatrena"), uri]), critical=False)
+        .sign(key, hashes.SHA256())
+    )
+    pem = serialization.Encoding.PEM
+    key_pem = key.private_bytes(
+        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    return grpc.ssl_server_credentials([(key_pem, certificate.public_bytes(pem))])
+
+
+class ReceiptStore:
+    """The receipts that the validator has sent so far, by payment id."""
+
+    def __init__(self) -> None:
+        self._receipts = collections.defaultdict[CanonicalId, dict[bytes, Any]](dict)
+        self._lock = threading.Lock()
+
+    def falsify_settlement(self, settlement: ledger_pb2.Settlement, submitted: bytes) -> None:
+        """Modify `settlement` in place, and print the kind of the modification."""
+        related = {
+            receipt.proof: receipt
+            for item in (settlement, *settlement.holders)
+            for receipt in self._add_receipt(item, item.transaction or submitted)
+        }
+        related.pop(settlement.proof, None)
+        if not related:
+            return
+        kind = random.choice(["holders", "receipt", "receipt"])
+        print(f"{kind}\n", end="", flush=True)
+        if kind == "receipt":
+            original = ledger_pb2.Settlement(
+                proof=settlement.proof,
+                certificate=settlement.certificate,
+                transaction=settlement.transaction or submitted,
+            )
+            settlement.CopyFrom(related.pop(random.choice(list(related))))
+            related[original.proof] = original
+        holders = [item for item in related.values() if not is_duplicate(item.proof[0])]
+        del settlement.holders[:]
+        if is_duplicate(settlement.proof[0]):
+            selected = [item for item in holders if random.randrange(3)]
+            settlement.holders.extend(selected[:_MAX_HOLDER_COUNT])
+
+    def _add_receipt(self, item: ledger_pb2.Settlement, data: bytes) -> list[ledger_pb2.Settlement]:
+        """Store the receipt of the transaction `data`, and return all that share one of its ids."""
+        ids = Transaction.decode_bytes(data).get_canonical_ids().values()
+        receipt = ledger_pb2.Settlement(
+            proof=item.proof, certificate=item.certificate, transaction=data
+        )
+        with self._lock:
+            for payment_id in ids if item.certificate else ():
+                self._receipts[payment_id][item.proof] = receipt
+            return [other for key in ids for other in self._receipts[key].values()]
+
+
+class LyingNode(grpc.GenericRpcHandler):
+    def __init__(self, validator: Validator, credential_path: Path) -> None:
+        self._validator, self._credential_path = validator, credential_path
+        self._connection: Connection | None = None
+        self._store = ReceiptStore()
+
+    def service(self, handler_call_details: grpc.HandlerCallDetails) -> Any:
+        method = _SERVICE.methods_by_name[handler_call_details.method.rpartition("/")[2]]
+        response_type = getattr(ledger_pb2, method.output_type.name)
+
+        def handle_call(requests: Iterator[Any], context: grpc.ServicerContext) -> Iterator[Any]:
+            try:
+                yield from self._forward_call(method.name, requests, response_type, context)
+            except (grpc.RpcError, OSError) as error:
+                code = error.code() if isinstance(error, grpc.Call) else grpc.StatusCode.UNAVAILABLE
+                if code is grpc.StatusCode.UNAVAILABLE:
+                    self._connection = None
+                context.abort(code, str(error))
+
+        return grpc.stream_stream_rpc_method_handler(
+            handle_call,
+            getattr(ledger_pb2, method.input_type.name).FromString,
+            response_type.SerializeToString,
+        )
+
+    def _forward_call(
+        self,
+        method_name: str,
+        requests: Iterator[Any],
+        response_type: Any,
+        context: grpc.ServicerContext,
+    ) -> Iterator[Message]:
+        submitted: dict[int, bytes] = {}
+
+        def record_requests() -> Iterator[Message]:
+            with contextlib.suppress(grpc.RpcError):
+                for request in requests:
+                    for item in getattr(request, "requests", [request]):
+                        if isinstance(item, ledger_pb2.SubmitRequest):
+                            submitted[item.tag] = item.transaction
+                        elif isinstance(item, ledger_pb2.GetSettlementRequest):
+                            item.ClearField("known_certificates")
+                    yield request
+
+        connection = self._connection or connect_validator(self._validator, self._credential_path)
+        self._connection = connection
+        call: Any
+        with connection.open_stream(method_name, record_requests(), response_type, None) as call:
+            context.add_callback(call.cancel)
+            context.send_initial_metadata(call.initial_metadata() or ())
+            for response in call:
+                for item in getattr(response, "responses", [response]):
+                    if method_name != "ReadLog" and _has_settlement(item):
+                        transaction = submitted.get(getattr(item, "tag", 0), b"")
+                        self._store.falsify_settlement(item.settlement, transaction)
+                yield response
+
+
+def _has_settlement(response: Message) -> bool:
+    return hasattr(response, "settlement") and response.HasField("settlement")
+
+
+def run_server(member_directory: Path, credential_path: Path, port: int) -> None:
+    """Serve the API with TLS on `port`, and without on the next one, until standard input ends."""
+    genesis = Genesis.parse_toml((member_directory / "genesis.toml").read_text())
+    validator = next(item for item in genesis.validators if item.name == member_directory.name)
+    server = grpc.server(
+        ThreadPoolExecutor(_MAX_CONCURRENT_CALLS), [LyingNode(validator, credential_path)]
+    )
+    credentials = _create_server_credentials(read_key_file(member_directory / "transport.key"))
+    server.add_secure_port(f"127.0.0.1:{port}", credentials)
+    server.add_insecure_port(f"127.0.0.1:{port + 1}")
+    server.start()
+    sys.stdin.read()
+    server.stop(grace=None)
+
+
+if __name__ == "__main__":
+    run_server(Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]))
