@@ -52,7 +52,7 @@ by a file identity that no copy has and that `apply` destroys. A token written b
 ## Abandoned certificates
 
 At first only the epoch of the recovery started in a high view. A signature covers only the number of its epoch, so a block of an abandoned later epoch with the same keys passed for a fork, and stopped the node.
-Now every later epoch starts there too, and the view alone dates a block. A state certificate has no view, but the header in a snapshot's offer has.
+Now every later epoch starts there too, and the view alone dates a block. A state certificate has no view, but the header in a snapshot's offer has. A fork can begin below the agreed block, so an empty node takes no snapshot from before the recovery.
 
 **Not solved for clients.** A client can refuse an abandoned receipt only if it gets the decision from outside the network. The statements of settlements and balances have no view, so it would also need a bound on their
 timestamps, or a signing domain per recovery, with which no client verifies anything until it has the decision. Neither was built.

@@ -338,8 +338,11 @@ fn node_that_returns_with_an_abandoned_change_disturbs_nobody_until_it_applies_t
     cluster.start_node(late);
     assert_network_continues(&mut cluster, 0, &balance);
 
-    // This epoch has the number and the keys of the abandoned one.
+    [MAJORITY[0], late, SURVIVOR]
+        .iter()
+        .for_each(|name| cluster.start_node(name));
     let balance = read_balance(&cluster);
+    // The new epoch has the number and the keys of the abandoned one.
     apply_change(&cluster, "--quota member-0=16");
     wait_for_voter(&cluster, late, 1);
     assert_eq!(read_balance(&cluster), balance);

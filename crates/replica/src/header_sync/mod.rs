@@ -344,7 +344,11 @@ impl HeaderSync {
         };
         // Retired keys may sign anything, and the epoch's genesis block fixes all earlier ones.
         let is_fixed = block.height <= self.committee.get_first_height();
-        if !is_new || is_fixed || certificate.verify_quorum(&self.committee).is_err() {
+        if !is_new
+            || is_fixed
+            || self.committee.precedes_recovery(&block)
+            || certificate.verify_quorum(&self.committee).is_err()
+        {
             return;
         }
         if own_hash.is_some() {

@@ -308,7 +308,8 @@ fn is_valid_offer(
 ) -> bool {
     // The height of the statement selects the committee, so it must be that of the header.
     certificate.statement == create_state_header(header, certificate.statement.accounts_root)
-        && !committee.has_abandoned_block(&header.get_ref())
+        // A snapshot from before a recovery may be of an abandoned chain, also below the agreed block.
+        && !committee.precedes_recovery(&header.get_ref())
         && certificate.verify_quorum(committee).is_ok()
 }
 
