@@ -52,10 +52,10 @@ last copy unreadable. A marker has no checksum in a record, so the scan uses one
 The write-ahead log is not in the manifest, since its thread shares no file with the others. Storing each rewrite's marker would add two syncs to a rewrite, which votes wait for.
 So a rewrite increments the marker, and `wal/base-marker` is replaced once in 1,024 rewrites. A scan takes the highest marker of that range that an intact record has.
 
-Two cases are open, each with an expected failure in `framing.rs`:
-
-- A rebuild skips a record whose own framing is damaged, if the scan has not repaired that yet, or cannot because it is archived.
-- If the manifest lacks a marker, and the first page and the index are lost too, nothing proves where a record starts.
+Two cases remained. A rebuild skipped a record whose own framing was damaged. And if the manifest, the first page and the index were all lost, nothing proved where a record starts.
+Each segment now has a *record table*, a second file with the marker, offset, length and checksum of each record, which is synced before the index. A footer in the segment was rejected again:
+the active segment has none, and with a bad first page nothing tells a footer from a client's bytes at the end of an older release's segment. Accepting a header whose marker is nearly right
+would have covered neither a damaged checksum nor a zeroed header. A segment of an earlier release gets an entry only when the scan finds framing that it cannot overwrite.
 
 ## A lost manifest after a recovery
 

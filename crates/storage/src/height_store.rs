@@ -350,6 +350,7 @@ impl HeightStore {
             return Ok(());
         };
         latch.guard_write(|| {
+            self.reader.segments.flush_tables()?;
             self.index.flush_entries(checkpoint.replay_from)?;
             write_checksummed(
                 &self.directory.join(CHECKPOINT_FILE),

@@ -46,6 +46,7 @@ mod migration;
 mod node_directory;
 mod open_syncs;
 mod record_log;
+mod record_table;
 mod recovery;
 mod result_store;
 mod segment;

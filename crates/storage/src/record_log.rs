@@ -14,7 +14,8 @@ use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, discard_cached_pages};
 use crate::manifest::{StoreEdit, derive_marker};
 use crate::open_syncs::track_sync;
-use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
+use crate::record_table::RecordTable;
+use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_with_table};
 use crate::segment_store::SegmentStore;
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
@@ -169,7 +170,7 @@ impl RecordLog {
         reader: RecordReader,
         segment_bytes: u32,
         replay_from: Position,
-        visit: impl FnMut(Location, &[u8]) -> Result<()>,
+        mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<(Self, Vec<Damage>)> {
         let segments = &reader.segments;
         let last_number = segments.list_numbers()?.last().copied();
@@ -181,7 +182,16 @@ impl RecordLog {
                 &segments.files.get_path(number),
             )?;
         }
-        let log_scan = reader.scan_segments(replay_from, visit)?;
+        let log_scan = reader.scan_segments(replay_from, |location, record| {
+            // A table is complete before the manifest has the size of its segment.
+            let number = location.position.segment;
+            if Some(number) == last_local_number
+                || replay_from != Position::START && segments.get_sealed_bytes(number).is_none()
+            {
+                segments.defer_table_entry(location);
+            }
+            visit(location, record)
+        })?;
         let resumed = match log_scan.last_segment {
             Some((number, scan)) if Some(number) == last_local_number => {
                 SegmentWriter::resume_file(&segments.files.get_path(number), &scan)?
@@ -254,7 +264,9 @@ impl RecordLog {
         let extent = self
             .latch
             .guard_write(|| self.segment.append_record(parts))?;
-        Ok(Location::from_extent(self.segment_number, extent))
+        let location = Location::from_extent(self.segment_number, extent);
+        self.reader.segments.defer_table_entry(location);
+        Ok(location)
     }
 
     /// Makes every appended record durable.
@@ -449,9 +461,15 @@ impl RecordReader {
             result => result?,
         };
         let marker = self.segments.get_marker(number);
-        let scan = scan_segment(&*file, &path, start_offset, marker, |extent, payload| {
-            visit(Location::from_extent(number, extent), payload)
-        })?;
+        let read_table = || RecordTable::read_file(&self.segments.get_table_path(number));
+        let scan = scan_with_table(
+            &*file,
+            &path,
+            start_offset,
+            marker,
+            read_table,
+            |extent, payload| visit(Location::from_extent(number, extent), payload),
+        )?;
         let has_sealed_size = || match self.segments.get_sealed_bytes(number) {
             Some(size_bytes) => size_bytes <= scan.file_bytes,
             None => self.segments.get_copy(number).is_some_and(|copy| {

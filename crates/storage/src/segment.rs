@@ -10,6 +10,7 @@
 //! record, and neither can recycled disk blocks. The record size includes the 16 header bytes, so
 //! zeroed bytes are never a valid record either.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -23,6 +24,7 @@ use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::files::{check_version, replace_file};
 use crate::open_syncs::track_sync;
+use crate::record_table::RecordTable;
 
 /// The largest payload of one record.
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
@@ -239,8 +241,29 @@ pub(crate) fn scan_segment(
     path: &Path,
     start_offset: u64,
     expected_marker: Option<Marker>,
+    visit: impl FnMut(Extent, &[u8]) -> Result<()>,
+) -> Result<SegmentScan> {
+    scan_with_table(
+        file,
+        path,
+        start_offset,
+        expected_marker,
+        RecordTable::default,
+        visit,
+    )
+}
+
+/// Like [`scan_segment`]. If it meets damage, it takes the marker and the records' headers from `read_table`.
+pub(crate) fn scan_with_table(
+    file: &dyn DiskFile,
+    path: &Path,
+    start_offset: u64,
+    expected_marker: Option<Marker>,
+    read_table: impl FnOnce() -> RecordTable,
     mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
+    let table = LazyCell::new(read_table);
+    let expected_marker = expected_marker.or_else(|| table.marker);
     let mut scanner = Scanner::new(file, path)?;
     let file_bytes = scanner.file_bytes;
     let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
@@ -270,8 +293,17 @@ pub(crate) fn scan_segment(
         return Ok(scan);
     };
     while offset < file_bytes {
-        let Some((extent, payload)) = scanner.read_record(marker, offset)? else {
-            offset = scanner.find_marker(marker, offset + 1)?;
+        let (extent, payload) = if let Some(record) = scanner.read_record(marker, offset)? {
+            record
+        } else if let Some(extent) = table.find_extent(marker, offset)
+            && extent.offset == offset
+            && let Some(payload) = scanner.read_payload(extent)?
+        {
+            (extent, payload)
+        } else {
+            let next_extent = table.find_extent(marker, offset + 1);
+            let end_offset = next_extent.map_or(file_bytes, |extent| extent.offset);
+            offset = scanner.find_marker(marker, offset + 1..end_offset)?;
             continue;
         };
         if scan.end_offset < offset {
@@ -430,33 +462,36 @@ impl<'a> Scanner<'a> {
             length,
             checksum: u32::from_le_bytes(copy_array(header, 12)),
         };
-        let payload = self.read_range(offset + RECORD_HEADER_BYTES, extent.length.into())?;
-        Ok(payload
-            .filter(|payload| crc32_iscsi(payload) == extent.checksum)
-            .map(|payload| (extent, payload)))
+        Ok(self.read_payload(extent)?.map(|payload| (extent, payload)))
+    }
+
+    fn read_payload(&mut self, extent: Extent) -> Result<Option<&[u8]>> {
+        let payload = self.read_range(extent.offset + RECORD_HEADER_BYTES, extent.length.into())?;
+        Ok(payload.filter(|payload| crc32_iscsi(payload) == extent.checksum))
     }
 
     /// Returns whether the file has an intact record with `marker`.
     fn has_record(&mut self, marker: Marker) -> Result<bool> {
         let mut offset = SEGMENT_HEADER_BYTES;
         while offset < self.file_bytes && self.read_record(marker, offset)?.is_none() {
-            offset = self.find_marker(marker, offset + 1)?;
+            offset = self.find_marker(marker, offset + 1..self.file_bytes)?;
         }
         Ok(offset < self.file_bytes)
     }
 
-    /// Returns the offset of the next marker at or after `offset`, or the size of the file.
-    fn find_marker(&mut self, marker: Marker, mut offset: u64) -> Result<u64> {
+    /// Returns the first of `offsets` at which `marker` begins, or else their end.
+    fn find_marker(&mut self, marker: Marker, offsets: Range<u64>) -> Result<u64> {
         const STEP_BYTES: u64 = 4096;
-        while offset + RECORD_HEADER_BYTES <= self.file_bytes {
+        let mut offset = offsets.start;
+        while offset < offsets.end && offset + RECORD_HEADER_BYTES <= self.file_bytes {
             let length = STEP_BYTES.min(self.file_bytes - offset);
             let bytes = self.read_range(offset, length)?.unwrap_or_default();
             if let Some(index) = bytes.array_windows().position(|window| *window == marker) {
-                return Ok(offset + index as u64);
+                return Ok(offsets.end.min(offset + index as u64));
             }
             offset += length - (marker.len() as u64 - 1);
         }
-        Ok(self.file_bytes)
+        Ok(offsets.end)
     }
 }
 

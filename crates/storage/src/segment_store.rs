@@ -1,6 +1,6 @@
 //! The segments of one store, wherever the manifest locates them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,10 @@ use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::manifest::{ArchivedCopy, Edit, Manifest, StoreEdit, StoreState};
+use crate::record_log::Location;
+use crate::record_table::append_entries;
 use crate::recovery::{Cut, finish_recoveries};
-use crate::segment::{Marker, SEGMENT_HEADER_BYTES, decode_segment_header};
+use crate::segment::{Extent, Marker, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::{SEGMENT_DIRECTORY, archive, create_directory, migration, sync_directory};
 
 #[derive(Debug)]
@@ -24,6 +26,8 @@ pub(crate) struct SegmentStore {
     pub archive_workers: Arc<archive::ArchiveWorkers>,
     /// They wait for a checkpoint, so that no append waits for the manifest.
     deferred_edits: Mutex<Vec<StoreEdit>>,
+    /// By segment: the records that its [table](crate::record_table) lacks.
+    unlisted_extents: Mutex<BTreeMap<u32, Vec<Extent>>>,
 }
 
 impl SegmentStore {
@@ -54,6 +58,7 @@ impl SegmentStore {
             manifest: Manifest::open(directory.get_parent())?,
             archive_workers: Arc::default(),
             deferred_edits: Mutex::default(),
+            unlisted_extents: Mutex::default(),
         }))
     }
 
@@ -169,6 +174,32 @@ impl SegmentStore {
         }
     }
 
+    pub fn get_table_path(&self, number: u32) -> DiskPath {
+        self.get_store_directory()
+            .join(format!("{number:010}.table"))
+    }
+
+    /// Queues the record's entry for [`Self::flush_tables`].
+    pub fn defer_table_entry(&self, location: Location) {
+        let mut extents = self.unlisted_extents.lock();
+        let number = location.position.segment;
+        extents
+            .entry(number)
+            .or_default()
+            .push(location.to_extent());
+    }
+
+    /// Makes the queued entries durable. Calls must not overlap.
+    pub fn flush_tables(&self) -> Result<()> {
+        let unlisted_extents = std::mem::take(&mut *self.unlisted_extents.lock());
+        for (number, extents) in unlisted_extents {
+            if let Some(marker) = self.get_marker(number) {
+                append_entries(&self.get_table_path(number), marker, &extents)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn commit_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Result<()> {
         self.manifest.commit_edits(&self.wrap_edits(edits))
     }
@@ -181,7 +212,11 @@ impl SegmentStore {
     /// Commits the deferred edits, if any, together with `extra_edit`. It does not wait for another writer.
     pub fn commit_deferred(&self, extra_edit: Option<StoreEdit>) -> Result<()> {
         let deferred = std::mem::take(&mut *self.deferred_edits.lock());
-        if !deferred.is_empty() && !self.try_commit(deferred.iter().cloned().chain(extra_edit))? {
+        if deferred.is_empty() {
+            return Ok(());
+        }
+        self.flush_tables()?;
+        if !self.try_commit(deferred.iter().cloned().chain(extra_edit))? {
             self.deferred_edits.lock().extend(deferred);
         }
         Ok(())

@@ -40,6 +40,7 @@ impl CheckpointTask {
         let Shared { index, records, .. } = &*self.shared;
         // The latch hands a failure to the writer's next call.
         let _ = self.latch.guard_write(|| {
+            records.segments.flush_tables()?;
             write_checkpoint(index, &checkpoint)?;
             let edit = StoreEdit::SetCompleteHeight(checkpoint.assembled_height);
             records.segments.commit_deferred(Some(edit))

@@ -136,6 +136,8 @@ impl FramingVerifier {
                 continue;
             };
             tracing::warn!(path = %path.display(), offset, %error, "cannot repair damaged framing");
+            // An earlier release has written no table.
+            segments.defer_table_entry(location);
             if self.unrepaired.len() >= MAX_ENTRY_COUNT {
                 self.unrepaired.clear();
             }

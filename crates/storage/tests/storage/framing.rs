@@ -141,6 +141,26 @@ fn a_segment_embedded_in_a_payload_after_a_bad_first_page_yields_no_record() {
 }
 
 #[test]
+fn damage_to_any_part_of_a_record_header_costs_no_record_in_a_rebuild() {
+    let original = create_disk(0, create_value);
+    for (number, record_index) in [(0, 0), (1, 4), (1, 9), (2, 9)] {
+        let start = SEGMENT_HEADER_BYTES + record_index * RECORD_BYTES;
+        for range in (0..16).map(|index| index..index + 1).chain(Some(0..16)) {
+            let disk = original.copy_disk(1);
+            disk.corrupt_range(
+                get_segment_path(number),
+                start + range.start..start + range.end,
+            );
+            assert_eq!(
+                list_lost_heights(&disk),
+                [0; 0],
+                "segment {number}, {range:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn the_scan_repairs_any_byte_of_the_header_of_a_segment_or_a_record() {
     let original = create_disk(0, create_value);
     // This writes a checkpoint. The scan verifies only indexed records.
@@ -184,9 +204,7 @@ fn the_scan_reports_the_damaged_header_of_an_archived_segment_once() {
     assert!(list_lost_heights(&disk).is_empty());
 }
 
-/// Open bug: see `journal/manifest.md`.
 #[test]
-#[should_panic(expected = "the rebuild has skipped an intact payload")]
 fn a_damaged_record_header_in_an_archive_costs_no_record() {
     let disk = create_disk(0, create_value);
     open_store(&disk);
@@ -199,9 +217,7 @@ fn a_damaged_record_header_in_an_archive_costs_no_record() {
     );
 }
 
-/// Open bug: see `journal/manifest.md`.
 #[test]
-#[should_panic(expected = "the rebuild has dropped the whole segment")]
 fn a_bad_first_page_costs_only_its_own_records_without_manifest_and_index() {
     let disk = create_disk(0, create_value);
     disk.remove_tree("/data/manifest").unwrap();
