@@ -1,0 +1,110 @@
+"""The client applies the rules of the status to what a real node answers."""
+
+import contextlib
+import subprocess
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from datetime import UTC, date, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import run_devnet
+from test_proofs import shift_child_clocks
+
+from vatrena import Client, Outcome, PaymentDetails, SecretKey, Settlement, WithheldError
+from vatrena._connection import Connection
+from vatrena.v1 import ledger_pb2
+
+_OVERDRAFT_AMOUNT = "5000000"
+
+
+def send_payment(
+    client: Client,
+    directory: Path,
+    amount: str,
+    details: PaymentDetails,
+    business_date: date | None = None,
+) -> Settlement:
+    return client.send_payment(
+        SecretKey.load_file(directory / "keys/alice.key"),
+        payer="alice",
+        payee="bob",
+        amount=amount,
+        currency="EUR",
+        details=details,
+        business_date=business_date,
+    )
+
+
+def intercept_next_answer(
+    monkeypatch: pytest.MonkeyPatch, edit_answer: Callable[[ledger_pb2.Settlement], None]
+) -> None:
+    """Pass the settlement of the next submission to `edit_answer`, before the client gets it."""
+    open_stream = Connection.open_stream
+
+    def edit_batch(batch: ledger_pb2.SubmitBatchesResponse) -> ledger_pb2.SubmitBatchesResponse:
+        for response in batch.responses:
+            if response.WhichOneof("event") in ("settlement", "non_final_outcome"):
+                edit_answer(response.settlement)
+                monkeypatch.setattr(Connection, "open_stream", open_stream)
+        return batch
+
+    @contextlib.contextmanager
+    def open_edited_stream(connection: Connection, *arguments: Any) -> Iterator[Any]:
+        with open_stream(connection, *arguments) as batches:
+            yield map(edit_batch, batches)
+
+    monkeypatch.setattr(Connection, "open_stream", open_edited_stream)
+
+
+def test_the_rejection_of_another_payment_is_not_reported(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        other = ledger_pb2.Settlement()
+        intercept_next_answer(monkeypatch, other.CopyFrom)
+        rejected = send_payment(client, devnet, _OVERDRAFT_AMOUNT, PaymentDetails(0, reference="A"))
+        other.transaction = rejected.receipt.transaction.encode_bytes()
+        intercept_next_answer(monkeypatch, lambda answer: answer.CopyFrom(other))
+        assert send_payment(client, devnet, "1", PaymentDetails(0, reference="B")).is_settled
+
+
+def test_a_holder_that_one_node_omits_comes_from_another(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        assert send_payment(client, devnet, "1", PaymentDetails(0, reference="A")).is_settled
+        intercept_next_answer(monkeypatch, lambda answer: answer.ClearField("holders"))
+        assert send_payment(client, devnet, "1", PaymentDetails(0, uuid.uuid4(), "A")).is_settled
+
+
+def test_a_rejection_before_the_horizon_does_not_hide_a_later_payment(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
+    genesis_path, delay = tmp_path / "genesis.toml", timedelta(days=4)
+    with (
+        run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        old_answer = ledger_pb2.Settlement()
+        intercept_next_answer(monkeypatch, old_answer.CopyFrom)
+        first = send_payment(client, tmp_path, _OVERDRAFT_AMOUNT, details, first_date)
+        assert first.outcome is Outcome.INSUFFICIENT_FUNDS
+        old_answer.transaction = first.receipt.transaction.encode_bytes()
+        issue = [binary, "issue", "alice", f"--amount={_OVERDRAFT_AMOUNT}"]
+        subprocess.run(issue, cwd=tmp_path, check=True)
+    offset_s, get_time = int(delay.total_seconds()), time.time
+    shift_child_clocks(monkeypatch, offset_s)
+    monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
+    for index in range(2):
+        confirmation = [binary, "member", "confirm-clock", f"--dir=validator-{index}"]
+        subprocess.run(confirmation, cwd=tmp_path, check=True)
+    with run_devnet(binary, tmp_path, 2), Client(genesis_path) as client:
+        second = send_payment(client, tmp_path, _OVERDRAFT_AMOUNT, details, first_date + delay)
+        assert second.is_settled
+        intercept_next_answer(monkeypatch, lambda answer: answer.CopyFrom(old_answer))
+        with pytest.raises(WithheldError):
+            send_payment(client, tmp_path, _OVERDRAFT_AMOUNT, details, first_date)
