@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 import time
+import uuid
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -390,3 +391,39 @@ def test_forgotten_sequence_has_a_final_outcome(
         client.get_balance("alice")
         client.timeout_s = 3
         assert pay_bob(client, tmp_path, sequence=1, deadline=datetime.now(UTC)).is_repeated
+
+
+@pytest.mark.parametrize("has_holder", [True, False])
+def test_one_node_cannot_answer_a_lookup_with_a_duplicate_of_the_settled_payment(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch, has_holder: bool
+) -> None:
+    call_method, uetr, lies = Connection.call_method, uuid.uuid4(), []
+
+    def lie_once(connection: Connection, method: str, request: Any, *arguments: Any) -> Any:
+        if method != "GetSettlement" or lies:
+            return call_method(connection, method, request, *arguments)
+        other_request = type(request)(
+            member=0, uetr=str(uetr), nonce=request.nonce, minimum_height=request.minimum_height
+        )
+        lies.append(call_method(connection, method, other_request, *arguments))
+        assert len(lies[0].settlement.holders) == 1
+        if not has_holder:
+            del lies[0].settlement.holders[:]
+        return lies[0]
+
+    with Client(devnet / "genesis.toml") as client:
+        today = datetime.now(UTC).date()
+        first, duplicate = (
+            pay_bob(client, devnet, amount=amount, details=details, business_date=today)
+            for amount, details in (
+                ("10", PaymentDetails(0, reference="INV-1")),
+                ("12", PaymentDetails(0, uetr, "INV-1")),
+            )
+        )
+        assert first.is_settled
+        assert not duplicate.is_settled
+        monkeypatch.setattr(Connection, "call_method", lie_once)
+        receipt = client.find_payment("member-0", "INV-1")
+    assert lies
+    assert receipt
+    assert receipt.transaction.id == first.receipt.transaction.id

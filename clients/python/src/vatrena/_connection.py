@@ -144,6 +144,7 @@ class Connection:
         except Exception as error:
             # The X.509 parser raises unrelated exception types, and the server is not trusted.
             raise ConnectionError(f"cannot connect to {address}: {error}") from error
+        self.node_key = key
         self._channel = grpc.secure_channel(
             target,
             grpc.ssl_channel_credentials(certificate, credential, credential),

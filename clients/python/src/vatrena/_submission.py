@@ -172,6 +172,8 @@ def find_claim(
         request.business_date = ((submitted.business_date or EPOCH) - EPOCH).days
         request.answers_transaction = after_expiry and submitted.has_payment_id()
         min_timestamp_ms = submitted.body.expires_at_ms + 1 if after_expiry else None
+    # The answers that lack a holder, by epoch and validator.
+    partial_answers: dict[int, dict[bytes, Answer]] = collections.defaultdict(dict)
 
     def ask_validator(connection: Connection, timeout_s: float) -> Answer | None:
         request.minimum_height = pool.high_water_mark
@@ -186,17 +188,28 @@ def find_claim(
         answer = _verify_answer(pool, response.settlement, submitted if after_expiry else None, {})
         if not answer.own.transaction.has_claim(claim):
             raise VerificationError(f"the settlement is not for {claim}")
-        horizon = pool.compute_id_horizon()
-        if (
-            submitted is None
-            and compute_claim_date(answer.own, pool.genesis.id_retention_days) < horizon
-        ):
+        if not after_expiry:
+            # A node may answer with a duplicate, although an executed transaction has the id.
+            holders = (holder for holder in answer.holders if holder.transaction.has_claim(claim))
+            answer = next((Answer(own) for own in holders if _is_in_force(pool, own)), answer)
+        if submitted is None and not _is_in_force(pool, answer.own):
+            horizon = pool.compute_id_horizon()
             raise VerificationError(f"the receipt's claim on {claim} has expired before {horizon}")
-        return answer
+        if not answer.count_missing_holders():
+            return answer
+        answers = partial_answers[pool.genesis.epoch]
+        answers[connection.node_key] = answer
+        if len(answers) < pool.genesis.get_quorum():
+            raise VerificationError(f"the answer lacks the receipt that has used {claim}")
+        return min(answers.values(), key=Answer.count_missing_holders)
 
     answer = pool.read_value(ask_validator)
     # A receipt is final, whereas an absence must be current.
     return answer if answer or after_expiry else pool.read_current_value(ask_validator)
+
+
+def _is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:
+    return compute_claim_date(receipt, pool.genesis.id_retention_days) >= pool.compute_id_horizon()
 
 
 def _verify_answer(
