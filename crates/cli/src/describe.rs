@@ -18,9 +18,9 @@ pub fn format_amount(genesis: &Genesis, code: CurrencyCode, amount: impl Into<i1
 
 /// Returns the currency of the amount in `body`: that of the payment, or of the issuer.
 fn find_currency(genesis: &Genesis, body: &TransactionBody) -> Option<CurrencyCode> {
-    match body.operation {
-        Operation::Pay { currency, .. } => Some(currency),
-        _ => {
+    match body.operation.get_currency() {
+        Some(currency) => Some(currency),
+        None => {
             let mut currencies = genesis.currencies.iter();
             Some(
                 currencies
@@ -73,12 +73,49 @@ pub fn describe_operation(genesis: &Genesis, body: &TransactionBody) -> String {
         }
         Operation::ApproveDirectory => "approves a directory".to_owned(),
         Operation::Void { reason } => format!("voids its ids ({})", reason.as_str()),
+        Operation::Reserve { payee, amount, .. } => format!(
+            "pays {} to {payee} as an instant payment",
+            format_money(amount)
+        ),
+        Operation::Accept { .. } => "accepts an instant payment".to_owned(),
+        Operation::Reject { reason, .. } => format!("rejects an instant payment ({reason})"),
+        Operation::Return {
+            payee,
+            amount,
+            reason,
+            ..
+        } => format!("returns {} to {payee} ({reason})", format_money(amount)),
+        Operation::Recall { payee, reason } => format!("recalls a payment to {payee} ({reason})"),
+        Operation::RefuseRecall { payer, reason } => {
+            format!("refuses a recall by {payer} ({reason})")
+        }
+        Operation::SetBlocks { account, blocks } => match describe_blocks(blocks) {
+            Some(directions) => format!("blocks the {directions} of {account}"),
+            None => format!("unblocks {account}"),
+        },
+        Operation::SetMaxPayment {
+            amount: Some(amount),
+        } => format!("limits each payment to {}", format_money(amount)),
+        Operation::SetMaxPayment { amount: None } => "removes the limit on each payment".to_owned(),
+        Operation::Defund { issuer, amount, .. } => {
+            format!("defunds {} to {issuer}", format_money(amount))
+        }
         Operation::ReserveId => "reserves an id".to_owned(),
         Operation::RevokeCredential { serial } => format!("revokes credential {serial}"),
         Operation::SetSecondKey { key: Some(key) } => format!("sets its second key to {key}"),
         Operation::SetSecondKey { key: None } => "removes its second key".to_owned(),
     };
     format!("{} {action}", body.payer)
+}
+
+/// Names the blocked directions, if there are any.
+pub fn describe_blocks(blocks: vatrena_types::Blocks) -> Option<&'static str> {
+    match (blocks.debits, blocks.credits) {
+        (true, true) => Some("debits and credits"),
+        (true, false) => Some("debits"),
+        (false, true) => Some("credits"),
+        (false, false) => None,
+    }
 }
 
 /// Like [`describe_operation`], with the remittance.
@@ -161,6 +198,41 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
         Operation::DeclareReadiness { version } => {
             json!({ "operation": "declare_readiness", "protocol_version": version })
         }
+        Operation::Reserve { payee, amount, .. } => {
+            describe_amount("reserve", "payee", payee, amount)
+        }
+        Operation::Accept { .. } => json!({ "operation": "accept" }),
+        Operation::Reject { reason, .. } => {
+            json!({ "operation": "reject", "reason_code": reason.as_str() })
+        }
+        Operation::Return {
+            payee,
+            amount,
+            reason,
+            ..
+        } => {
+            let mut object = describe_amount("return", "payee", payee, amount);
+            object["reason_code"] = json!(reason.as_str());
+            object
+        }
+        Operation::Recall { payee, reason } => {
+            json!({ "operation": "recall", "account": payee, "reason_code": reason.as_str() })
+        }
+        Operation::RefuseRecall { payer, reason } => {
+            json!({ "operation": "refuse_recall", "account": payer, "reason_code": reason.as_str() })
+        }
+        Operation::SetBlocks { account, blocks } => {
+            json!({ "operation": "set_blocks", "account": account, "blocks_debits": blocks.debits, "blocks_credits": blocks.credits })
+        }
+        Operation::SetMaxPayment { amount } => {
+            let amount = amount
+                .zip(currency)
+                .map(|(amount, code)| format_amount(genesis, code, amount));
+            json!({ "operation": "set_max_payment", "amount": amount, "currency": currency })
+        }
+        Operation::Defund { issuer, amount, .. } => {
+            describe_amount("defund", "account", issuer, amount)
+        }
         Operation::ReserveId => json!({ "operation": "reserve_id" }),
         Operation::RevokeCredential { serial } => {
             json!({ "operation": "revoke_credential", "serial": serial })
@@ -180,6 +252,9 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
         object["debtor_name"] = json!(details.debtor_name);
         object["creditor_name"] = json!(details.creditor_name);
         object["attributes"] = json!(details.attributes);
+    }
+    if let Some(original) = transaction.get_original() {
+        object["original"] = convert_transaction_to_json(genesis, &original.transaction);
     }
     object["id"] = json!(transaction.get_id());
     object["payer"] = json!(body.payer);

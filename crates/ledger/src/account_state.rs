@@ -54,6 +54,12 @@ impl AccountState {
         }
     }
 
+    /// Returns the balance without the reserved amount.
+    #[inline]
+    pub fn get_available_balance(&self) -> i128 {
+        i128::from(self.balance) - i128::from(self.status.get_reserved_amount())
+    }
+
     /// Returns the form that clients see.
     pub fn summarize_account(&self) -> Account {
         self.attach_digest(self.sequences.compute_digest())

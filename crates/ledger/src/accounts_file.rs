@@ -19,7 +19,7 @@ use vatrena_types::{
     parse_amount,
 };
 
-use crate::operations::transfer_funds;
+use crate::transfers::transfer_funds;
 use crate::{AccountState, Ledger, LedgerError, salts};
 
 /// Over ten million of the longest rows. The file is never in memory as a whole.

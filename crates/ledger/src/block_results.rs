@@ -183,6 +183,7 @@ impl BatchProver {
         let outcome = *self.outcomes.get(index)?;
         outcome.consumes_sequence().then(|| SettlementProof {
             outcome,
+            reason: None,
             result_path: self.tree.get_path(index),
             batch_path: self.batch_path.clone(),
             header: self.header,

@@ -89,7 +89,8 @@ impl Ledger {
                     account.key = key;
                     // An issuer's second key may be the lost one.
                     if matches!(account.role, Role::Issuer { .. }) {
-                        account.status = AccountStatus::Active;
+                        account.status =
+                            AccountStatus::create_issuer(None, account.status.get_max_payment());
                     }
                     continue;
                 }

@@ -7,13 +7,17 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use vatrena_types::{
-    AccountId, CurrencyCode, Directory, Genesis, IdMask, Operation, Outcome, Role, Rules,
-    SequenceRange, Transaction, TransactionBody, ValidatorIndex,
+    AccountId, AccountStatus, CurrencyCode, Directory, Genesis, IdMask, IdNamespace, Operation,
+    Original, Outcome, PaymentHeader, Role, Rules, SequenceRange, Transaction, TransactionBody,
+    ValidatorIndex,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::changes::Network;
+use crate::follow_ups::{self, OriginalState};
 use crate::members::{self, Members};
+use crate::reservation_table::ReservationTable;
+use crate::reservations::OpenBlock;
 use crate::second_key::{ApprovalCounts, check_approval};
 use crate::{AccountIndex, AccountState, IdClaim, UsedIds, operations};
 
@@ -26,6 +30,12 @@ pub enum LedgerError {
     DuplicateAccount(AccountId),
     #[error("the {currency} balances sum to {sum} minor units, expected 0")]
     NotConserved { currency: CurrencyCode, sum: i128 },
+    #[error("account {account} has {actual} reserved minor units, expected {expected}")]
+    WrongReservedAmount {
+        account: AccountId,
+        actual: u64,
+        expected: u128,
+    },
 }
 
 /// What executing one transaction did.
@@ -39,7 +49,8 @@ pub struct Execution {
 /// All accounts. Takes about 180 bytes per account.
 #[derive(Debug, Clone, Default)]
 pub struct Ledger {
-    accounts: Vec<AccountState>,
+    /// The leaves of the state tree: the accounts, and the pages of reservations.
+    pub(crate) accounts: Vec<AccountState>,
     /// Indexes into `accounts`, hashed by name. Never iterated, so its order affects no result.
     indexes: HashTable<AccountIndex>,
     hasher: RandomState,
@@ -50,6 +61,8 @@ pub struct Ledger {
     /// One bit per account, set if it changed since the last [`Self::take_changes`].
     changed_bitmap: Vec<u64>,
     pub(crate) approval_counts: ApprovalCounts,
+    pub(crate) reservations: ReservationTable,
+    pub(crate) block: OpenBlock,
 }
 
 impl Ledger {
@@ -118,7 +131,11 @@ impl Ledger {
         self.rules
     }
 
-    /// Returns the accounts in order of creation.
+    pub fn count_accounts(&self) -> usize {
+        self.accounts.len() - self.reservations.page_count
+    }
+
+    /// Returns the accounts, and the pages of reservations, in order of creation.
     pub fn get_accounts(&self) -> &[AccountState] {
         &self.accounts
     }
@@ -223,14 +240,63 @@ impl Ledger {
         };
         self.consume_claims(payer, transaction, timestamp_ms, used_ids);
         let result = match used_fields.is_empty() {
-            true => check_approval(self, payer, transaction, timestamp_ms)
-                .and_then(|()| operations::apply_operation(self, payer, transaction)),
+            true => match transaction.get_original() {
+                Some(original) => self.execute_follow_up(
+                    payer,
+                    (transaction, original),
+                    timestamp_ms,
+                    used_ids,
+                    certified_outcome,
+                ),
+                None => check_approval(self, payer, transaction, timestamp_ms).and_then(|()| {
+                    operations::apply_operation(self, payer, transaction, timestamp_ms)
+                }),
+            },
             false => Err(Outcome::Duplicate(used_fields)),
         };
         Execution {
             outcome: result.err().unwrap_or(Outcome::Settled),
             consumer: Some(payer),
         }
+    }
+
+    #[cold]
+    fn execute_follow_up(
+        &mut self,
+        signer: AccountIndex,
+        (transaction, original): (&Transaction, &Original),
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+        certified_outcome: Option<Outcome>,
+    ) -> Result<(), Outcome> {
+        let state = match certified_outcome {
+            Some(outcome) => OriginalState::from_outcome(outcome),
+            None => OriginalState::from_index(original, used_ids),
+        };
+        follow_ups::apply_follow_up(self, signer, transaction, original, state, timestamp_ms)?;
+        let (kind, original_id) = transaction
+            .get_followed_payment()
+            .expect("it has an original");
+        let claim = IdClaim {
+            date: transaction.compute_claim_date(timestamp_ms),
+            is_legacy: false,
+        };
+        used_ids.add_claim(kind.compute_digest(original_id), claim);
+        Ok(())
+    }
+
+    /// Returns whether the ids of `header` are in a namespace of `payer`.
+    #[inline]
+    pub fn owns_ids(&self, payer: &AccountState, header: &PaymentHeader) -> bool {
+        let owner = match (header.namespace, payer.role) {
+            (IdNamespace::Issuer, Role::Issuer { currency }) => {
+                let genesis = self.network.get_genesis();
+                genesis.and_then(|genesis| genesis.find_currency_index(currency))
+            }
+            (IdNamespace::Issuer, _) => None,
+            _ => payer.get_member(),
+        };
+        owner == Some(header.member)
     }
 
     fn consume_claims(
@@ -284,8 +350,10 @@ impl Ledger {
         changes
     }
 
-    /// Checks that the balances of each currency, the issuer's included, sum to zero.
+    /// Checks that the balances of each currency, the issuer's included, sum to zero, and that the reserved
+    /// amounts are those of the open reservations.
     pub fn check_conservation(&self) -> Result<(), LedgerError> {
+        self.check_reserved_amounts()?;
         let mut sums = BTreeMap::new();
         for account in &self.accounts {
             if let Some(currency) = account.get_currency() {
@@ -318,7 +386,7 @@ impl Ledger {
             Err(Outcome::InactiveVersion)
         } else if transaction
             .get_payment_header()
-            .is_some_and(|header| payer.get_member() != Some(header.member))
+            .is_some_and(|header| !self.owns_ids(payer, header))
         {
             Err(Outcome::WrongMember)
         } else if self
@@ -374,7 +442,9 @@ impl Ledger {
             let TransactionBody {
                 payer, operation, ..
             } = transaction.get_body();
-            let payee = if let Operation::Pay { payee, .. } = operation {
+            let payee = if let Operation::Pay { payee, .. } | Operation::Reserve { payee, .. } =
+                operation
+            {
                 payee
             } else {
                 payer
@@ -444,6 +514,10 @@ impl Ledger {
         } = self;
         let account = &accounts[index];
         let index = AccountIndex::try_from(index).expect("memory holds fewer than 2^32 accounts");
+        if let AccountStatus::Reservations(_) = account.status {
+            self.reservations.add_page(accounts, index);
+            return Ok(index);
+        }
         let Entry::Vacant(entry) = indexes.entry(
             hasher.hash_one(account.id),
             |&other| accounts[other as usize].id == account.id,

@@ -12,16 +12,20 @@ pub mod accounts_file;
 mod block_results;
 mod changes;
 mod checkpoint;
+mod follow_ups;
 mod ledger;
 mod members;
 mod operations;
 mod readiness;
+mod reservation_table;
+mod reservations;
 mod results;
 mod salts;
 mod second_key;
 mod settlement_accounts;
 mod state_chunk;
 mod state_tree;
+mod transfers;
 mod used_ids;
 
 pub use account_state::{AccountIndex, AccountState};
@@ -31,6 +35,7 @@ pub use block_results::{
 pub use checkpoint::{CheckpointSchedule, is_checkpoint};
 pub use ledger::{Execution, Ledger, LedgerError};
 pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
+pub use reservations::MAX_MEMBER_RESERVATIONS;
 pub use results::{
     build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,
 };

@@ -1,13 +1,16 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
 use vatrena_types::{
-    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentHeader, ProtocolVersion,
-    PublicKey, Role, Transaction, ValidatorIndex,
+    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, ProtocolVersion, PublicKey, Role,
+    Transaction, ValidatorIndex,
 };
 
-use crate::{AccountIndex, AccountState, Ledger, changes, members, salts, settlement_accounts};
+use crate::{
+    AccountIndex, AccountState, Ledger, changes, members, reservations, salts, settlement_accounts,
+    transfers,
+};
 
-/// The error is the reason for the rejection.
+/// The error is any other outcome than `Settled`.
 pub(crate) type OperationResult<T = ()> = Result<T, Outcome>;
 
 /// Applies the operation of `transaction` on the authority of the account at `signer`.
@@ -15,10 +18,18 @@ pub(crate) fn apply_operation(
     ledger: &mut Ledger,
     signer: AccountIndex,
     transaction: &Transaction,
+    timestamp_ms: u64,
 ) -> OperationResult {
-    // It moves nothing, so it keeps its own reason even if its signer is frozen.
-    if let Operation::Void { .. } = transaction.get_body().operation {
-        return Err(Outcome::Voided);
+    // These end a payment, which a frozen signer can do too.
+    match transaction.get_body().operation {
+        Operation::Void { .. } => return Err(Outcome::Voided),
+        Operation::Accept { payment } => {
+            return reservations::accept_payment(ledger, signer, payment);
+        }
+        Operation::Reject { payment, reason } => {
+            return reservations::reject_payment(ledger, signer, payment, reason);
+        }
+        _ => {}
     }
     let account = ledger.get_account(signer);
     let is_suspended =
@@ -36,19 +47,56 @@ pub(crate) fn apply_operation(
             amount,
         } => {
             check_test_rule(ledger, transaction)?;
-            let (payee, _) = ledger.find_account(&payee).ok_or(Outcome::UnknownAccount)?;
-            check_customer_currency(ledger.get_account(signer), currency)?;
-            let payee_member = check_customer_currency(ledger.get_account(payee), currency)?;
-            if let Some(header) = transaction.get_payment_header() {
-                check_agents(ledger, header, payee_member)?;
-            }
-            transfer_funds(
+            let payee = check_payment(ledger, signer, transaction, &payee, currency, amount)?;
+            let payer = ledger.get_account(signer);
+            transfers::check_funds(payer, amount, Some(payer.credit_limit))?;
+            transfers::move_funds(ledger, signer, payee, amount)
+        }
+        Operation::Reserve {
+            payee,
+            currency,
+            amount,
+            accepted_at_ms,
+        } => {
+            let payee = check_payment(ledger, signer, transaction, &payee, currency, amount)?;
+            reservations::reserve_funds(
                 ledger,
-                signer,
-                payee,
+                transaction,
+                (signer, payee),
                 amount,
-                Some(ledger.get_account(signer).credit_limit),
-            )
+                accepted_at_ms,
+                timestamp_ms,
+            )?;
+            Err(Outcome::Reserved)
+        }
+        Operation::Defund {
+            issuer,
+            currency,
+            amount,
+        } => {
+            let member = check_customer_currency(account, currency)?;
+            let genesis = ledger.network.get_genesis();
+            let owner = genesis.and_then(|genesis| genesis.find_settling_member(account.id));
+            check_condition(owner == Some(member), Outcome::NotPermitted)?;
+            let issuer = find_target(ledger, signer, &issuer, |signer, target| {
+                is_issuer_of(target, signer)
+            })?;
+            transfers::transfer_funds(ledger, signer, issuer, amount, Some(0))
+        }
+        Operation::SetBlocks { account, blocks } => {
+            let target = find_target(ledger, signer, &account, is_issuer_of)?;
+            ledger.edit_account(target).status.set_blocks(blocks);
+            Ok(())
+        }
+        Operation::SetMaxPayment { amount } => {
+            check_condition(
+                matches!(account.role, Role::Issuer { .. }),
+                Outcome::NotPermitted,
+            )?;
+            check_condition(amount != Some(0), Outcome::InvalidAmount)?;
+            let status = &mut ledger.edit_account(signer).status;
+            *status = AccountStatus::create_issuer(status.get_second_key(), amount);
+            Ok(())
         }
         Operation::OpenAccount {
             account,
@@ -100,11 +148,11 @@ pub(crate) fn apply_operation(
         }
         Operation::Issue { account, amount } => {
             let target = find_target(ledger, signer, &account, is_issuer_of)?;
-            transfer_funds(ledger, signer, target, amount, None)
+            transfers::transfer_funds(ledger, signer, target, amount, None)
         }
         Operation::Redeem { account, amount } => {
             let target = find_target(ledger, signer, &account, is_issuer_of)?;
-            transfer_funds(ledger, target, signer, amount, Some(0))
+            transfers::redeem_funds(ledger, target, signer, amount)
         }
         Operation::ApproveDirectory => {
             let member = get_signing_member(ledger, signer)?;
@@ -115,8 +163,13 @@ pub(crate) fn apply_operation(
             }
             Ok(())
         }
-        // The ledger executes it before authorization.
-        Operation::DeclareReadiness { .. } => Err(Outcome::NotPermitted),
+        // These do not reach this point.
+        Operation::DeclareReadiness { .. }
+        | Operation::Accept { .. }
+        | Operation::Reject { .. }
+        | Operation::Return { .. }
+        | Operation::Recall { .. }
+        | Operation::RefuseRecall { .. } => Err(Outcome::NotPermitted),
         Operation::ApproveChange
         | Operation::ApproveExtendedChange
         | Operation::ApproveVersionedChange => {
@@ -134,10 +187,8 @@ pub(crate) fn apply_operation(
             check_condition(is_issuer, Outcome::NotPermitted)?;
             key.iter().try_for_each(check_key)?;
             check_condition(key != Some(body.key), Outcome::InvalidKey)?;
-            ledger.edit_account(signer).status =
-                key.map_or(AccountStatus::Active, |key| AccountStatus::Issuer {
-                    second_key: key.into(),
-                });
+            let status = &mut ledger.edit_account(signer).status;
+            *status = AccountStatus::create_issuer(key, status.get_max_payment());
             Ok(())
         }
     }
@@ -158,11 +209,38 @@ fn get_signing_member(ledger: &Ledger, signer: AccountIndex) -> OperationResult<
     }
 }
 
-fn check_agents(
+/// The checks of `Pay` and `Reserve` that precede that of the funds. Returns the payee's index.
+#[inline]
+fn check_payment(
     ledger: &Ledger,
-    header: &PaymentHeader,
-    payee_member: ValidatorIndex,
+    payer: AccountIndex,
+    transaction: &Transaction,
+    payee: &AccountId,
+    currency: CurrencyCode,
+    amount: u64,
+) -> OperationResult<AccountIndex> {
+    let (payee, _) = ledger.find_account(payee).ok_or(Outcome::UnknownAccount)?;
+    check_customer_currency(ledger.get_account(payer), currency)?;
+    check_customer_currency(ledger.get_account(payee), currency)?;
+    check_agents(ledger, transaction, payee)?;
+    transfers::check_parties(ledger, payer, payee)?;
+    transfers::check_max_payment(ledger, currency, amount)?;
+    Ok(payee)
+}
+
+/// Checks that the debtor agent is the signer's member, and the creditor agent that of the customer at `payee`.
+#[inline]
+pub(crate) fn check_agents(
+    ledger: &Ledger,
+    transaction: &Transaction,
+    payee: AccountIndex,
 ) -> OperationResult {
+    let (Some(header), Some(payee_member)) = (
+        transaction.get_payment_header(),
+        ledger.get_account(payee).get_member(),
+    ) else {
+        return Ok(());
+    };
     [
         (
             &header.debtor_agent,
@@ -182,44 +260,6 @@ fn check_agents(
             .is_none_or(|agent| ledger.members.is_agent(member, agent));
         check_condition(is_valid, rejection)
     })
-}
-
-/// The only function that changes a balance, which makes conservation a local property. The source's
-/// balance may fall to `-overdraft_limit`; `None` is no limit.
-pub(crate) fn transfer_funds(
-    ledger: &mut Ledger,
-    source_index: AccountIndex,
-    destination_index: AccountIndex,
-    amount: u64,
-    overdraft_limit: Option<u64>,
-) -> OperationResult {
-    let (source, destination) = (
-        ledger.get_account(source_index),
-        ledger.get_account(destination_index),
-    );
-    check_condition(!source.status.is_frozen(), Outcome::PayerFrozen)?;
-    check_condition(!destination.status.is_frozen(), Outcome::PayeeFrozen)?;
-    check_condition(
-        amount > 0 && i64::try_from(amount).is_ok(),
-        Outcome::InvalidAmount,
-    )?;
-    let debited = i128::from(source.balance) - i128::from(amount);
-    let is_covered = overdraft_limit.is_none_or(|limit| debited >= -i128::from(limit));
-    check_condition(is_covered, Outcome::InsufficientFunds)?;
-    if source_index != destination_index {
-        let credited = narrow_balance(i128::from(destination.balance) + i128::from(amount))?;
-        ledger.edit_account(source_index).balance = narrow_balance(debited)?;
-        ledger.edit_account(destination_index).balance = credited;
-    }
-    Ok(())
-}
-
-/// Excludes `i64::MIN`, so every balance can be negated.
-fn narrow_balance(balance: i128) -> OperationResult<i64> {
-    i64::try_from(balance)
-        .ok()
-        .filter(|&balance| balance != i64::MIN)
-        .ok_or(Outcome::InvalidAmount)
 }
 
 /// Returns the account named `id` if `has_authority(signer, target)`.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use sha2::{Digest as _, Sha256};
-use vatrena_types::{AccountStatus, Digest, Transaction};
+use vatrena_types::{Digest, Transaction};
 
 use crate::{AccountIndex, Ledger};
 
@@ -49,10 +49,7 @@ fn salt_accounts(ledger: &mut Ledger, indexes: Range<usize>, seed: Digest) {
         if ledger.get_account(index).get_member().is_some() {
             let Digest(digest) = Digest::hash_value(SALT_DOMAIN, &(seed, index));
             let status = &mut ledger.edit_account(index).status;
-            *status = AccountStatus::Salted {
-                is_frozen: status.is_frozen(),
-                salt: std::array::from_fn(|index| digest[index]),
-            };
+            status.set_salt(std::array::from_fn(|index| digest[index]));
         }
     }
 }

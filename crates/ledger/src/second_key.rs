@@ -34,5 +34,8 @@ pub(crate) fn check_approval(
     let count = if entry.0 == timestamp_ms { entry.1 } else { 0 };
     check_condition(count < MAX_APPROVALS_PER_BLOCK, Outcome::MemberLimit)?;
     *entry = (timestamp_ms, count + 1);
-    check_condition(approval.verify_body(body, second_key), Outcome::NotApproved)
+    check_condition(
+        approval.verify_with_ids(body, transaction.get_details(), second_key),
+        Outcome::NotApproved,
+    )
 }

@@ -28,7 +28,7 @@ fn credits_foreign_account(ledger: &Ledger, transaction: &Transaction) -> bool {
         (genesis.is_foreign_account(name, account.role)).then_some(account)
     };
     match transaction.get_body().operation {
-        Operation::Pay { payee, .. } => {
+        Operation::Pay { payee, .. } | Operation::Reserve { payee, .. } => {
             (transaction.get_payment_header()).is_none_or(|header| header.creditor_agent.is_none())
                 && payee.as_bytes().contains(&b'.')
                 && find_foreign_account(payee).is_some()

@@ -231,6 +231,13 @@ pub enum Role {
     Issuer { currency: CurrencyCode },
 }
 
+/// The directions in which an issuer has blocked an account.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Blocks {
+    pub debits: bool,
+    pub credits: bool,
+}
+
 /// The first two variants encode as a `bool`, so accounts that predate the others keep their leaves.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AccountStatus {
@@ -254,6 +261,20 @@ pub enum AccountStatus {
         record: Arc<MemberRecord>,
         readiness: ReadinessDeclaration,
     },
+    /// A customer's account that has had a block or a reservation. Without a directory, `salt` is zero.
+    Customer {
+        is_frozen: bool,
+        salt: [u8; 16],
+        blocks: Blocks,
+        reserved_amount: u64,
+    },
+    /// An issuer's account whose currency has a largest payment.
+    LimitedIssuer {
+        second_key: Option<Arc<PublicKey>>,
+        max_payment: u64,
+    },
+    /// Not an account, but a leaf of the state tree that stores open reservations. Its other fields mean nothing.
+    Reservations(Arc<Vec<Option<crate::Reservation>>>),
 }
 
 impl AccountStatus {
@@ -266,22 +287,107 @@ impl AccountStatus {
                     is_frozen: true,
                     ..
                 }
+                | Self::Customer {
+                    is_frozen: true,
+                    ..
+                }
         )
     }
 
     /// Freezes or unfreezes a customer's account.
     pub fn set_frozen(&mut self, is_frozen: bool) {
-        *self = match *self {
-            Self::Salted { salt, .. } => Self::Salted { is_frozen, salt },
-            _ if is_frozen => Self::Frozen,
-            _ => Self::Active,
+        match self {
+            Self::Salted {
+                is_frozen: stored, ..
+            }
+            | Self::Customer {
+                is_frozen: stored, ..
+            } => *stored = is_frozen,
+            _ if is_frozen => *self = Self::Frozen,
+            _ => *self = Self::Active,
+        }
+    }
+
+    /// Sets the salt of a customer's account.
+    pub fn set_salt(&mut self, salt: [u8; 16]) {
+        match self {
+            Self::Customer { salt: stored, .. } => *stored = salt,
+            _ => {
+                *self = Self::Salted {
+                    is_frozen: self.is_frozen(),
+                    salt,
+                }
+            }
+        }
+    }
+
+    /// Returns the issuer's blocks. See also [`crate::Genesis::is_suspended_account`].
+    #[inline]
+    pub fn get_blocks(&self) -> Blocks {
+        match self {
+            Self::Customer { blocks, .. } => *blocks,
+            _ => Blocks::default(),
+        }
+    }
+
+    /// Returns the sum of the open reservations that the account has made as a payer.
+    #[inline]
+    pub fn get_reserved_amount(&self) -> u64 {
+        match self {
+            Self::Customer {
+                reserved_amount, ..
+            } => *reserved_amount,
+            _ => 0,
+        }
+    }
+
+    pub fn set_blocks(&mut self, blocks: Blocks) {
+        self.set_customer_fields(blocks, self.get_reserved_amount());
+    }
+
+    #[inline]
+    pub fn set_reserved_amount(&mut self, reserved_amount: u64) {
+        self.set_customer_fields(self.get_blocks(), reserved_amount);
+    }
+
+    #[inline]
+    fn set_customer_fields(&mut self, blocks: Blocks, reserved_amount: u64) {
+        let salt = match *self {
+            Self::Salted { salt, .. } | Self::Customer { salt, .. } => salt,
+            _ => [0; 16],
         };
+        *self = Self::Customer {
+            is_frozen: self.is_frozen(),
+            salt,
+            blocks,
+            reserved_amount,
+        };
+    }
+
+    /// Returns the largest payment in an issuer's currency, if it has set one.
+    #[inline]
+    pub fn get_max_payment(&self) -> Option<u64> {
+        match self {
+            Self::LimitedIssuer { max_payment, .. } => Some(*max_payment),
+            _ => None,
+        }
+    }
+
+    pub fn create_issuer(second_key: Option<PublicKey>, max_payment: Option<u64>) -> Self {
+        match (second_key.map(Arc::new), max_payment) {
+            (second_key, Some(max_payment)) => Self::LimitedIssuer {
+                second_key,
+                max_payment,
+            },
+            (Some(second_key), None) => Self::Issuer { second_key },
+            (None, None) => Self::Active,
+        }
     }
 
     pub fn get_member_record(&self) -> Option<&MemberRecord> {
         match self {
             Self::Member(record) | Self::DeclaredMember { record, .. } => Some(record),
-            Self::Active | Self::Frozen | Self::Salted { .. } | Self::Issuer { .. } => None,
+            _ => None,
         }
     }
 
@@ -297,6 +403,7 @@ impl AccountStatus {
     pub fn get_second_key(&self) -> Option<PublicKey> {
         match self {
             Self::Issuer { second_key } => Some(**second_key),
+            Self::LimitedIssuer { second_key, .. } => second_key.as_deref().copied(),
             _ => None,
         }
     }
@@ -308,7 +415,7 @@ pub struct Account {
     pub id: AccountId,
     pub role: Role,
     pub key: PublicKey,
-    /// In minor units; at least `-credit_limit` after any payment.
+    /// In minor units; at least `-credit_limit` after any payment. It includes the reserved amount.
     pub balance: i64,
     pub credit_limit: u64,
     pub status: AccountStatus,
@@ -317,6 +424,11 @@ pub struct Account {
 }
 
 impl Account {
+    /// Returns the balance without the reserved amount.
+    pub fn get_available_balance(&self) -> i128 {
+        i128::from(self.balance) - i128::from(self.status.get_reserved_amount())
+    }
+
     pub fn hash_leaf(&self) -> Digest {
         merkle::hash_leaf(&encode(self), &[])
     }

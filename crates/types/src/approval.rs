@@ -3,14 +3,15 @@
 use std::{fmt, str::FromStr};
 
 use crate::{
-    AccountStatus, DecodeError, MessageSigner, Operation, PublicKey, Signature, SigningError,
-    Transaction, TransactionBody, encode,
+    AccountStatus, DecodeError, MessageSigner, Operation, PaymentDetails, PublicKey, Signature,
+    SigningError, Transaction, TransactionBody, encode,
 };
 
 const DOMAIN: &str = "vatrena/4/second-key";
+const ID_DOMAIN: &str = "vatrena/6/second-key";
 
 /// Its text, `approval:EXPIRES_AT_MS:SIGNATURE`, is the remittance of the approved transaction. It covers
-/// the sequence, so it takes effect at most once.
+/// the sequence, or the ids and the business date, so it takes effect at most once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Approval {
     /// Unix time. The transaction must not expire later, but each attempt may expire earlier.
@@ -24,9 +25,19 @@ impl Approval {
         body: &TransactionBody,
         second_key: &impl MessageSigner,
     ) -> Result<Self, SigningError> {
+        Self::sign_with_ids(body, None, second_key)
+    }
+
+    /// Like [`Self::sign_body`], for a transaction that has the ids and the business date of `details`.
+    pub fn sign_with_ids(
+        body: &TransactionBody,
+        details: Option<&PaymentDetails>,
+        second_key: &impl MessageSigner,
+    ) -> Result<Self, SigningError> {
+        let (domain, message) = encode_message(*body, details);
         Ok(Self {
             expires_at_ms: body.expires_at_ms,
-            signature: second_key.try_sign_message(DOMAIN, &encode(body))?,
+            signature: second_key.try_sign_message(domain, &message)?,
         })
     }
 
@@ -38,7 +49,7 @@ impl Approval {
     /// Returns `remittance`, or no bytes if it is an approval of `operation`. That authorizes an
     /// instruction and is no part of it, so a repetition may have another.
     pub fn strip_remittance(operation: Operation, remittance: &[u8]) -> &[u8] {
-        let is_payment = matches!(operation, Operation::Pay { .. });
+        let is_payment = operation.get_currency().is_some();
         match !is_payment && Self::parse_remittance(remittance).is_some() {
             true => &[],
             false => remittance,
@@ -52,13 +63,41 @@ impl Approval {
     /// Returns whether `second_key` has approved `body`.
     #[must_use]
     pub fn verify_body(&self, body: &TransactionBody, second_key: PublicKey) -> bool {
+        self.verify_with_ids(body, None, second_key)
+    }
+
+    /// Verifies a result of [`Self::sign_with_ids`].
+    #[must_use]
+    pub fn verify_with_ids(
+        &self,
+        body: &TransactionBody,
+        details: Option<&PaymentDetails>,
+        second_key: PublicKey,
+    ) -> bool {
         let approved = TransactionBody {
             expires_at_ms: self.expires_at_ms,
             ..*body
         };
+        let (domain, message) = encode_message(approved, details);
         body.expires_at_ms <= self.expires_at_ms
-            && second_key.verify_message(DOMAIN, &encode(&approved), &self.signature)
+            && second_key.verify_message(domain, &message, &self.signature)
     }
+}
+
+/// Returns the domain and the bytes that the second key signs. With ids, the sequence is a nonce, and counts as 0.
+fn encode_message(
+    body: TransactionBody,
+    details: Option<&PaymentDetails>,
+) -> (&'static str, Vec<u8>) {
+    let Some(details) = details else {
+        return (DOMAIN, encode(&body));
+    };
+    let ids = (details.uetr, &details.reference, &details.instruction_id);
+    let body = TransactionBody {
+        sequence: 0,
+        ..body
+    };
+    (ID_DOMAIN, encode(&(body, ids, details.business_date)))
 }
 
 impl fmt::Display for Approval {

@@ -4,8 +4,8 @@
 //! of their claims ends them all.
 
 use crate::{
-    MessageSigner, Operation, PaymentDetails, Transaction, TransactionBody, TransactionError,
-    VoidReason,
+    MessageSigner, Operation, PaymentDetails, ReasonCode, Transaction, TransactionBody,
+    TransactionError,
 };
 
 /// It is stored on the ledger.
@@ -28,6 +28,7 @@ impl Transaction {
         };
         if let Some(header) = self.get_payment_header().filter(|_| self.has_ids()) {
             let details = PaymentDetails {
+                namespace: header.namespace,
                 member: header.member,
                 uetr: header.uetr,
                 reference: header.reference.clone(),
@@ -38,7 +39,7 @@ impl Transaction {
             let body = TransactionBody {
                 sequence: 0,
                 operation: Operation::Void {
-                    reason: VoidReason::CANCELLED,
+                    reason: ReasonCode::CANCELLED,
                 },
                 ..body
             };
@@ -62,7 +63,7 @@ impl Transaction {
     /// Returns whether this is a result of [`Self::sign_cancellation`].
     pub fn is_cancellation(&self) -> bool {
         match self.get_body().operation {
-            Operation::Void { reason } => reason == VoidReason::CANCELLED,
+            Operation::Void { reason } => reason == ReasonCode::CANCELLED,
             Operation::Pay { amount: 0, .. } => self.get_remittance() == CANCELLATION_REMITTANCE,
             _ => false,
         }

@@ -71,7 +71,7 @@ macro_rules! define_outcomes {
 define_outcomes! {
     /// The operation took effect.
     Settled = (0, "settled"),
-    /// The amount exceeds the balance plus the credit limit; for a redemption, the balance.
+    /// The amount exceeds the available balance plus the credit limit. `Redeem` and `Defund` cannot use credit.
     InsufficientFunds = (1, "insufficient_funds"),
     /// The payee, or the account that the operation names, does not exist.
     UnknownAccount = (2, "unknown_account"),
@@ -97,7 +97,7 @@ define_outcomes! {
     WrongCreditorAgent = (12, "wrong_creditor_agent"),
     /// The account name belongs to another member, or is an IBAN outside the member's prefixes.
     ForeignAccount = (13, "foreign_account"),
-    /// The member has the maximum number of accounts, or of revoked credentials; or the issuer, of approvals in the block.
+    /// The member has the maximum number of accounts, of open reservations or of revoked credentials; or the issuer, of approvals in the block.
     MemberLimit = (14, "member_limit"),
     /// The directory is malformed, lists a stranger or has overlapping profiles.
     InvalidDirectory = (15, "invalid_directory"),
@@ -109,6 +109,33 @@ define_outcomes! {
     Voided = (18, "voided"),
     /// The change activates a protocol version for which fewer than `min_ready_count` validators are ready.
     NotReady = (19, "not_ready"),
+    /// The issuer has blocked the debits of the account that would be debited, or that is a settlement
+    /// account of a member that is not active.
+    PayerBlocked = (20, "payer_blocked"),
+    /// Like [`Self::PayerBlocked`], for the account that would be credited.
+    PayeeBlocked = (21, "payee_blocked"),
+    /// The amount exceeds the largest payment that the currency's issuer allows.
+    AboveLimit = (22, "above_limit"),
+    /// A `Reserve` has opened a reservation. Its claims are consumed, and a resolution follows.
+    Reserved = (23, "reserved"),
+    /// The deadline of a `Reserve` is before the block's timestamp.
+    TooLate = (24, "too_late"),
+    /// A resolution: the payee has rejected the payment, or its acceptance has failed. It has a reason.
+    Declined = (25, "declined"),
+    /// A resolution: the deadline has passed without an answer.
+    TimedOut = (26, "timed_out"),
+    /// An `Accept` or a `Reject` names no open reservation for its signer. The payment may have any state.
+    NotReserved = (27, "not_reserved"),
+    /// The original is not a payment between these accounts that has settled under this protocol version.
+    UnknownOriginal = (28, "unknown_original"),
+    /// The original settled before the id window.
+    OriginalTooOld = (29, "original_too_old"),
+    /// The amount of a `Return` exceeds that of its original.
+    AboveOriginal = (30, "above_original"),
+    /// A return of the original has settled.
+    AlreadyReturned = (31, "already_returned"),
+    /// The original of a `RefuseRecall` has not been recalled.
+    NotRecalled = (48, "not_recalled"),
     /// An earlier transaction, possibly the same one, consumed the sequence.
     SequenceUsed = (128, "sequence_used"),
     /// The payer's account does not exist.
@@ -141,6 +168,18 @@ impl Outcome {
     #[inline]
     pub fn consumes_sequence(self) -> bool {
         self.to_code() < 128
+    }
+
+    /// Returns whether a receipt of a `Reserve` with this outcome is its resolution.
+    #[inline]
+    pub fn can_end_reservation(self) -> bool {
+        matches!(self, Self::Settled | Self::Declined | Self::TimedOut)
+    }
+
+    /// Returns whether a receipt with this outcome concerns the operation's target, and not only its signer.
+    #[inline]
+    pub fn concerns_target(self) -> bool {
+        self.can_end_reservation() || self == Self::Reserved
     }
 
     #[inline]
@@ -201,7 +240,8 @@ pub struct ResultHeader {
     pub height: Height,
     pub block_hash: Digest,
     pub timestamp_ms: u64,
-    /// The root over [`hash_batch_results`] of the block's batches in execution order.
+    /// The root over [`hash_batch_results`] of the block's batches in execution order, and then of its
+    /// groups of [resolutions](crate::Resolution).
     pub results_root: Digest,
 }
 

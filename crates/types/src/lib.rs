@@ -23,6 +23,7 @@ mod encoding;
 mod epoch;
 mod execution;
 mod feed;
+mod follow_up;
 mod genesis;
 mod head_proof;
 mod height;
@@ -30,6 +31,7 @@ mod height_set;
 mod id_rules;
 mod indexes;
 mod input;
+mod instant;
 mod legacy_ids;
 pub mod merkle;
 mod parallel_hash;
@@ -54,7 +56,7 @@ mod toml_text;
 mod transaction;
 mod validator_set;
 
-pub use account::{Account, AccountId, AccountStatus, CurrencyCode, NameError, Role};
+pub use account::{Account, AccountId, AccountStatus, Blocks, CurrencyCode, NameError, Role};
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use approval::Approval;
 pub use assertion::{AbsenceNonce, Assertion, AssertionCertificate, Predicate};
@@ -85,6 +87,7 @@ pub use feed::{
     FeedCursor, FeedCursorError, FeedSubject, MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_ENTRIES,
     MAX_FEED_PAGE_RANGES, MAX_FEED_RANGE_RESULTS,
 };
+pub use follow_up::{FollowUp, Original};
 pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,
     is_valid_host,
@@ -94,8 +97,14 @@ pub use height::Height;
 pub use height_set::HeightSet;
 pub use id_rules::BusinessDateError;
 pub use indexes::{PeerIndex, ValidatorIndex};
+pub use instant::{
+    DEFAULT_INSTANT_TIMEOUT_MS, MAX_INSTANT_TIMEOUT_MS, RESOLUTION_GROUP_SIZE, Reservation,
+    ReservationKey, ReservationOrigin, Resolution,
+};
 pub use legacy_ids::IdRetention;
-pub use payment::{Claim, IdDigest, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr};
+pub use payment::{
+    Claim, IdDigest, IdNamespace, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr,
+};
 pub use payment_answer::PaymentAnswer;
 pub use payment_ids::{IdField, IdMask};
 pub use readiness::ReadinessDeclaration;
@@ -112,6 +121,7 @@ pub use signature_batch::{
 pub use ticket::Ticket;
 pub use toml_text::{TomlError, parse_toml};
 pub use transaction::{
-    MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError, VoidReason,
+    MAX_TRANSACTION_BYTES, Movement, Operation, ReasonCode, Transaction, TransactionBody,
+    TransactionError, VoidReason,
 };
 pub use validator_set::ValidatorSet;

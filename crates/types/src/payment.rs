@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Digest, NameError, RoutingId, ValidatorIndex, account::define_validated_text,
-    crypto::implement_serde_as_text,
+    AccountId, Digest, NameError, Original, RoutingId, ValidatorIndex,
+    account::define_validated_text, crypto::implement_serde_as_text,
 };
 
 /// The unique end-to-end transaction reference of ISO 20022: a UUID.
@@ -168,6 +168,35 @@ impl IdDigest {
     }
 }
 
+/// A set of ids. The same text in two namespaces is two ids.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum IdNamespace {
+    #[default]
+    Payment,
+    Return,
+    Recall,
+    RecallRefusal,
+    /// `Accept` and `Reject`.
+    Answer,
+    /// `Issue` and `Redeem`. The owner of such an id is not a member: its index is that of the currency.
+    Issuer,
+    Defunding,
+}
+
+impl IdNamespace {
+    /// Returns the digest in this namespace of the id that has `digest` as a payment's id.
+    #[inline]
+    pub fn derive_digest(self, digest: IdDigest) -> IdDigest {
+        match self {
+            Self::Payment => digest,
+            _ => IdDigest::from_digest(Digest::hash_value(
+                "vatrena/6/namespace",
+                &(self, digest.0.to_be_bytes()),
+            )),
+        }
+    }
+}
+
 /// What a transaction consumes. Only the first transaction with a claim can move money, and its outcome is final.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Claim {
@@ -195,7 +224,7 @@ impl fmt::Display for Claim {
 /// The signed details of a payment. The ledger enforces the ids and the agents, and carries the rest.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PaymentDetails {
-    /// The payer's member, which owns the ids.
+    /// The payer's member, which owns the ids. For an issuer, the index of its currency.
     pub member: ValidatorIndex,
     pub uetr: Option<Uetr>,
     pub reference: Option<Reference>,
@@ -215,6 +244,15 @@ pub struct PaymentDetails {
     /// A third id, such as the `InstrId` of ISO 20022. Only version 6 encodes it.
     #[borsh(skip)]
     pub instruction_id: Option<Reference>,
+    /// It must be that of the operation. Only versions 6 and 7 encode this field and the following ones.
+    #[borsh(skip)]
+    pub namespace: IdNamespace,
+    /// Bytes that the ledger carries without reading them, such as encrypted details.
+    #[borsh(skip)]
+    pub sealed_payload: Vec<u8>,
+    /// Present exactly for a `Return`, a `Recall` and a `RefuseRecall`.
+    #[borsh(skip)]
+    pub original: Option<Box<Original>>,
 }
 
 impl PaymentDetails {
@@ -245,6 +283,10 @@ pub struct PaymentHeader {
     pub business_date: Option<crate::Day>,
     #[borsh(skip)]
     pub instruction_id: Option<Reference>,
+    #[borsh(skip)]
+    pub namespace: IdNamespace,
+    #[borsh(skip)]
+    pub original: Option<Box<Original>>,
 }
 
 impl PaymentHeader {

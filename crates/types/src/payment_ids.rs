@@ -1,6 +1,6 @@
 //! The ids that a transaction claims, by field.
 
-use crate::{Day, Digest, IdDigest, PaymentHeader, Reference, Transaction};
+use crate::{Day, Digest, IdDigest, IdNamespace, PaymentHeader, Reference, Transaction};
 
 /// A field of a transaction that holds an id. All three share one namespace.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -69,7 +69,12 @@ impl ClaimedIds {
             digest_indexes: [None; 3],
         };
         if let Some(uetr) = header.uetr {
-            ids.insert_digest(IdField::Uetr, uetr.compute_digest(header.member));
+            ids.insert_digest(
+                IdField::Uetr,
+                header
+                    .namespace
+                    .derive_digest(uetr.compute_digest(header.member)),
+            );
         }
         for (field, text) in iter_text_ids(header) {
             let uetr = if is_legacy { None } else { text.parse_uetr() };
@@ -77,7 +82,7 @@ impl ClaimedIds {
                 Some(uetr) => uetr.compute_digest(header.member),
                 None => text.compute_digest(header.member),
             };
-            ids.insert_digest(field, digest);
+            ids.insert_digest(field, header.namespace.derive_digest(digest));
         }
         ids
     }
@@ -136,7 +141,10 @@ impl Transaction {
     /// that as text: the field's own text and, since no horizon protects an undated payment, its common encodings.
     pub fn list_legacy_digests(&self) -> Vec<(IdField, IdDigest)> {
         let mut digests = Vec::new();
-        let Some(header) = self.get_payment_header().filter(|_| self.is_version_6()) else {
+        let Some(header) = self
+            .get_payment_header()
+            .filter(|header| self.is_version_6() && header.namespace == IdNamespace::Payment)
+        else {
             return digests;
         };
         let texts = iter_text_ids(header)
@@ -167,14 +175,14 @@ impl Transaction {
         })
     }
 
-    /// Returns whether both are of version 6, with the same member, id fields and business date.
+    /// Returns whether both are of version 6, with the same namespace, member, id fields and business date.
     pub fn has_same_identity(&self, other: &Self) -> bool {
         let headers = self.get_payment_header().zip(other.get_payment_header());
         self.is_version_6()
             && other.is_version_6()
             && self.get_business_date() == other.get_business_date()
             && headers.is_some_and(|(own, other)| {
-                (own.member, own.uetr) == (other.member, other.uetr)
+                (own.namespace, own.member, own.uetr) == (other.namespace, other.member, other.uetr)
                     && own.reference == other.reference
                     && own.instruction_id == other.instruction_id
             })
@@ -184,6 +192,7 @@ impl Transaction {
     pub fn compute_identity_digest(&self) -> IdDigest {
         let identity = self.get_payment_header().map(|header| {
             (
+                header.namespace,
                 header.member,
                 header.uetr,
                 &header.reference,

@@ -3,16 +3,16 @@
 //! A *proof* is small and reduces a claim to a statement. A *receipt* adds the transaction and the
 //! certificate on that statement, and is verifiable with the genesis file alone.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Account, BatchHeader, BlockSummary, Certificate, CertificateError, CertifiedChange,
     CommitCertificate, CommitVote, Committee, DecodeError, Digest, Genesis, LaneEntry, Outcome,
-    ResultCertificate, ResultHeader, SequenceSet, StateCertificate, Statement, Transaction,
-    TransactionError, ValidatorIndex, decode, encode, hash_batch_results, hash_result,
-    merkle::MerklePath,
+    ReasonCode, ResultCertificate, ResultHeader, SequenceSet, StateCertificate, Statement,
+    Transaction, TransactionError, ValidatorIndex, decode, encode, hash_batch_results,
+    instant::hash_result_with_reason, merkle::MerklePath,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -151,15 +151,43 @@ impl CommitReceipt {
 }
 
 /// Links the outcome of a transaction to the results of a block.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SettlementProof {
     pub outcome: Outcome,
+    /// Present exactly if `outcome` is `Declined`. Its encoding has no tag.
+    pub reason: Option<ReasonCode>,
     /// From the result to the root of its batch's results.
     pub result_path: MerklePath,
     /// From the batch's results to `header.results_root`.
     pub batch_path: MerklePath,
     /// The statement whose certificate completes the proof.
     pub header: ResultHeader,
+}
+
+impl BorshSerialize for SettlementProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.outcome.serialize(writer)?;
+        self.reason
+            .iter()
+            .try_for_each(|reason| reason.serialize(writer))?;
+        (&self.result_path, &self.batch_path, &self.header).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SettlementProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let outcome = Outcome::deserialize_reader(reader)?;
+        let reason = (outcome == Outcome::Declined).then(|| ReasonCode::deserialize_reader(reader));
+        let reason = reason.transpose()?;
+        let (result_path, batch_path, header) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            outcome,
+            reason,
+            result_path,
+            batch_path,
+            header,
+        })
+    }
 }
 
 impl SettlementProof {
@@ -170,7 +198,11 @@ impl SettlementProof {
         }
         let batch_root = self
             .result_path
-            .compute_root(hash_result(transaction_id, self.outcome))
+            .compute_root(hash_result_with_reason(
+                transaction_id,
+                self.outcome,
+                self.reason,
+            ))
             .ok_or(ProofError::MerklePath("outcome"))?;
         check_path(
             &self.batch_path,
@@ -181,7 +213,8 @@ impl SettlementProof {
     }
 }
 
-/// Proves the outcome of the one transaction that consumed a [`Claim`](crate::Claim).
+/// Proves the outcome of the one transaction that consumed a [`Claim`](crate::Claim), or the
+/// [resolution](Self::is_resolution) of an instant payment.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SettlementReceipt {
     pub transaction: Transaction,
@@ -211,6 +244,9 @@ pub struct AccountProof {
 impl AccountProof {
     /// Checks the account against the certificate's statement, but not the certificate itself.
     pub fn check_account(&self) -> Result<(), ProofError> {
+        if let crate::AccountStatus::Reservations(_) = self.account.status {
+            return Err(ProofError::MerklePath("account"));
+        }
         if let Some(sequences) = &self.sequences
             && sequences.compute_digest() != self.account.sequences_digest
         {

@@ -83,6 +83,25 @@ impl Genesis {
             if self.find_settling_member(name).is_some_and(|owner| owner != member))
     }
 
+    /// Returns whether an account with `name` and `role` is blocked as a settlement account of a suspended
+    /// or removed member.
+    #[inline]
+    pub fn is_suspended_account(&self, name: &AccountId, role: Role) -> bool {
+        matches!(role, Role::Customer { member, .. }
+            if !self.is_active_member(member)
+                && self.get_rules().has_payment_ids()
+                && self.find_settling_member(*name) == Some(member))
+    }
+
+    /// Returns the owner of the ids of the issuer of `code`; see [`crate::IdNamespace::Issuer`].
+    pub fn find_currency_index(&self, code: CurrencyCode) -> Option<ValidatorIndex> {
+        let index = self
+            .currencies
+            .iter()
+            .position(|currency| currency.code == code);
+        index.map(ValidatorIndex::from_usize)
+    }
+
     /// Checks the names that `change` substitutes. Its actions must be applied.
     pub(crate) fn check_substituted_names(&self, change: &Change) -> Result<(), ChangeError> {
         for name in change.iter_substituted_names() {

@@ -84,6 +84,8 @@ pub struct Rules {
     pub min_id_horizon: Day,
     /// The first block under [`ProtocolVersion::PAYMENT_IDS`], if a change has activated that version.
     pub activation_height: Option<Height>,
+    /// `None` is [`crate::DEFAULT_INSTANT_TIMEOUT_MS`].
+    pub instant_timeout_ms: Option<u64>,
 }
 
 impl Rules {
@@ -203,7 +205,16 @@ impl Transaction {
             | ApproveExtendedChange
             | ApproveVersionedChange
             | DeclareReadiness { .. } => ProtocolVersion::INITIAL,
-            Void { .. } => ProtocolVersion::PAYMENT_IDS,
+            Void { .. }
+            | Reserve { .. }
+            | Accept { .. }
+            | Reject { .. }
+            | Return { .. }
+            | Recall { .. }
+            | RefuseRecall { .. }
+            | SetBlocks { .. }
+            | SetMaxPayment { .. }
+            | Defund { .. } => ProtocolVersion::PAYMENT_IDS,
         })
     }
 }

@@ -63,6 +63,7 @@ fn create_settlement_receipt(network: &TestNetwork, outcome: Outcome) -> Settlem
         transaction,
         proof: SettlementProof {
             outcome,
+            reason: None,
             result_path: results.get_path(1),
             batch_path: batches.get_path(1),
             header,

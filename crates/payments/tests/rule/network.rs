@@ -257,6 +257,7 @@ pub fn create_receipt(
         transaction,
         proof: SettlementProof {
             outcome,
+            reason: None,
             result_path: path.clone(),
             batch_path: path,
             header,

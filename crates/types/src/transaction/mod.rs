@@ -16,11 +16,11 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-pub use self::operation::{Operation, VoidReason};
+pub use self::operation::{Movement, Operation, ReasonCode, VoidReason};
 use crate::{
-    AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, MessageSigner, PaymentDetails,
-    PaymentHeader, PaymentId, PublicKey, SecretKey, Signature, SignatureCheck, decode, encode,
-    encoding::to_io_error, merkle, payment_ids::ClaimedIds, verify_signatures,
+    AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, IdNamespace, MessageSigner,
+    PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature, SignatureCheck,
+    decode, encode, encoding::to_io_error, merkle, payment_ids::ClaimedIds, verify_signatures,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
@@ -138,7 +138,7 @@ impl Extension {
         let is_version_6 = signed[0] == version_6::VERSION;
         let mut read_extension = || {
             let mut header = match signed[0] >= version_6::VERSION {
-                true => version_6::read_details(&mut remainder)?,
+                true => version_6::read_details(&mut remainder, &body.operation)?,
                 false => read_borsh_details(&mut remainder)?,
             };
             let span = offset..signed.len() - remainder.len();
@@ -160,20 +160,33 @@ impl Extension {
         let has_date = extension
             .as_ref()
             .is_some_and(|extension| extension.header.business_date.is_some());
+        let namespace = extension
+            .as_ref()
+            .map(|extension| extension.header.namespace);
         Err(TransactionError::Inconsistent(match body.operation {
             _ if is_version_6 && !has_ids => "version 6 requires a payment id",
             _ if signed[0] == SKIPPING_VERSION && (has_ids || has_date) => {
                 "version 7 has no payment id and no business date"
             }
             Operation::Void { .. } if !is_version_6 => "Void requires version 6 and a payment id",
+            operation if operation.requires_ids() && !is_version_6 => {
+                "the operation requires version 6 and an id"
+            }
             Operation::ReserveId if is_version_6 => "version 6 has Void instead of ReserveId",
             Operation::ReserveId if !has_ids => "ReserveId requires a UETR or a reference",
             _ if layout.has_date && !has_ids => "a business date requires a UETR or a reference",
-            Operation::Pay { .. } | Operation::ReserveId | Operation::Void { .. } => {
-                return Ok(extension);
+            _ if extension.is_none() => return Ok(None),
+            Operation::Void { .. } => return Ok(extension),
+            operation if operation.get_namespace().is_none() => {
+                "the operation has no payment details"
             }
-            _ if extension.is_some() => "only Pay, Void and ReserveId have payment details",
-            _ => return Ok(None),
+            operation if operation.get_namespace() != namespace => {
+                "the id namespace is not that of the operation"
+            }
+            _ if namespace != Some(IdNamespace::Payment) && !is_version_6 => {
+                "only Pay has payment details without an id"
+            }
+            _ => return Ok(extension),
         }))
     }
 }
@@ -250,11 +263,15 @@ impl Transaction {
     ) -> Result<Self, TransactionError> {
         match filter_with_ids(details) {
             Some(details) => Self::sign_with_ids(body, details, nonce, remittance, key),
+            // Version 4 cannot encode it.
+            None if details.is_some_and(|details| !details.sealed_payload.is_empty()) => {
+                Self::sign_with_skipped_sequences(body, details, 0, nonce, remittance, key)
+            }
             None => Self::sign_fields(body, details, Some(nonce), remittance, key),
         }
     }
 
-    /// Signs a `Pay` or a `Void` of version 6. `details` must have an id. If `body.sequence` is 0, the first
+    /// Signs version 6. `details` must have an id, and the namespace of the operation. If `body.sequence` is 0, the first
     /// 8 bytes of `nonce` replace it.
     pub fn sign_with_ids(
         mut body: TransactionBody,
@@ -412,7 +429,7 @@ impl Transaction {
         let encoding = self.get_encoded_details()?;
         let decode_details = || {
             let details = match self.version >= version_6::VERSION {
-                true => version_6::decode_details(encoding).ok(),
+                true => version_6::decode_details(encoding, &self.body.operation).ok(),
                 false => decode(encoding).ok(),
             };
             Box::new(PaymentDetails {

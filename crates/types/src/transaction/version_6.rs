@@ -7,14 +7,11 @@ use std::{io, str::FromStr};
 use borsh::BorshDeserialize;
 
 use crate::{
-    Day, NameError, PaymentDetails, PaymentHeader, Reference, RoutingId, Uetr, ValidatorIndex,
-    encoding::to_io_error,
+    Day, IdNamespace, NameError, Operation, Original, PaymentDetails, PaymentHeader, Reference,
+    RoutingId, Uetr, ValidatorIndex, encoding::to_io_error,
 };
 
 pub(super) const VERSION: u8 = 6;
-
-/// The namespace of the ids of payments. The other values are reserved.
-const PAYMENT_NAMESPACE: u8 = 0;
 
 const HAS_UETR: u8 = 1;
 const HAS_REFERENCE: u8 = 1 << 1;
@@ -22,13 +19,13 @@ const HAS_INSTRUCTION_ID: u8 = 1 << 2;
 const HAS_BUSINESS_DATE: u8 = 1 << 3;
 const HAS_DEBTOR_AGENT: u8 = 1 << 4;
 const HAS_CREDITOR_AGENT: u8 = 1 << 5;
-/// These select another kind of payload than clear text.
-const RESERVED_FLAGS: u8 = 0b11 << 6;
+const HAS_SEALED_PAYLOAD: u8 = 1 << 6;
+const HAS_ORIGINAL: u8 = 1 << 7;
 
 /// Appends the header and the payload. A length that exceeds 16 bits is truncated, and the caller refuses
 /// the result for its size.
 pub(super) fn write_details(output: &mut Vec<u8>, details: &PaymentDetails) {
-    output.push(PAYMENT_NAMESPACE);
+    output.push(details.namespace as u8);
     output.extend(details.member.0.to_le_bytes());
     let flags_offset = output.len();
     output.push(0);
@@ -59,6 +56,15 @@ pub(super) fn write_details(output: &mut Vec<u8>, details: &PaymentDetails) {
     ] {
         write_short_text(output, flag, agent.as_ref().map(RoutingId::as_str));
     }
+    if !details.sealed_payload.is_empty() {
+        output[flags_offset] |= HAS_SEALED_PAYLOAD;
+        output.extend((details.sealed_payload.len() as u16).to_le_bytes());
+        output.extend(&details.sealed_payload);
+    }
+    if let Some(original) = &details.original {
+        output[flags_offset] |= HAS_ORIGINAL;
+        output.extend(crate::encode(original));
+    }
 
     write_text(output, &details.end_to_end_id);
     write_text(output, &details.debtor_name);
@@ -76,20 +82,26 @@ fn write_text(output: &mut Vec<u8>, text: &str) {
 }
 
 /// Consumes a header and a valid payload from `input`, without copying the payload.
-pub(super) fn read_details(input: &mut &[u8]) -> io::Result<PaymentHeader> {
-    let header = read_header(input)?;
+pub(super) fn read_details(input: &mut &[u8], operation: &Operation) -> io::Result<PaymentHeader> {
+    let (header, _) = read_header(input, operation)?;
     read_payload(input, |_, _| ())?;
     Ok(header)
 }
 
-pub(super) fn decode_details(mut input: &[u8]) -> io::Result<PaymentDetails> {
-    let header = read_header(&mut input)?;
+pub(super) fn decode_details(
+    mut input: &[u8],
+    operation: &Operation,
+) -> io::Result<PaymentDetails> {
+    let (header, sealed_payload) = read_header(&mut input, operation)?;
     let mut attributes = Vec::new();
     let texts = read_payload(&mut input, |name, text| {
         attributes.push((name.to_owned(), text.to_owned()));
     })?;
     let [end_to_end_id, debtor_name, creditor_name] = texts.map(str::to_owned);
     Ok(PaymentDetails {
+        namespace: header.namespace,
+        original: header.original,
+        sealed_payload: sealed_payload.to_vec(),
         member: header.member,
         uetr: header.uetr,
         reference: header.reference,
@@ -104,14 +116,18 @@ pub(super) fn decode_details(mut input: &[u8]) -> io::Result<PaymentDetails> {
     })
 }
 
-fn read_header(input: &mut &[u8]) -> io::Result<PaymentHeader> {
-    let (namespace, member, flags) = <(u8, ValidatorIndex, u8)>::deserialize(input)?;
-    if namespace != PAYMENT_NAMESPACE || flags & RESERVED_FLAGS != 0 {
-        return Err(to_io_error(format!(
-            "id namespace {namespace} with flags {flags:#04x} is not supported"
-        )));
-    }
+/// Also returns the sealed payload.
+fn read_header<'a>(
+    input: &mut &'a [u8],
+    operation: &Operation,
+) -> io::Result<(PaymentHeader, &'a [u8])> {
+    let (namespace, member, flags) = <(IdNamespace, ValidatorIndex, u8)>::deserialize(input)?;
     let has = |flag| flags & flag != 0;
+    if has(HAS_ORIGINAL) != operation.get_follow_up().is_some() {
+        return Err(to_io_error(
+            "Return, Recall and RefuseRecall require an original, and no other operation has one",
+        ));
+    }
     let read_id = |input: &mut &[u8], flag| {
         let id = has(flag).then(|| read_short_text(input, Reference::as_str));
         id.transpose()
@@ -120,7 +136,9 @@ fn read_header(input: &mut &[u8]) -> io::Result<PaymentHeader> {
         let agent = has(flag).then(|| read_short_text(input, RoutingId::as_str));
         agent.transpose()
     };
-    Ok(PaymentHeader {
+    let mut header = PaymentHeader {
+        namespace,
+        original: None,
         member,
         uetr: has(HAS_UETR)
             .then(|| Uetr::deserialize(input))
@@ -132,6 +150,23 @@ fn read_header(input: &mut &[u8]) -> io::Result<PaymentHeader> {
             .transpose()?,
         debtor_agent: read_agent(input, HAS_DEBTOR_AGENT)?,
         creditor_agent: read_agent(input, HAS_CREDITOR_AGENT)?,
+    };
+    let sealed_payload = has(HAS_SEALED_PAYLOAD)
+        .then(|| read_sealed_payload(input))
+        .transpose()?;
+    header.original = has(HAS_ORIGINAL)
+        .then(|| Original::deserialize(input).map(Box::new))
+        .transpose()?;
+    Ok((header, sealed_payload.unwrap_or_default()))
+}
+
+fn read_sealed_payload<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
+    let length = usize::from(u16::deserialize(input)?);
+    let bytes = input.split_off(..length).filter(|bytes| !bytes.is_empty());
+    bytes.ok_or_else(|| {
+        to_io_error(format!(
+            "a sealed payload of {length} bytes is empty or truncated"
+        ))
     })
 }
 

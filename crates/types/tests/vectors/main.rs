@@ -314,6 +314,7 @@ fn prove_outcome(
         transaction,
         proof: SettlementProof {
             outcome,
+            reason: None,
             result_path: results.get_path(1),
             batch_path: batches.get_path(0),
             header,

@@ -241,6 +241,7 @@ fn create_receipt(
         transaction: transaction.clone(),
         proof: SettlementProof {
             outcome,
+            reason: None,
             result_path: results.get_path(0),
             batch_path: batches.get_path(0),
             header,

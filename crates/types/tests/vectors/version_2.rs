@@ -72,6 +72,9 @@ pub fn create_directory() -> Directory {
 
 pub fn create_details() -> PaymentDetails {
     PaymentDetails {
+        namespace: Default::default(),
+        original: None,
+        sealed_payload: Vec::new(),
         instruction_id: None,
         business_date: None,
         member: ValidatorIndex(1),

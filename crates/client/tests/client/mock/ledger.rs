@@ -225,6 +225,7 @@ impl MockLedger {
             let transaction = &batches[batch_index].get_transactions()[index];
             let proof = SettlementProof {
                 outcome,
+                reason: None,
                 result_path: result_trees[batch_index].get_path(index),
                 batch_path: block_tree.get_path(batch_index),
                 header,
