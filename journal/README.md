@@ -74,6 +74,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Admission control and retries](admission-control.md)
 - [Client transport](client-transport.md)
 - [Client failover](client-failover.md)
+- [Failover when an attack begins](failover-under-attack.md)
 - [One overload signal](overload-signal.md), which supersedes the entries on admission control and client failover
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)

@@ -20,8 +20,8 @@ use vatrena_types::{
 
 use crate::{
     Credential, NodeError, NodeIndex, backlog::Backlog, certificates::CertificateCache,
-    current_height::HeightRounds, epochs::KnownEpoch, read_limiter::ReadLimiter,
-    transport::Endpoint,
+    current_height::HeightRounds, demotions::Demotions, epochs::KnownEpoch,
+    read_limiter::ReadLimiter, transport::Endpoint,
 };
 
 pub(crate) struct GroupContext {
@@ -45,6 +45,7 @@ pub(crate) struct GroupContext {
     pub policy: Mutex<FailoverPolicy>,
     /// The origin of the policy's time.
     created_at: Instant,
+    pub demotions: Demotions,
     pub backlog: Backlog,
     /// The latest failure that sent a submission to the backlog, for those that wait behind it.
     pub backlog_cause: Mutex<Option<(NodeIndex, NodeError)>>,
@@ -85,6 +86,7 @@ impl GroupContext {
             state_certificates: CertificateCache::new(epochs.clone()),
             policy: Mutex::new(policy),
             created_at: Instant::now(),
+            demotions: Demotions::new(),
             backlog: Backlog::default(),
             backlog_cause: Mutex::default(),
             read_limiter: ReadLimiter::new(),

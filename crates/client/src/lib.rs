@@ -28,6 +28,7 @@ mod connection;
 mod context;
 mod credential;
 mod current_height;
+mod demotions;
 mod epochs;
 mod error;
 mod feed;

@@ -43,7 +43,15 @@ async fn find_late_stage(
     }
     let inbox = Inbox::new(original.transaction.clone());
     let _copy = connection.send_copy(&inbox, Instant::now());
-    let wait_for_event = |stage| timeout(get_timeout(stage), inbox.receive_event());
+    let receive_answer = || async {
+        loop {
+            match inbox.receive_event().await {
+                (_, Event::Demoted) => {}
+                answer => return answer,
+            }
+        }
+    };
+    let wait_for_event = |stage| timeout(get_timeout(stage), receive_answer());
     match wait_for_event(Stage::Commit).await {
         Ok((_, Event::Committed(_))) => {
             (wait_for_event(Stage::Settlement).await.is_err()).then_some(Stage::Settlement)

@@ -11,8 +11,10 @@ use vatrena_types::{Outcome, Transaction};
 
 use crate::{Committed, NodeError, NodeIndex, Settled};
 
-/// Every event but `Committed` ends its copy, so a copy produces at most two.
+/// Every event but `Demoted` and `Committed` ends its copy.
 pub(crate) enum Event {
+    /// The validator has lost copies of other transactions.
+    Demoted,
     Committed(Box<Committed>),
     Settled(Box<Settled>),
     NotFinal(Outcome),

@@ -104,6 +104,7 @@ impl Connection {
                         biased;
                         result = run_stream(&context, validator_index, &endpoint, &copies, &rpc_sender) => result,
                         error = wait_for_retirement(&context, validator_index, &endpoint) => Err(error),
+                        never = forward_demotions(&context, validator_index, &copies) => Ok(never),
                     }
                 };
                 let Err(error) = run_connection.await;
@@ -198,6 +199,24 @@ async fn wait_for_retirement(
         _ = epoch_number.changed().await;
     }
     NodeError::Connection(format!("a change has retired the key of node {index}"))
+}
+
+async fn forward_demotions(
+    context: &GroupContext,
+    index: NodeIndex,
+    copies: &Mutex<CopyTable>,
+) -> std::convert::Infallible {
+    loop {
+        context.demotions.get_signal(index).notified().await;
+        for copy in copies
+            .lock()
+            .pending
+            .values()
+            .filter(|copy| !copy.is_committed)
+        {
+            copy.inbox.push_event(index, Event::Demoted);
+        }
+    }
 }
 
 /// Responses that have already arrived are verified together, up to this many.

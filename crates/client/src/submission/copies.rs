@@ -176,12 +176,16 @@ impl Submission {
         let objectors = self.quota_refusers.get_nodes(group);
         let is_excluded = |index| objectors.contains(ValidatorIndex(index));
         let mut policy = context.policy.lock();
-        update(
+        let result = update(
             &mut self.attempts,
             &mut policy,
             &is_excluded,
             context.get_time(now),
-        )
+        );
+        while let Some(index) = policy.take_demotion() {
+            context.demotions.get_signal(index).notify_waiters();
+        }
+        result
     }
 
     /// Returns whether the action is a lookup, which the caller runs.

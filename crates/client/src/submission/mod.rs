@@ -389,6 +389,14 @@ impl Submission {
             return;
         };
         match event {
+            Event::Demoted => {
+                let has_backlog = self.get_context().backlog.is_active();
+                let action = self.update_attempts(now, |attempts, policy, is_excluded, now| {
+                    attempts.record_demotion(policy, validator_index, has_backlog, is_excluded, now)
+                });
+                self.apply_action(action, now);
+                return;
+            }
             Event::Committed(committed) => return self.handle_commit(copy_index, committed, now),
             Event::Settled(settled) => self.accept_settlement(settled),
             Event::NotFinal(outcome) => {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::{FailoverPolicy, NodeIndex, Stage};
 
-/// Each round of hedges doubles the number of validators, up to this many.
-const MAX_FAN_OUT: usize = 8;
+/// The number of validators in each round of hedges. The last one repeats.
+const FAN_OUTS: [usize; 3] = [1, 4, 8];
 /// A copy that is this many times too late is hedged without tokens, which bounds every wait. Admission
 /// keeps the queues of correct validators far shorter.
 const UNCONDITIONAL_LATENESS_LIMITS: u32 = 3;
@@ -154,6 +154,32 @@ impl Attempts {
         }
     }
 
+    /// Returns a hedge, if the only copy is at `validator_index`, which has lost other copies.
+    /// Waiting until this one is late too would give all of them the latency of the first.
+    pub fn record_demotion(
+        &mut self,
+        policy: &mut FailoverPolicy,
+        validator_index: NodeIndex,
+        has_backlog: bool,
+        is_excluded: impl Fn(NodeIndex) -> bool,
+        now: Duration,
+    ) -> Option<Action> {
+        let is_only_copy =
+            self.copies.len() == 1 && self.has_copy(validator_index) && self.has_current_copy();
+        if self.stage != Stage::Commit || has_backlog || !is_only_copy {
+            return None;
+        }
+        let is_used = |index| index == validator_index || is_excluded(index);
+        let since = now.saturating_sub(policy.get_timeout(Stage::Commit));
+        let index = policy.choose_substitute(since, true, false, now, is_used)?;
+        policy.progress[Stage::Commit as usize]
+            .take_tokens(1)
+            .then(|| {
+                self.round += 1;
+                Action::Hedge(vec![index])
+            })
+    }
+
     /// `has_backlog` says whether other payments of the group wait. No copy goes to a validator for
     /// which `is_excluded`.
     pub fn handle_deadline(
@@ -172,7 +198,7 @@ impl Attempts {
             return self.handle_release(policy, is_excluded, now);
         }
         let fan_out = match self.stage {
-            Stage::Commit => 1 << self.round.min(MAX_FAN_OUT.ilog2() as usize),
+            Stage::Commit => FAN_OUTS[self.round.min(FAN_OUTS.len() - 1)],
             Stage::Settlement => 1,
         };
         if !self.permit_hedge(policy, fan_out, has_backlog, now) {

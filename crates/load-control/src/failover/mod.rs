@@ -7,10 +7,11 @@ mod attempts;
 mod backlog;
 mod progress;
 mod scoreboard;
+mod skip_history;
 #[cfg(test)]
 mod tests;
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 pub use attempts::{Action, Attempts};
 pub use backlog::{Backlog, RELEASE_INTERVAL};
@@ -73,6 +74,8 @@ pub struct FailoverPolicy {
     probe_tokens: f64,
     /// The highest committed block of a dedicated leader, and that leader.
     leader: Option<(u64, NodeIndex)>,
+    /// The results of [`Self::take_demotion`].
+    demoted_indexes: BTreeSet<NodeIndex>,
     /// The source of every random choice of the group.
     pub generator: SmallRng,
 }
@@ -85,6 +88,7 @@ impl FailoverPolicy {
                 .map(|tokens| Progress::new(block_interval, tokens)),
             probe_tokens: validator_count as f64,
             leader: None,
+            demoted_indexes: BTreeSet::new(),
             generator: SmallRng::seed_from_u64(seed),
         }
     }
@@ -170,6 +174,8 @@ impl FailoverPolicy {
                 (self.probe_tokens + PROBES_PER_COMMIT).min(self.scoreboard.entries.len() as f64);
             let entry = &mut self.scoreboard.entries[usize::from(index)];
             entry.committed_until = entry.committed_until.max(started_at);
+            entry.skips.record_commit();
+            entry.last_commit_excess = excess;
             (self.scoreboard).record_sample(index, excess, started_at, now);
         } else {
             let entry = &mut self.scoreboard.entries[usize::from(index)];
@@ -185,7 +191,25 @@ impl FailoverPolicy {
         sent_at: Duration,
         now: Duration,
     ) {
+        let is_commit = stage == Stage::Commit;
+        if is_commit && self.has_skipped_copy(index, sent_at) {
+            self.scoreboard.entries[usize::from(index)]
+                .skips
+                .record_skip(now);
+        }
+        // A validator with a queue commits late before it loses a copy. Hedging that queue would move it.
+        let entry = &self.scoreboard.entries[usize::from(index)];
+        let was_timely = entry.health == ValidatorHealth::Healthy && entry.last_commit_excess < 1.0;
         self.scoreboard.record_loss(index, stage, sent_at, now);
+        if is_commit && was_timely && self.get_health(index) != ValidatorHealth::Healthy {
+            self.demoted_indexes.insert(index);
+        }
+    }
+
+    /// Returns a validator that a lost copy has just demoted. Every payment with a copy there should get
+    /// [`Attempts::record_demotion`].
+    pub fn take_demotion(&mut self) -> Option<NodeIndex> {
+        self.demoted_indexes.pop_first()
     }
 
     /// Records the dedicated leader of the committed block at `height`. Its load delays every payment,

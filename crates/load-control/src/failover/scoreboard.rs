@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{NodeIndex, Stage};
+use super::{NodeIndex, Stage, skip_history::SkipHistory};
 
 /// The sample of a copy that had to be replaced. A validator that drops more than one copy in this
 /// many is demoted, which keeps the hedges of the healthy ones within the token bucket's rate.
@@ -27,6 +27,8 @@ const INITIAL_WEIGHT: f32 = 16.0;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(8);
 const DEMOTION_MEMORY: Duration = Duration::from_secs(30);
+/// A validator is demoted at this many unexplained skips, whatever its score, and not promoted above half of them.
+const DEMOTION_SKIP_COUNT: f64 = 3.5;
 
 /// A client group's judgment of one validator, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,9 +51,14 @@ pub(super) struct Entry {
     pub committed_until: Duration,
     /// When the newest copy that it has settled was committed.
     pub settled_until: Duration,
+    /// By how many margins its last commit was later than a typical one.
+    pub last_commit_excess: f32,
     pub last_loss_at: Duration,
     /// When it last became unreachable.
     pub unreachable_since: Duration,
+    pub skips: SkipHistory,
+    /// Whether `skips` keeps it demoted.
+    is_censor: bool,
     pub score: f32,
     weight: f32,
     sampled_at: Duration,
@@ -105,6 +112,7 @@ pub(super) struct Scoreboard {
     pub noise_level: f32,
     /// The time of the last ranking in ms. Samples within one millisecond share a ranking.
     ranked_at_ms: u128,
+    skips_decayed_at: Duration,
     /// No probe is due before this time.
     earliest_probe_at: Duration,
 }
@@ -117,8 +125,11 @@ impl Scoreboard {
             busy_until: Duration::ZERO,
             committed_until: Duration::ZERO,
             settled_until: Duration::ZERO,
+            last_commit_excess: 0.0,
             last_loss_at: Duration::ZERO,
             unreachable_since: Duration::ZERO,
+            skips: SkipHistory::default(),
+            is_censor: false,
             score: 0.0,
             weight: INITIAL_WEIGHT,
             sampled_at: Duration::ZERO,
@@ -132,6 +143,7 @@ impl Scoreboard {
             healthy_indexes: (0..validator_count as NodeIndex).collect(),
             noise_level: 1.0,
             ranked_at_ms: u128::MAX,
+            skips_decayed_at: Duration::ZERO,
             earliest_probe_at: Duration::MAX,
         }
     }
@@ -244,6 +256,7 @@ impl Scoreboard {
         let mut scores: Vec<_> = (self.entries.iter().filter(|entry| entry.is_active))
             .map(|entry| match entry.health {
                 ValidatorHealth::Unreachable => f32::INFINITY,
+                _ if entry.is_censor => f32::INFINITY,
                 _ => get_score(entry),
             })
             .collect();
@@ -255,7 +268,27 @@ impl Scoreboard {
         )
     }
 
+    /// Decays the skip histories, and compares each with the median of the reachable validators.
+    fn mark_censors(&mut self, now: Duration) {
+        let factor = SkipHistory::compute_decay_factor(now.saturating_sub(self.skips_decayed_at));
+        self.skips_decayed_at = self.skips_decayed_at.max(now);
+        let mut fractions = Vec::with_capacity(self.entries.len());
+        for entry in &mut self.entries {
+            entry.skips.apply_decay(factor);
+            if entry.health != ValidatorHealth::Unreachable {
+                fractions.push(entry.skips.get_skipped_fraction());
+            }
+        }
+        fractions.sort_unstable_by(f64::total_cmp);
+        let median_fraction = fractions.get(fractions.len() / 2).copied().unwrap_or(0.0);
+        for entry in &mut self.entries {
+            let min_count = DEMOTION_SKIP_COUNT / if entry.is_censor { 2.0 } else { 1.0 };
+            entry.is_censor = entry.skips.count_excess_skips(median_fraction) >= min_count;
+        }
+    }
+
     fn rank_validators(&mut self, now: Duration) {
+        self.mark_censors(now);
         self.ranked_at_ms = now.as_millis();
         let (reference, quartile) = self.find_reference(|entry| entry.score);
         self.noise_level = get_noise_level(quartile);
@@ -269,10 +302,10 @@ impl Scoreboard {
         self.healthy_indexes.clear();
         for (index, entry) in (0..).zip(&mut self.entries) {
             match entry.health {
-                ValidatorHealth::Healthy if entry.score > demotion_score => {
+                ValidatorHealth::Healthy if entry.score > demotion_score || entry.is_censor => {
                     entry.demote_validator(ValidatorHealth::Suspect, now);
                 }
-                ValidatorHealth::Suspect if entry.score <= promotion_score => {
+                ValidatorHealth::Suspect if entry.score <= promotion_score && !entry.is_censor => {
                     entry.health = ValidatorHealth::Healthy;
                     (entry.weight, entry.promoted_at) = (INITIAL_WEIGHT, Some(now));
                 }

@@ -55,7 +55,7 @@ fn count_healthy(policy: &FailoverPolicy) -> usize {
 }
 
 #[test]
-fn lone_payment_doubles_its_copies() {
+fn lone_payment_sends_more_copies_in_later_rounds() {
     let (mut policy, now) = create_trained_policy(64);
     let mut attempts = start_attempts(&policy, now);
     assert_eq!(
@@ -64,7 +64,7 @@ fn lone_payment_doubles_its_copies() {
     );
     assert_eq!(
         run_attempts(&mut policy, &mut attempts, now + 10 * LATENCY),
-        [1, 2, 4, 8, 8]
+        [1, 4, 8, 8, 8]
     );
     assert_eq!(count_healthy(&policy), 64);
 }

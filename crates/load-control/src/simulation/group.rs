@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::{BTreeSet, BinaryHeap, HashMap},
     time::Duration,
 };
 
@@ -167,6 +167,23 @@ impl SimulatedGroup {
                     }
                 }
                 Timer::Release => self.release_backlog(now),
+            }
+        }
+        while let Some(index) = self.policy.take_demotion() {
+            self.handle_demotion(index, now);
+        }
+    }
+
+    fn handle_demotion(&mut self, index: NodeIndex, now: Duration) {
+        let keys = self.copies.keys().filter(|key| key.1 == index);
+        for payment in BTreeSet::from_iter(keys.map(|key| key.0)) {
+            let has_backlog = !self.backlog.is_empty();
+            let is_used = |index| self.copies.contains_key(&(payment, index));
+            let action = self.attempts[payment].as_mut().and_then(|attempts| {
+                attempts.record_demotion(&mut self.policy, index, has_backlog, is_used, now)
+            });
+            if action.is_some() {
+                self.apply_action(payment, action, now);
             }
         }
     }

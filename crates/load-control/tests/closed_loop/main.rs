@@ -30,12 +30,15 @@ struct Scenario {
     /// The offered fraction of the capacity in each second.
     load: Vec<f64>,
     skew: f64,
+    /// Added to `SEED`.
+    seed_offset: u64,
 }
 
 impl Scenario {
     /// `apply_fault` runs at [`FAULT_TIME_S`].
     fn run_loop(&self, name: &str, apply_fault: impl Fn(&mut Pipeline, Duration)) -> LoadReport {
-        let seed = std::env::var("SEED").map_or(0, |seed| seed.parse().expect("SEED is a u64"));
+        let seed = std::env::var("SEED").map_or(0, |seed| seed.parse().expect("SEED is a u64"))
+            + self.seed_offset;
         let mut pipeline = Pipeline::new(self.validator_count, CAPACITY as usize, seed);
         let load = OfferedLoad {
             rates: self.load.iter().map(|load| load * CAPACITY).collect(),
@@ -72,6 +75,7 @@ fn create_scenario(validator_count: usize, load: Vec<f64>) -> Scenario {
         load,
         // The first validator has twice the mean number of clients.
         skew: 2.0 / (validator_count as f64).sqrt(),
+        seed_offset: 0,
     }
 }
 
@@ -160,9 +164,7 @@ fn validators_that_censor_one_payment_in_twenty_are_left() {
     assert!(report.get_commit_p99_ms(FAULT_TIME_S + RECOVERY_TIME_S..FAULT_RUN_S) <= 300);
 }
 
-/// A known issue: such censors are not demoted, so their payments keep waiting for a hedge.
 #[test]
-#[should_panic(expected = "lanes are still in use")]
 fn validators_that_censor_one_payment_in_a_hundred_are_demoted() {
     let scenario = create_scenario(16, vec![0.5; 20]);
     let lane_count = run_fault(&scenario, Behavior::Censor(0.01)).count_used_lanes(19);
@@ -173,12 +175,24 @@ fn validators_that_censor_one_payment_in_a_hundred_are_demoted() {
 #[test]
 #[should_panic(expected = "of the commits took over a second")]
 fn commits_take_under_a_second_while_f_validators_censor() {
-    let scenario = create_scenario(16, vec![0.5; 20]);
-    let fraction = run_fault(&scenario, Behavior::Censor(0.01)).get_fraction_over(1_000);
-    assert!(
-        fraction == 0.0,
-        "{fraction} of the commits took over a second"
-    );
+    for seed_offset in 0..5 {
+        let scenario = Scenario {
+            seed_offset,
+            ..create_scenario(16, vec![0.5; 20])
+        };
+        let fraction = run_fault(&scenario, Behavior::Censor(0.01)).get_fraction_over(1_000);
+        assert!(
+            fraction == 0.0,
+            "{fraction} of the commits took over a second"
+        );
+    }
+}
+
+#[test]
+fn copies_at_a_demoted_censor_are_hedged_before_they_are_late() {
+    let scenario = create_scenario(64, vec![0.75; FAULT_RUN_S]);
+    let p99_ms = run_fault(&scenario, Behavior::Censor(0.5)).get_commit_p99_ms(0..FAULT_RUN_S);
+    assert!(p99_ms <= 550, "p99 is {p99_ms} ms");
 }
 
 #[test]
