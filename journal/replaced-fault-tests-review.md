@@ -22,3 +22,18 @@ But the public `Sender::look_up_payment` neither obtains a head proof nor docume
 
 **The safety argument of [freshness](../docs/freshness.md)** agrees with the witness, the rounds, the lease and the read index. A root is signed only with a read index that was requested after its arrival,
 a round counts distinct verified signers at finalized heights, and a lease counts from the creation of the nonce. The client's verification and the node's use of the lease were not reviewed.
+
+## Restored strictness
+
+Another model, which also wrote none of those changes, then changed these tests and ran them.
+
+| Test | Now |
+|---|---|
+| `restart_with_fast_clocks_does_not_date_the_log_ahead` | It is an expected failure again, beside its replacement. The argument that no fix exists assumes that the hosts reboot. After a restart of only the process, the boot id and the boot-time clock still give the real downtime |
+| `detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_skew` | It requires the refusal after the revocation delay of 7 s, instead of 40 s. A first attempt required it after exactly the lease of 6 s, and failed: the status report is refreshed only every 250 ms |
+| `random_faults.rs`, seeds | All 400 earlier cases run again, and the 50 that end at a boundary run in addition |
+| `random_faults.rs`, batches | The readable batches must again be equal before and after a recovery. That holds in every case |
+| `missed-change` | In four further seeds, the validator that loses its disk crosses five changes |
+
+**72b52fbd is as strict,** by reading. The lying node now replays its last correct absence instead of its first answer. The client's lookup must still fail at every attempt, and name the signature.
+The old name promised one call, but that test never counted the calls.

@@ -76,7 +76,7 @@ fn crash_of_all_hosts_at_each_step_of_a_change_loses_nothing() {
 
 #[test]
 fn validator_that_misses_a_change_and_loses_its_disk_votes_again() {
-    run_simulator("--scenario missed-change --seeds 4");
+    run_simulator("--scenario missed-change --seeds 8");
 }
 
 #[test]

@@ -168,12 +168,13 @@ fn detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_
     });
     cluster.stop_node("validator-0", Signal::KILL);
     let stopped_at = Instant::now();
-    cluster.wait_for_report("follower", "that it refuses reads", |report| {
-        report.api.read_refusal.is_some()
-    });
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    // This is the lease duration plus the skew, which also covers the age of the status report.
+    std::thread::sleep(vatrena_client::get_revocation_delay(&genesis.parameters));
     let duration = stopped_at.elapsed();
+    let report = cluster.wait_for_report("follower", "its status", |_| true);
     assert!(
-        duration < Duration::from_secs(40),
+        report.api.read_refusal.is_some(),
         "the follower served reads for {duration:?} without an upstream"
     );
 }

@@ -70,16 +70,31 @@ fn timestamps_of_a_log_that_is_dated_ahead_advance_slower_than_the_clocks() {
     }
 }
 
-/// A limit of the protocol: a starting validator cannot tell an outage from a clock that is ahead.
-#[test]
-fn restart_with_fast_clocks_dates_the_log_no_further_ahead_than_the_clocks() {
+/// Restarts all validators with clocks that are 300 s fast, and returns the log's offset in milliseconds.
+fn restart_with_fast_clocks() -> i64 {
     let mut cluster = Cluster::start_loaded(4);
     let all = cluster.list_validators();
     cluster.kill_validators(&all);
     step_clocks(&mut cluster, 300_000);
     cluster.start_validators(&all);
     cluster.run_for(milliseconds(2_000));
-    let offset_ms = get_log_offset_ms(&cluster);
+    get_log_offset_ms(&cluster)
+}
+
+/// A known issue: a starting validator does not distinguish an outage from a clock that is ahead.
+#[test]
+#[should_panic(expected = "the log is dated ahead")]
+fn restart_with_fast_clocks_does_not_date_the_log_ahead() {
+    let offset_ms = restart_with_fast_clocks();
+    assert!(
+        offset_ms < 1_000,
+        "the log is dated ahead by {offset_ms} ms"
+    );
+}
+
+#[test]
+fn restart_with_fast_clocks_dates_the_log_no_further_ahead_than_the_clocks() {
+    let offset_ms = restart_with_fast_clocks();
     assert!(
         offset_ms.abs_diff(300_000) < 1_000,
         "the log is dated ahead by {offset_ms} ms"

@@ -50,7 +50,10 @@ pub fn crash_at_boundaries(cluster: &mut Cluster, seed: u64) -> Result<()> {
     wait_for_recovery(cluster)
 }
 
-pub fn miss_change(cluster: &mut Cluster) -> Result<()> {
+pub fn miss_change(cluster: &mut Cluster, earlier_change_count: u64) -> Result<()> {
+    for _ in 0..earlier_change_count {
+        apply_change(cluster, ChangeKind::Parameter, 0)?;
+    }
     cluster.stop_node(2);
     apply_change(cluster, ChangeKind::Parameter, 0)?;
     cluster.start_node(2);

@@ -27,7 +27,7 @@ pub enum Scenario {
     Random,
     /// All hosts crash during changes. Consecutive seeds from 0 select consecutive disk operations.
     BoundaryCrashes,
-    /// A validator misses a change, and then loses its disk.
+    /// A validator misses a change, and then loses its disk. In seeds 4 to 7 of every 8, four changes precede that.
     MissedChange,
     /// A quorum restores its data directories from before a change.
     RestoredQuorum,
@@ -76,7 +76,7 @@ impl Scenario {
         match self {
             Self::Random => random::run_rounds(cluster),
             Self::BoundaryCrashes => epochs::crash_at_boundaries(cluster, seed),
-            Self::MissedChange => epochs::miss_change(cluster),
+            Self::MissedChange => epochs::miss_change(cluster, seed / 4 % 2 * 4),
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
             Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
             Self::CorruptFraming => lost_files::corrupt_framing(cluster),

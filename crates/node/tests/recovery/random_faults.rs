@@ -200,7 +200,7 @@ fn assert_deletes_nothing(node: &NodeDisk, apply: impl FnOnce()) {
     .map(|name| (name, read_file(name)));
     let batches = node.list_readable_batches();
     apply();
-    assert!(node.list_readable_batches().is_superset(&batches));
+    assert_eq!(node.list_readable_batches(), batches);
     for (name, content) in files {
         let backup = read_file(&format!(
             "data/before-recovery-1/{}",
@@ -214,15 +214,19 @@ fn assert_deletes_nothing(node: &NodeDisk, apply: impl FnOnce()) {
 }
 
 /// Calls `check_recovery` for each seed that leaves a block. `RECOVERY_SEED_FACTOR` multiplies `seed_count`.
+/// Every eighth seed runs a second time, with a chain that ends at a boundary block.
 fn run_seeds(
     seed_count: u64,
     mut check_recovery: impl FnMut(&mut StdRng, &Scenario, &Decision, &[Block]),
 ) {
     let factor = std::env::var("RECOVERY_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
-    for seed in (0..seed_count * factor).chain(REGRESSION_SEEDS) {
-        println!("seed {seed}");
+    let seeds = 0..seed_count * factor;
+    let boundary_cases = seeds.clone().step_by(8).map(|seed| (seed, true));
+    let plain_cases = seeds.chain(REGRESSION_SEEDS).map(|seed| (seed, false));
+    for (seed, has_last_boundary) in plain_cases.chain(boundary_cases) {
+        println!("seed {seed}, has_last_boundary {has_last_boundary}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let scenario = Scenario::draw_random(random, seed % 8 == 0);
+        let scenario = Scenario::draw_random(random, has_last_boundary);
         if let Some((decision, chain)) = scenario.decide_recovery(random) {
             check_recovery(random, &scenario, &decision, chain);
         }
