@@ -52,13 +52,17 @@ The attempt ran from 15:34 to 16:57 UTC on 2027-01-09, on debug builds of succes
 | 13 | A paid transaction got `RJCT` when it was resent after the window with a malformed date | Directed | Fixed |
 | 14 | A future-dated message that 0.1.0 paid pays again under a new `MsgId` | Directed | Open, and in the changelog: that release recorded no id |
 
-These smaller ones remain:
+Five smaller ones were fixed later, each by removing an assumption:
 
-- A malformed unquoted amount in a row that omits a field is read as two fields: `1217,234.50`, `17, 234.50` and `17,234.5678`.
-- A transaction with an invisible character in its paid `TxId`, and a new UETR, gets `RJCT`. It shares no legible id with the payment.
-- An undated file with sequences is `settled` under any `--business-date`.
-- SIGHUP leaves a PKCS#11 session open. Neither client recovers from a module that fails until it is finalized, and Python not from one that was finalized.
-- `--report` on a Unix socket fails only after the rows are paid.
+| Finding | False assumption |
+|---|---|
+| `1217,234.50`, `17, 234.50` and `17,234.5678` were paid in part, in a row that omits a field | A text that the amount parser refuses was not meant as one amount |
+| A paid `TxId` with an invisible character and a new UETR got `RJCT` | The legible ids of a transaction are all of its ids |
+| An undated file with sequences was `settled` under any `--business-date` | An equal file is of the same period. The stated date is now recorded |
+| `--report` on a Unix socket failed only after paying | Whatever has write permission can be opened |
+| `Sender::look_up_payment` missed the newest block | Its caller has proven the head |
+
+SIGHUP still leaves a PKCS#11 session open. Neither client recovers from a module that fails until it is finalized, and Python not from one that was finalized.
 
 ## Wrong guesses
 

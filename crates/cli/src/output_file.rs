@@ -3,7 +3,7 @@
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Seek, Write};
 use std::os::fd::{AsFd, FromRawFd, RawFd};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -98,7 +98,7 @@ pub fn check_writable(path: &Path) -> Result<()> {
     );
     let result = match fs::metadata(path) {
         // Closing a pipe would end its reader's input.
-        Ok(metadata) if !metadata.is_file() && !metadata.is_dir() => {
+        Ok(metadata) if metadata.file_type().is_fifo() => {
             rustix::fs::access(path, Access::WRITE_OK).map_err(io::Error::from)
         }
         _ => Destination::open_path(path).map(drop),
@@ -315,6 +315,14 @@ mod tests {
         check_writable(&key_path).unwrap_err();
         check_writable(&directory.path().join("reports/")).unwrap_err();
         check_writable(&directory.path().join("reports")).unwrap();
+    }
+
+    #[test]
+    fn socket_is_not_writable() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("report");
+        let _listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
+        check_writable(&path).unwrap_err();
     }
 
     #[test]

@@ -40,6 +40,9 @@ pub struct BusinessDateArguments {
     /// Required on a network that forgets ids
     #[arg(long, value_name = "YYYY-MM-DD")]
     pub business_date: Option<Day>,
+    /// State that no version before 0.6.0 has made any of these payments, where the ledger cannot show it
+    #[arg(long)]
+    pub unpaid_before_upgrade: bool,
 }
 
 /// What a transaction asks for. Two transactions with equal instructions and equal sequences are

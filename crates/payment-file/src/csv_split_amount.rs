@@ -1,7 +1,8 @@
 //! Finds an unquoted amount that the commas of a CSV row have split.
 //!
 //! A row with `1,234.50` or `12,50` has the header's field count if it omits an optional field. So the
-//! amount's field is joined with its neighbors, and the row is refused if the result is an amount too.
+//! amount's field is joined with its neighbors, and the row is refused if the result may be meant as an amount.
+//! That includes a malformed one, which would be refused in quotes.
 
 use anyhow::{Result, ensure};
 use csv::StringRecord;
@@ -50,8 +51,12 @@ pub fn check_amount_is_whole(
     let amount_index = kinds.iter().position(|&kind| kind == FieldKind::Amount);
     let amount_index = amount_index.expect("a header has an amount column");
     let continues_number = |&index: &usize| {
-        record[index].ends_with(|last: char| last.is_ascii_digit())
-            && record[index + 1].starts_with(|first: char| first.is_ascii_digit())
+        record[index]
+            .trim_end()
+            .ends_with(|last: char| last.is_ascii_digit())
+            && record[index + 1]
+                .trim_start()
+                .starts_with(|first: char| first.is_ascii_digit())
     };
     let mut later_kinds = kinds[amount_index + 1..].iter();
     let has_tail =
@@ -90,7 +95,24 @@ fn may_be_amount(kinds: &[FieldKind], text: &str, options: &ReadOptions) -> bool
             || unit.ends_with(|last| matches!(last, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'))
     };
     let has_unit = amount.iter_units().next().is_some();
-    amount.has_plausible_number(options.decimal_separator)
+    let (head, tail) = amount
+        .get_number()
+        .split_once(',')
+        .expect("a comma joins two digits");
+    let is_number = amount.has_plausible_number(options.decimal_separator)
+        || lacks_decimals(head.trim())
+            && match (kinds, count_integer_digits(tail.trim())) {
+                (_, None) => false,
+                ([FieldKind::Amount, FieldKind::Text], _) => true,
+                // Any other integer is what an id looks like.
+                ([FieldKind::Amount, _], Some(count)) => count == 3 || tail.contains('.'),
+                (_, Some(count)) => {
+                    count == 3
+                        && kinds.contains(&FieldKind::Text)
+                        && amount.iter_units().all(is_currency)
+                }
+            };
+    is_number
         && match kinds[0] {
             FieldKind::Amount => amount.iter_units().all(may_be_currency),
             _ if kinds.contains(&FieldKind::Text) => amount.iter_units().all(may_be_currency),
@@ -98,4 +120,20 @@ fn may_be_amount(kinds: &[FieldKind], text: &str, options: &ReadOptions) -> bool
             FieldKind::Id if has_unit => amount.iter_units().all(is_currency),
             _ => amount.has_sign() && amount.iter_units().all(is_currency),
         }
+}
+
+/// Returns whether `number` has only digits and spaces, so that more digits can follow it.
+fn lacks_decimals(number: &str) -> bool {
+    number
+        .chars()
+        .all(|character| character.is_ascii_digit() || character.is_whitespace())
+}
+
+/// Returns the count of the leading digits of `number`, if it has only digits, commas, spaces and at most one point.
+fn count_integer_digits(number: &str) -> Option<usize> {
+    let is_number = number
+        .splitn(2, '.')
+        .flat_map(|part| part.split(','))
+        .all(lacks_decimals);
+    is_number.then(|| number.bytes().take_while(u8::is_ascii_digit).count())
 }

@@ -39,7 +39,11 @@ pub(crate) fn has_same_period(
         return date == Some(recorded_date);
     }
     let source = details.and_then(|details| get_attribute(details, SOURCE_ATTRIBUTE));
-    if source.is_some() && source == get_attribute(&payment.details, SOURCE_ATTRIBUTE) {
+    // A batch or a file can be sent for another date, whereas a message states its own.
+    if source.is_some()
+        && source == get_attribute(&payment.details, SOURCE_ATTRIBUTE)
+        && (date.is_none() || payment.sequence.is_none())
+    {
         return true;
     }
     match date {
@@ -80,17 +84,25 @@ pub(crate) fn check_undated_rows(plan: &Plan, genesis: &Genesis) -> Result<()> {
     Ok(())
 }
 
-/// Fails if release 0.1.0 may have paid a row of `plan` whose date the ledger accepts at `now_ms`. That release
-/// recorded no ids and ignored business dates, so neither a claim nor the horizon protects its payments.
+/// Returns whether release 0.1.0 may have made `payment`, although the ledger would execute it at `now_ms`. That
+/// release recorded no ids and ignored business dates, so neither a claim nor the horizon protects its payments.
+pub fn may_be_unrecorded(payment: &Payment, genesis: &Genesis, now_ms: u64) -> bool {
+    let date = payment.details.business_date;
+    // Release 0.2.0 did not claim an `InstrId` beside an `EndToEndId`.
+    let lacks_claim = payment.details.uetr.is_none() && payment.details.reference.is_none();
+    (is_first_release_network(genesis) || may_lack_ids(genesis) && lacks_claim && payment.has_ids())
+        && payment.sequence.is_none()
+        && genesis.get_rules().check_date(date, now_ms).is_ok()
+}
+
+/// Fails if a row of `plan` [may be unrecorded](may_be_unrecorded).
 pub(crate) fn check_accepted_dates(plan: &Plan, genesis: &Genesis, now_ms: u64) -> Result<()> {
-    let rules = genesis.get_rules();
-    let is_payable = |payment: &Payment| {
-        let date = payment.details.business_date;
-        payment.sequence.is_none() && rules.check_date(date, now_ms).is_ok()
-    };
     ensure!(
-        !is_first_release_network(genesis) || !plan.rows.iter().any(|row| is_payable(&row.payment)),
-        "version 0.1.0 launched this network and recorded neither ids nor dates, so nothing shows whether it \
+        !plan
+            .rows
+            .iter()
+            .any(|row| may_be_unrecorded(&row.payment, genesis, now_ms)),
+        "a version before 0.3.0 launched this network and recorded too few ids, so nothing shows whether it \
          paid this file; if `vatrena statement` shows that no version before 0.6.0 has paid a row of it, \
          pass --unpaid-before-upgrade; nothing was sent"
     );

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow};
 use foldhash::HashMap;
-use vatrena_payment_file::{Message, PaymentFile, Problems, ReasonCode};
+use vatrena_payment_file::{Message, PaymentFile, Problems, ReasonCode, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, Day, Digest, Directory, Genesis, Rules, SettlementReceipt,
     ValidatorIndex,
@@ -96,6 +96,15 @@ impl Plan {
                 (row.signer, row.has_member) = (None, false);
             }
             let details = &mut row.payment.details;
+            // A transaction with a sequence has no field for the date, so an attribute records it.
+            if let Some(date) = self.options.business_date
+                && row.payment.sequence.is_some()
+                && find_stated_date(details).is_none()
+            {
+                details
+                    .attributes
+                    .push((SETTLEMENT_DATE_ATTRIBUTE.to_owned(), date.to_string()));
+            }
             details.business_date = find_stated_date(details).or(self.options.business_date);
         }
     }

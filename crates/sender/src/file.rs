@@ -264,7 +264,7 @@ impl Sender {
         keys: &HashMap<AccountId, SigningKey>,
     ) -> Result<(), SendError> {
         match self
-            .look_up_payment(&row.payment, row.signer.map(|signer| &keys[&signer]))
+            .look_up_recent_payment(&row.payment, row.signer.map(|signer| &keys[&signer]))
             .await
         {
             // Without a key, the row's unused ids stay payable, so no prediction is final.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use vatrena_client::{Client, ReadError, Settled, SubmitError};
-use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding};
+use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding, legacy};
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, Transaction,
     TransactionError, VoidReason,
@@ -27,6 +27,11 @@ pub enum SendError {
     Read(#[from] ReadError),
     #[error("not sent: an earlier transaction had no outcome within its timeout")]
     Stalled,
+    #[error(
+        "a version before 0.3.0 launched this network and recorded too few ids, so nothing shows whether it made this payment; \
+         if the payer's statement lacks it, pass --unpaid-before-upgrade; nothing was sent"
+    )]
+    MaybeUnrecorded,
     #[error("a node has answered with the receipt of another payment")]
     ForeignReceipt,
     #[error(
@@ -53,6 +58,7 @@ impl SendError {
             Self::Submit(SubmitError::Invalid(_) | SubmitError::NotSent { .. })
                 | Self::Read(_)
                 | Self::Stalled
+                | Self::MaybeUnrecorded
         )
     }
 }
@@ -63,6 +69,7 @@ pub struct Sender {
     pub(crate) client: Client,
     window: Arc<SubmissionWindow>,
     lookup_permits: Arc<Semaphore>,
+    is_unpaid_before_upgrade: bool,
 }
 
 impl Sender {
@@ -71,6 +78,27 @@ impl Sender {
             window: SubmissionWindow::new(client.get_timeout()).into(),
             lookup_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
             client,
+            is_unpaid_before_upgrade: false,
+        }
+    }
+
+    /// States whether no release before 0.6.0 has made any single payment that the result is given. A network
+    /// that release 0.1.0 launched requires that for a payment with ids.
+    #[must_use]
+    pub fn with_unpaid_before_upgrade(self, is_unpaid_before_upgrade: bool) -> Self {
+        Self {
+            is_unpaid_before_upgrade,
+            ..self
+        }
+    }
+
+    fn check_recorded(&self, payment: &Payment) -> Result<(), SendError> {
+        let now_ms = self.client.get_ledger_time_ms();
+        match !self.is_unpaid_before_upgrade
+            && legacy::may_be_unrecorded(payment, self.get_genesis(), now_ms)
+        {
+            true => Err(SendError::MaybeUnrecorded),
+            false => Ok(()),
         }
     }
 
@@ -100,6 +128,7 @@ impl Sender {
         payment: &Payment,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
+        self.check_recorded(payment)?;
         self.send_transaction(payment, key, |attempt| payment.sign_payment(attempt, key))
             .await
     }
@@ -124,6 +153,7 @@ impl Sender {
         deadline_ms: u64,
     ) -> Result<Decision, SendError> {
         if !self.is_before_horizon(payment) {
+            self.check_recorded(payment)?;
             let transaction = payment.sign_payment(self.create_attempt(deadline_ms), key)?;
             let mut submission = self.client.submit(transaction.clone());
             match submission.wait_for_final_outcome().await.cloned() {
@@ -149,6 +179,16 @@ impl Sender {
     /// Returns the status that `payment` has or would get, and sends nothing. Returns `None` if it can still be
     /// paid. The payer's `key` authorizes the lookups of a credential that cannot read the payer's member.
     pub async fn look_up_payment(
+        &self,
+        payment: &Payment,
+        key: Option<&impl MessageSigner>,
+    ) -> Result<Option<Decision>, SendError> {
+        self.client.get_head_height().await?;
+        self.look_up_recent_payment(payment, key).await
+    }
+
+    /// Like [`Self::look_up_payment`], but may omit the blocks after the client's high-water mark.
+    pub(crate) async fn look_up_recent_payment(
         &self,
         payment: &Payment,
         key: Option<&impl MessageSigner>,
@@ -216,7 +256,7 @@ impl Sender {
                 Err(error) => return Err(error),
             }
         }
-        let decision = match self.look_up_payment(payment, Some(key)).await {
+        let decision = match self.look_up_recent_payment(payment, Some(key)).await {
             Err(SendError::Read(error)) if error.is_access_denied() => None,
             result => result?,
         };

@@ -6,7 +6,7 @@ use vatrena_client::SubmitError;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
 use vatrena_payments::{Payment, Rejection, Status, Transfer, check_settlement_account, legacy};
-use vatrena_sender::SendError;
+use vatrena_sender::{SendError, Sender};
 use vatrena_types::{
     Account, AccountId, BusinessDateError, Claim, CurrencyCode, NameError, PaymentDetails,
     PaymentId, Reference, Role, RoutingId, TransactionError, Uetr, ValidatorIndex,
@@ -245,7 +245,12 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
     if let Some(mut details) = details.take_if(|_| has_ids) {
         details.business_date = arguments.date.business_date;
         let payment = Payment::new(transfer, details, &arguments.remittance);
-        let output = send_payment(&session, &arguments.transaction, &payment, &key).await?;
+        let sender = session
+            .get_sender()
+            .clone()
+            .with_unpaid_before_upgrade(arguments.date.unpaid_before_upgrade);
+        let output =
+            send_payment(&session, &sender, &arguments.transaction, &payment, &key).await?;
         return Ok(print_status(output, arguments.transaction.json));
     }
     let instruction = Instruction {
@@ -260,6 +265,7 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
 /// Sends `payment`, which has ids, and describes its status.
 async fn send_payment(
     session: &Session,
+    sender: &Sender,
     arguments: &TransactionArguments,
     payment: &Payment,
     key: &SigningKey,
@@ -269,7 +275,7 @@ async fn send_payment(
         .as_deref()
         .map(check_writable)
         .transpose()?;
-    let (sender, mut signals) = (session.get_sender(), StopSignals::install_handlers()?);
+    let mut signals = StopSignals::install_handlers()?;
     let ids = Vec::from_iter(payment.details.iter_ids().map(|id| id.to_string()));
     let repetition = arguments.describe_repetition(ids.join(" and "));
     let submission = async {
@@ -289,7 +295,7 @@ async fn send_payment(
     session.save_high_water_mark();
     let decision = match result {
         Ok(decision) => decision,
-        Err(error @ SendError::WrongKey { .. }) => bail!(error),
+        Err(error @ (SendError::WrongKey { .. } | SendError::MaybeUnrecorded)) => bail!(error),
         Err(SendError::Submit(SubmitError::Invalid(error))) => match error {
             TransactionError::BusinessDate(BusinessDateError::Missing(_)) => {
                 bail!("{error}; pass --business-date, and keep it in a rerun")

@@ -50,9 +50,6 @@ pub struct Arguments {
     /// of the configuration]
     #[arg(long, value_name = "FIELDS", value_delimiter = ',')]
     id_fields: Option<Vec<IdFieldName>>,
-    /// State that no version before 0.6.0 has paid a row of this file, where the ledger cannot show it
-    #[arg(long)]
-    unpaid_before_upgrade: bool,
     /// The lines above the CSV header have no bearing on the payments
     #[arg(long)]
     ignore_title: bool,
@@ -146,7 +143,7 @@ async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<Prepar
         batch_id: arguments.batch_id.clone(),
         business_date: arguments.date.business_date,
         ignores_title: arguments.ignore_title,
-        is_unpaid_before_upgrade: arguments.unpaid_before_upgrade,
+        is_unpaid_before_upgrade: arguments.date.unpaid_before_upgrade,
     };
     session
         .get_sender()

@@ -246,3 +246,22 @@ fn the_refusal_of_a_long_sequence_advises_no_new_sequence() {
     }
     network.assert_credits(&[("emma", 1)]);
 }
+
+#[test]
+fn a_file_with_sequences_is_settled_only_under_the_business_date_of_its_payment() {
+    let mut network = Network::start();
+    let (january, february) = ("--business-date 2024-01-31", "--business-date 2024-02-29");
+    for (sequence, batch, first_date) in [
+        (1, "", january),
+        (2, "", ""),
+        (3, "--batch-id dated", january),
+        (4, "--batch-id undated", ""),
+    ] {
+        let text = format!("payer,payee,amount,sequence\nacme,emma,1,{sequence}");
+        for (date, exit_code) in [(first_date, 0), (february, 3), (first_date, 0)] {
+            let output = network.pay_text(&text, &format!("{batch} {date}"));
+            output.assert_exit(exit_code);
+        }
+    }
+    network.assert_credits(&[("emma", 4)]);
+}

@@ -102,3 +102,13 @@ fn a_payment_takes_one_transaction_and_a_rerun_takes_none() {
         assert_eq!(list_transaction_ids().len(), initial_count + 100);
     }
 }
+
+#[test]
+fn a_transaction_with_an_illegible_id_is_not_rejected_under_its_other_ids() {
+    let mut network = Network::start();
+    network.assert_message(&[(&format_ids("T-1", 1), 1)], "", &["ACSC"]);
+    network.assert_message(&[(&format_ids("T-1&#x200b;", 2), 1)], "", &["PDNG"]);
+    let ids = format_ids("T-2", 1).replace("</UETR>", "&#x200b;</UETR>");
+    network.assert_message(&[(&ids, 1)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 1)]);
+}

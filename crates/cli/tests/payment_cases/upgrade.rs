@@ -65,7 +65,13 @@ fn what_version_0_1_0_may_have_paid_is_neither_paid_nor_settled_nor_rejected() {
         .pay_case("sequence-january.csv", "")
         .assert_exit(3)
         .assert_contains("0 settled, 0 rejected");
+    let payment = "pay --from acme --to emma --amount 1 --reference INV-1";
+    let output = network.devnet.run_command(payment);
+    output.assert_exit(1).assert_contains(UNPAID);
     network.assert_credits(&[]);
+    let output = network.devnet.run_command(&format!("{payment} {UNPAID}"));
+    output.assert_exit(0);
+    network.assert_credits(&[("emma", 1)]);
 
     network.assert_runs(
         &[("upgrade-payer-1.csv", 0); 2],

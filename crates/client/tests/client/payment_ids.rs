@@ -205,3 +205,17 @@ async fn an_absence_is_no_answer_once_the_horizon_has_passed_the_business_date()
         }
     }
 }
+
+/// The first validator's absence is signed by a quorum, as of a block that is no longer the newest.
+#[tokio::test]
+async fn sender_finds_a_payment_in_the_newest_block() {
+    let mock = MockNetwork::start(3, &[Behavior::CutOff]).await;
+    mock.ledger.lock().clock_lead_ms = 3_600_000;
+    mock.append_payments(2);
+    let payment = vatrena_sender::Payment::from_transaction(&mock.sign_payment(2));
+    let sender = vatrena_sender::Sender::new(mock.create_client());
+    let decision = sender
+        .look_up_payment(&payment, None::<&vatrena_types::SecretKey>)
+        .await;
+    assert!(decision.unwrap().is_some());
+}

@@ -55,7 +55,16 @@ impl TransferIds {
             uetr,
         };
         // With two values for one id, a rejection under either could contradict a payment under the other.
-        let details = ids.create_details(if is_ambiguous { &[] } else { id_fields }, refusals);
+        let mut details = ids.create_details(if is_ambiguous { &[] } else { id_fields }, refusals);
+        // An illegible id may stand for a paid one, so a rejection under the other ids would prove nothing.
+        let is_illegible = |text| Reference::parse_input(text).is_err();
+        if id_fields
+            .iter()
+            .filter_map(|&field| ids.get_text(field))
+            .any(is_illegible)
+        {
+            (details.uetr, details.reference, details.instruction_id) = (None, None, None);
+        }
         if id_fields.iter().all(|&field| ids.get_text(field).is_none()) {
             let names = Vec::from_iter(id_fields.iter().map(|&field| get_element_name(field)))
                 .join(" and no ");

@@ -62,3 +62,11 @@ fn a_message_with_an_accepted_date_is_refused_on_a_network_of_0_1_0() {
 fn a_csv_file_with_an_accepted_date_is_refused_on_a_network_of_0_1_0() {
     assert_option_is_required(CSV);
 }
+
+#[test]
+fn a_message_with_only_an_instruction_id_is_refused_on_a_network_of_0_2_0() {
+    let message = MESSAGE.replace("TxId>", "InstrId>");
+    create_plan(&message, 2, false).map(drop).unwrap_err();
+    create_plan(&message, 2, true).unwrap();
+    create_plan(&message, 3, false).unwrap();
+}
