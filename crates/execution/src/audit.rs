@@ -9,19 +9,22 @@ mod source;
 #[cfg(test)]
 mod tests;
 
-use std::{num::NonZeroUsize, thread};
+use std::{num::NonZeroUsize, sync::Arc, thread};
 
 use anyhow::{Context as _, Result, bail};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use serde::Serialize;
 use vatrena_storage::NodeDirectory;
-use vatrena_types::{Batch, Committee, Digest, Genesis, Height, find_invalid_signatures};
+use vatrena_types::{Batch, Committee, Digest, Genesis, Height};
 
 use self::{
     replay::Replay,
     source::{Step, StoredBatch, StoredLog},
 };
-use crate::load_genesis_ledger;
+use crate::{
+    load_genesis_ledger,
+    signatures::{CheckedBatch, check_batches},
+};
 
 /// A job holds about 4,000 client signatures, at which batch verification reaches its full speed.
 const JOB_BYTES: usize = 2 << 20;
@@ -45,6 +48,8 @@ pub struct AuditSummary {
     pub size_bytes: u64,
     pub transaction_count: u64,
     pub settled_count: u64,
+    /// Transactions with an invalid signature. Only a faulty validator orders one, and it has no effect.
+    pub forged_count: u64,
     pub commit_certificate_count: u64,
     pub result_certificate_count: u64,
     pub state_certificate_count: u64,
@@ -52,7 +57,7 @@ pub struct AuditSummary {
 
 struct Job {
     steps: Vec<Step<StoredBatch>>,
-    output: Sender<Result<Vec<Step<Batch>>>>,
+    output: Sender<Result<Vec<Step<CheckedBatch>>>>,
 }
 
 /// Audits the log in `directory` with `thread_count` verifying threads. `report_progress` gets the
@@ -101,7 +106,7 @@ pub fn audit_log(
 fn submit_jobs(
     log: &StoredLog,
     jobs: Sender<Job>,
-    outputs: Sender<Receiver<Result<Vec<Step<Batch>>>>>,
+    outputs: Sender<Receiver<Result<Vec<Step<CheckedBatch>>>>>,
 ) -> Result<()> {
     let submit_job = |steps| {
         let (output, receiver) = bounded(1);
@@ -127,44 +132,28 @@ fn submit_jobs(
 }
 
 /// Performs every check that needs no state: certificates, batch roots and client signatures.
-fn verify_steps(committee: &Committee, steps: Vec<Step<StoredBatch>>) -> Result<Vec<Step<Batch>>> {
+fn verify_steps(
+    committee: &Committee,
+    steps: Vec<Step<StoredBatch>>,
+) -> Result<Vec<Step<CheckedBatch>>> {
     let steps: Vec<_> = steps
         .into_iter()
         .map(|step| verify_step(committee, step))
         .collect::<Result<_>>()?;
-    let iter_transactions = || {
-        let batches = steps.iter().filter_map(|step| {
-            if let Step::Batch(batch) = step {
-                Some(batch)
-            } else {
-                None
-            }
-        });
-        batches.flat_map(|batch| {
-            batch
-                .get_transactions()
-                .iter()
-                .map(move |transaction| (batch.get_id(), transaction))
-        })
+    let batches = steps.iter().filter_map(|step| match step {
+        Step::Batch(batch) => Some(batch.clone()),
+        _ => None,
+    });
+    let mut checked = check_batches(batches.collect()).into_iter();
+    let convert_step = |step| match step {
+        Step::Header(block) => Step::Header(block),
+        Step::Batch(_) => Step::Batch(checked.next().expect("each batch was checked")),
+        Step::EndOfBody(record) => Step::EndOfBody(record),
     };
-    let checks: Vec<_> = iter_transactions()
-        .map(|(_, transaction)| transaction.get_signature_check())
-        .collect();
-    if let Some((batch, transaction)) = find_invalid_signatures(&checks)
-        .first()
-        .and_then(|&index| iter_transactions().nth(index))
-    {
-        bail!(
-            "transaction {} in the batch at height {} of lane {} has an invalid signature",
-            transaction.get_id(),
-            batch.height,
-            batch.lane
-        );
-    }
-    Ok(steps)
+    Ok(steps.into_iter().map(convert_step).collect())
 }
 
-fn verify_step(committee: &Committee, step: Step<StoredBatch>) -> Result<Step<Batch>> {
+fn verify_step(committee: &Committee, step: Step<StoredBatch>) -> Result<Step<Arc<Batch>>> {
     match step {
         Step::Header(block) => {
             let change = committee
@@ -199,10 +188,8 @@ fn verify_step(committee: &Committee, step: Step<StoredBatch>) -> Result<Step<Ba
         }) => {
             let decode_batch = || {
                 let batch = Batch::decode(bytes)?;
-                for transaction in batch.get_transactions() {
-                    transaction.check_network(committee.get_chain_id())?;
-                }
-                anyhow::Ok(Step::Batch(batch))
+                batch.check_network(committee.get_chain_id())?;
+                anyhow::Ok(Step::Batch(Arc::new(batch)))
             };
             decode_batch()
                 .with_context(|| format!("invalid batch at height {height} of lane {lane}"))

@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule, UsedIds};
 use vatrena_replica::{
     certification::{Input, MAX_BACKLOG_BLOCKS},
-    routing::ControlInput,
+    routing::{BulkInput, ControlInput},
 };
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
 use vatrena_storage::{feed_index::BlockPostings, sequence_index::Entry};
-use vatrena_types::{Batch, BlockHeader, Outcome};
+use vatrena_types::{BlockHeader, Outcome};
 
 use super::{
     ExecutionContext, Shared,
@@ -20,6 +20,7 @@ use super::{
     claims::BlockClaims,
     reader::{Chunk, IdCheck, read_certified_outcomes, request_records_if_needed},
     receive_item,
+    signatures::{CheckedBatch, report_forgeries},
     state::StateInput,
 };
 
@@ -71,7 +72,7 @@ pub fn start_thread(
     chunks: Receiver<Chunk>,
     certifier: QueueSender<Input>,
     state_hasher: QueueSender<StateInput>,
-    control: QueueSender<ControlInput>,
+    (control, bulk): (QueueSender<ControlInput>, QueueSender<BulkInput>),
 ) -> Result<()> {
     let epoch_end = EpochEnd {
         context: context.clone(),
@@ -98,13 +99,19 @@ pub fn start_thread(
                 break;
             }
             let mut certified_outcomes = match &chunk.id_check {
-                Some(IdCheck::Certified(outcomes)) => Some(&outcomes[..]),
-                _ => None,
+                Some(IdCheck::Certified(outcomes)) => &outcomes[..],
+                _ => &[],
             };
-            for batch in &chunk.batches {
-                let outcomes = (certified_outcomes.as_mut())
-                    .and_then(|outcomes| outcomes.split_off(..batch.get_transactions().len()));
-                executor.execute_batch(&chunk.block, batch, outcomes);
+            for check in &chunk.signature_checks {
+                let Some(batches) = receive_item(context, check) else {
+                    return Ok(());
+                };
+                for checked in &batches {
+                    let count = checked.get_batch().get_transactions().len();
+                    let outcomes = certified_outcomes.split_off(..count).unwrap_or_default();
+                    executor.execute_batch(&chunk.block, checked, outcomes);
+                    report_forgeries(&bulk, &chunk.block, checked);
+                }
             }
             if chunk.ends_block {
                 if !epoch_end.prepare_signature(&chunk.block)? {
@@ -158,16 +165,15 @@ impl Executor {
     fn execute_batch(
         &mut self,
         block: &BlockHeader,
-        batch: &Batch,
-        certified_outcomes: Option<&[Outcome]>,
+        checked: &CheckedBatch,
+        certified_outcomes: &[Outcome],
     ) {
+        let batch = checked.get_batch();
         let transactions = batch.get_transactions();
         let mut ledger = self.shared.ledger.write();
         let (timestamp_ms, used_ids) = (block.timestamp_ms, &mut self.used_ids);
-        let executions = match certified_outcomes {
-            Some(outcomes) => ledger.replay_batch(transactions, outcomes, timestamp_ms, used_ids),
-            None => ledger.execute_batch(transactions, timestamp_ms, used_ids),
-        };
+        let executions =
+            checked.execute_transactions(&mut ledger, certified_outcomes, timestamp_ms, used_ids);
         let mut executed_bytes = self.shared.executed_bytes.lock();
         for (transaction, execution) in transactions.iter().zip(&executions) {
             // Any validator can order further copies of a payment, so duplicates are not its member's volume.

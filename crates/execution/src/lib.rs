@@ -29,6 +29,7 @@ mod id_lookups;
 mod indexer;
 mod reader;
 mod settlements;
+mod signatures;
 mod snapshot;
 mod state;
 #[cfg(test)]
@@ -186,7 +187,7 @@ pub fn start_threads(
         certifier_sender.clone(),
         snapshots,
     )?;
-    let control = queues.control.clone();
+    let outputs = (queues.control.clone(), queues.bulk.clone());
     certification::start_threads(
         context,
         &shared,
@@ -201,7 +202,7 @@ pub fn start_threads(
         chunks,
         certifier_sender,
         state_sender,
-        control,
+        outputs,
     )?;
     Ok(settlements)
 }

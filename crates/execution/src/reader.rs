@@ -12,7 +12,12 @@ use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{LogError, sequence_index::IdSearch};
 use vatrena_types::{Batch, BlockHeader, Height, Outcome, Transaction};
 
-use crate::{ExecutionContext, Shared, claims::BlockClaims, receive_item};
+use crate::{
+    ExecutionContext, Shared,
+    claims::BlockClaims,
+    receive_item,
+    signatures::{PendingCheck, SignatureChecker},
+};
 
 /// A chunk ends with the batch that reaches this size, so it holds less than 2 MiB of batches.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -24,6 +29,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Chunk {
     pub block: BlockHeader,
     pub batches: Vec<Arc<Batch>>,
+    /// Deliver `batches` once their signatures are checked.
+    pub signature_checks: Vec<PendingCheck>,
     /// `None` if no transaction has an id.
     pub id_check: Option<IdCheck>,
     pub ends_block: bool,
@@ -45,12 +52,13 @@ pub fn start_thread(
 ) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
     let searches = start_search_thread(context, shared.clone())?;
+    let checker = SignatureChecker::start_threads(context)?;
     let shared = shared.clone();
     context.spawn_thread("execution-read", move |context| {
         let mut height = first_height;
         while !context.is_stopping() {
             if context.log.wait_for_height(height, STOP_CHECK_INTERVAL) >= height {
-                if !send_block(context, &shared, height, &searches, &sender)? {
+                if !send_block(context, &shared, height, &searches, &checker, &sender)? {
                     break;
                 }
                 height += 1;
@@ -86,6 +94,7 @@ fn send_block(
     shared: &Shared,
     height: Height,
     searches: &Sender<SearchRequest>,
+    checker: &SignatureChecker,
     sender: &Sender<Chunk>,
 ) -> Result<bool> {
     let read_header = || {
@@ -128,6 +137,7 @@ fn send_block(
         };
         let chunk = Chunk {
             block: header.clone(),
+            signature_checks: checker.start_checks(&batches),
             batches,
             id_check,
             ends_block,

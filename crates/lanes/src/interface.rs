@@ -122,6 +122,11 @@ pub enum Input<L> {
     Invalid(BatchId),
     /// The result of [`Action::Read`]: the stored bytes, if any.
     Read(ReadRequest<L>, Option<Bytes>),
+    /// The block with `timestamp_ms` orders a transaction of `lane` that has an invalid signature.
+    Forgery {
+        lane: ValidatorIndex,
+        timestamp_ms: u64,
+    },
     /// These ordered batches are corrupt on disk.
     Repair(BatchRange),
     /// Like `Repair`, for batches that [`Lanes::skip_blocks`](crate::Lanes::skip_blocks) has skipped. All other requests go first.
@@ -133,15 +138,12 @@ pub enum Input<L> {
 #[derive(Debug, Clone)]
 pub enum Action<L> {
     Send(PeerIndex, Priority, Message),
-    /// Check the body against the header, and the owner's signature; then store the batch.
+    /// Check the body against the header, its network, and the owner's signature; then store the batch.
     Verify {
         id: BatchId,
         /// The peer that delivered it. The driver shares its CPU time fairly among senders.
         sender: PeerIndex,
         bytes: Bytes,
-        /// Whether to check the network and the signature of every transaction too. That is
-        /// unnecessary at a finalized lane height: an honest holder has checked the ordered batch.
-        checks_transactions: bool,
         is_catch_up: bool,
     },
     /// The batch and its ancestors above the lane's finalized height are verified and synced. It is

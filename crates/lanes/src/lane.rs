@@ -108,6 +108,8 @@ pub(crate) struct Lane<L> {
     candidate_heights: BTreeSet<u64>,
     /// The highest height at which two batches were stored.
     fork_height: u64,
+    /// No batch is held until a block with this timestamp is finalized.
+    pub banned_until_ms: u64,
     pub progress: LaneProgress,
 }
 
@@ -126,6 +128,7 @@ impl<L: Copy> Lane<L> {
             gaps: BTreeSet::new(),
             candidate_heights: BTreeSet::new(),
             fork_height: 0,
+            banned_until_ms: 0,
             progress,
         }
     }

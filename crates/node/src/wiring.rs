@@ -1,9 +1,6 @@
 //! Creates the queues and watches between the subsystems, and gives each subsystem its own ends.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use vatrena_api::{
@@ -195,7 +192,6 @@ pub(crate) fn start_subsystems(
             committee: committee.clone(),
             genesis: genesis.clone(),
             restart: restart.clone(),
-            delta: Duration::from_millis(identity.timing.delta_ms),
             transport_key: transport_key.clone(),
             role: role.clone(),
             peers: peers.clone(),

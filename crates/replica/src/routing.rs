@@ -93,6 +93,11 @@ pub enum BulkInput {
     Finalized(BlockHeader),
     /// The block store's contiguous height has risen.
     BlocksStored,
+    /// The block with `timestamp_ms` orders a transaction of `lane` that has an invalid signature.
+    Forgery {
+        lane: ValidatorIndex,
+        timestamp_ms: u64,
+    },
     /// The stored copies of these ordered batches are corrupt.
     Repair(BatchRange),
     /// These ordered batches are below a transferred snapshot, and were never stored.

@@ -24,3 +24,10 @@ pub(crate) fn request_short_time_slice() -> io::Result<()> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Adds `nice_increment` to the nice value of the calling thread. That needs no privilege.
+pub fn lower_thread_priority(nice_increment: i32) {
+    if let Err(error) = rustix::process::nice(nice_increment) {
+        tracing::debug!(%error, "keeping the thread's priority");
+    }
+}

@@ -266,6 +266,15 @@ impl Batch {
         }
     }
 
+    /// Fails if a transaction is for another network than `chain_id`.
+    pub fn check_network(&self, chain_id: Digest) -> Result<(), BatchError> {
+        for (index, transaction) in self.transactions.iter().enumerate() {
+            let result = transaction.check_network(chain_id);
+            result.map_err(|source| BatchError::Transaction { index, source })?;
+        }
+        Ok(())
+    }
+
     /// Returns the heap memory that the batch occupies.
     pub fn get_memory_bytes(&self) -> usize {
         let node_count = if self.tree.is_some() {

@@ -11,12 +11,12 @@ use vatrena_execution::audit::audit_log;
 use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location, LogGap, NodeDirectory};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, Operation,
-    ValidatorIndex,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::HostState;
 use crate::history::{
-    HashPrefix, LogSummary, PaymentRecord, Replay, Replayer, StoredState, Violations,
+    HashPrefix, LogSummary, PaymentClass, PaymentRecord, Replay, Replayer, StoredState, Violations,
     get_hash_prefix,
 };
 use crate::load::describe_payment;
@@ -210,6 +210,8 @@ pub(super) struct LogScanner {
     /// Up to the first body that is missing or damaged.
     block_sizes: Vec<u64>,
     replayer: Option<Replayer>,
+    /// Only their lanes may have forged payments, which the replay skips.
+    byzantine_lanes: ValidatorSet,
 }
 
 impl LogScanner {
@@ -224,6 +226,10 @@ impl LogScanner {
             last_header: BlockHeader::create_genesis(committee),
             block_hashes: Vec::new(),
             block_sizes: Vec::new(),
+            byzantine_lanes: committee
+                .iter_validators()
+                .filter(|&lane| host.schedule.read().is_byzantine(lane.into()))
+                .collect(),
             replayer: is_replayed
                 .then(|| Replayer::new(host.plan.workload.accounts, host.plan.workload.validators)),
         }
@@ -268,7 +274,7 @@ impl LogScanner {
                 continue;
             }
             let bodies: Vec<_> = (headers.par_iter())
-                .map(|header| log.read_body(header, self.replayer.is_some()))
+                .map(|header| log.read_body(header, self.replayer.is_some(), &self.byzantine_lanes))
                 .collect();
             for body in bodies.into_iter().map_while(|body| body) {
                 self.block_sizes.push(body.size_bytes);
@@ -304,7 +310,12 @@ impl StoredLog {
         })
     }
 
-    fn read_body(&self, header: &BlockHeader, keeps_payments: bool) -> Option<BlockBody> {
+    fn read_body(
+        &self,
+        header: &BlockHeader,
+        keeps_payments: bool,
+        byzantine_lanes: &ValidatorSet,
+    ) -> Option<BlockBody> {
         let mut body = BlockBody {
             payments: Vec::new(),
             size_bytes: 0,
@@ -317,7 +328,13 @@ impl StoredLog {
                     let payments = (batch.get_transactions().iter()).filter(|transaction| {
                         transaction.get_body().operation != Operation::ApproveChange
                     });
-                    body.payments.extend(payments.map(describe_payment));
+                    let is_skipped = |payment: &PaymentRecord| {
+                        payment.tag.class == PaymentClass::InvalidSignature
+                            && byzantine_lanes.contains(lane)
+                    };
+                    let records = payments.map(describe_payment);
+                    body.payments
+                        .extend(records.filter(|record| !record.as_ref().is_some_and(is_skipped)));
                 }
             }
         }

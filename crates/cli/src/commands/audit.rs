@@ -47,6 +47,12 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
             summary.finalized_height,
         ));
     }
+    if summary.forged_count > 0 {
+        print_diagnostic(format_args!(
+            "note: faulty validators have ordered {} transactions with invalid signatures, which had no effect",
+            summary.forged_count,
+        ));
+    }
     if arguments.json {
         print_line(serde_json::to_string(&summary)?)?;
     } else {

@@ -6,9 +6,9 @@ use anyhow::{Context as _, Result};
 use tempfile::TempDir;
 use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_storage::sequence_index::{DEFAULT_FILTER_MIB, Entry, SequenceIndex};
-use vatrena_types::{Batch, BlockHeader, Day, Genesis, Height, Outcome};
+use vatrena_types::{BlockHeader, Day, Genesis, Height, Outcome};
 
-use crate::claims::BlockClaims;
+use crate::{claims::BlockClaims, signatures::CheckedBatch};
 
 pub struct IdStore {
     index: SequenceIndex,
@@ -39,10 +39,10 @@ impl IdStore {
         &mut self,
         ledger: &mut Ledger,
         block: &BlockHeader,
-        batch: &Batch,
+        checked: &CheckedBatch,
     ) -> Result<Vec<Outcome>> {
         let (transactions, claims) = (
-            batch.get_transactions(),
+            checked.get_batch().get_transactions(),
             BlockClaims::from_header(&self.genesis, block),
         );
         let entries = self
@@ -50,7 +50,8 @@ impl IdStore {
             .finish_search(&mut claims.create_search(transactions))?;
         let entries = entries.context("the temporary index of payment ids is corrupt")?;
         claims.load_entries(&mut self.used_ids, entries);
-        let executions = ledger.execute_batch(transactions, block.timestamp_ms, &mut self.used_ids);
+        let executions =
+            checked.execute_transactions(ledger, &[], block.timestamp_ms, &mut self.used_ids);
         for (transaction, execution) in transactions.iter().zip(&executions) {
             if let Some(payer) = execution.consumer.filter(|_| transaction.has_ids()) {
                 // An audit reads no receipt, so the ordinal is irrelevant.

@@ -6,12 +6,12 @@ use vatrena_ledger::{
     create_state_header,
 };
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, Height, Outcome,
+    BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, Height, Outcome,
     StatementScope, encode,
 };
 
 use super::{AuditSummary, id_store::IdStore, source::Step};
-use crate::boundary::check_boundary;
+use crate::{boundary::check_boundary, signatures::CheckedBatch};
 
 pub struct Replay {
     ledger: Ledger,
@@ -52,7 +52,7 @@ impl Replay {
         &self.summary
     }
 
-    pub fn apply_step(&mut self, step: Step<Batch>) -> Result<()> {
+    pub fn apply_step(&mut self, step: Step<CheckedBatch>) -> Result<()> {
         match step {
             Step::Header(block) => self.start_block(block),
             Step::Batch(batch) => self.execute_batch(&batch),
@@ -96,10 +96,12 @@ impl Replay {
         Ok(())
     }
 
-    fn execute_batch(&mut self, batch: &Batch) -> Result<()> {
+    fn execute_batch(&mut self, checked: &CheckedBatch) -> Result<()> {
+        let batch = checked.get_batch();
         let outcomes = self
             .id_store
-            .execute_batch(&mut self.ledger, &self.block, batch)?;
+            .execute_batch(&mut self.ledger, &self.block, checked)?;
+        self.summary.forged_count += checked.get_forged_count() as u64;
         self.summary.batch_count += 1;
         self.summary.size_bytes += batch.get_bytes().len() as u64;
         self.summary.transaction_count += outcomes.len() as u64;

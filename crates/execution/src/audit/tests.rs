@@ -2,12 +2,11 @@
 
 use std::{fs, path::PathBuf, sync::Arc};
 
-use bytes::Bytes;
-use vatrena_ledger::ResultRecord;
+use vatrena_ledger::{BatchResults, BlockResults, ResultRecord};
 use vatrena_storage::{BatchStore, BlockStore, LogGap, ResultStore};
 use vatrena_types::{
     BlockFields, BlockHeader, CertifiedChange, Change, CommitVote, FinalizedBlock, Outcome,
-    ResultHeader, Transaction, VoteSetting,
+    ResultHeader, VoteSetting,
     testing::{TestNetwork, derive_key, extend_block},
 };
 
@@ -15,6 +14,7 @@ use super::*;
 use crate::tests::{
     append_payments,
     cluster::{Cluster, corrupt_segment},
+    forgeries::forge_signature,
 };
 
 fn create_cluster() -> Cluster {
@@ -150,19 +150,6 @@ fn detects_defects_of_the_bodies() {
     );
 
     let mut cluster = create_cluster();
-    let mut forged = cluster
-        .network
-        .sign_payment("alice", 1, "bob", 1)
-        .get_bytes()
-        .to_vec();
-    *forged.iter_mut().nth_back(20).unwrap() ^= 1;
-    cluster.append_block(vec![(
-        2,
-        vec![Transaction::decode(Bytes::from(forged)).unwrap()],
-    )]);
-    assert_defect(&cluster, "has an invalid signature");
-
-    let mut cluster = create_cluster();
     cluster.append_block(vec![(
         2,
         vec![TestNetwork::new(1).sign_payment("alice", 1, "bob", 1)],
@@ -173,6 +160,35 @@ fn detects_defects_of_the_bodies() {
     drop(cluster.write_log(0));
     corrupt_segment(&cluster.get_directory(0).get_batches_directory(), b"carol");
     assert_defect(&cluster, "cannot read the batch at height");
+}
+
+#[test]
+fn forged_transaction_is_counted_and_is_a_defect_only_if_it_was_executed() {
+    let mut cluster = Cluster::new(3);
+    let forgery = forge_signature(&cluster.network.sign_payment("alice", 1, "bob", 1));
+    cluster.append_block(vec![(2, vec![forgery])]);
+    cluster.time_ms += 1_000;
+    cluster.append_block(Vec::new());
+    cluster.start_nodes([0, 1]);
+    cluster.run_until_complete();
+    cluster.stop_nodes().unwrap();
+    let summary = audit_node(&cluster).unwrap();
+    assert_eq!((summary.forged_count, summary.settled_count), (1, 0));
+
+    let store = ResultStore::open(&cluster.get_directory(0).get_results_directory()).unwrap();
+    let mut certificates = store.read_record(Height(1)).unwrap().unwrap().certificates;
+    let batch_results = BatchResults::new(&cluster.blocks[0].1[0], vec![Outcome::Settled], false);
+    let results = BlockResults::new(vec![batch_results]);
+    let header = ResultHeader {
+        results_root: results.get_root(),
+        ..certificates.results.statement
+    };
+    certificates.results = Arc::new(cluster.network.certify_statement(header));
+    store
+        .write_record(&certificates, results.get_batches())
+        .unwrap();
+    drop(store);
+    assert_defect(&cluster, "block 1 does not give the certified results");
 }
 
 #[test]

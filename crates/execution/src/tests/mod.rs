@@ -3,6 +3,7 @@
 mod assertions;
 pub mod cluster;
 mod feed_repair;
+pub mod forgeries;
 mod id_histories;
 mod id_reference;
 mod payment_ids;

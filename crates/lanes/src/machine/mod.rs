@@ -41,6 +41,9 @@ use crate::{
 const RATE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the slow timers are checked.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// For this long after a block with a forged transaction, no batch of that lane is held. Isolating
+/// invalid signatures costs every node up to ten times as much as verifying valid ones.
+const FORGERY_BAN_MS: u64 = 600_000;
 
 /// The data plane of one node. `L` is the driver's storage location of a batch.
 ///
@@ -199,6 +202,9 @@ impl<L: Copy> Lanes<L> {
             Input::Stored(id, location) => self.handle_stored(now, id, location),
             Input::Invalid(id) => self.handle_invalid(now, id),
             Input::Read(request, bytes) => self.send_read_batch(now, request, bytes),
+            Input::Forgery { lane, timestamp_ms } => {
+                self.lanes[lane].banned_until_ms = timestamp_ms + FORGERY_BAN_MS;
+            }
             Input::Repair(range) => self.start_repair(now, range, Purpose::Repair),
             Input::Backfill(range) => self.start_repair(now, range, Purpose::Backfill),
             Input::Quarantined(batches) => self.add_quarantined(batches),

@@ -188,12 +188,10 @@ impl<L: Copy> Lanes<L> {
     }
 
     fn start_verification(&mut self, id: BatchId, delivery: &Delivery, need: Option<Need>) {
-        let finalized_height = self.lanes[id.lane].progress.finalized_height;
         self.actions.push_back(Action::Verify {
             id,
             sender: delivery.sender.peer,
             bytes: delivery.bytes.clone(),
-            checks_transactions: id.height > finalized_height,
             is_catch_up: need.is_some_and(|need| need.is_catch_up()),
         });
     }
@@ -275,6 +273,9 @@ impl<L: Copy> Lanes<L> {
 
     /// Holds the stored batches of a lane, parents first, as far as its window allows.
     pub(super) fn hold_batches(&mut self, now: Duration, lane: ValidatorIndex) {
+        if self.finalized_timestamp_ms < self.lanes[lane].banned_until_ms {
+            return;
+        }
         // Admission bounds the own lane, and a follower attests nothing.
         let has_window =
             self.config.get_own_lane().is_some() && self.has_rule(RemovedRule::SpreadWindow);
@@ -355,8 +356,7 @@ impl<L: Copy> Lanes<L> {
         let (invalid, next, need) = (deliveries.remove(0), deliveries.first().cloned(), *need);
         self.intake.release_delivery(&invalid);
         self.intake.ban_sender(now, invalid.sender, id.lane);
-        // An honest peer relays a batch before it verifies it, and does not check the transactions of
-        // a branch at a height that it knows to be finalized. Only an ordered batch is certain to be valid.
+        // An honest peer relays a batch before it verifies it. Only an ordered batch is certain to be valid.
         if invalid.sender.serves_ordered_batch {
             (self.peers).record_outcome(now, invalid.sender.peer, Outcome::Invalid);
             self.fetcher.record_invalid_answer(invalid.sender.peer);

@@ -288,11 +288,7 @@ impl Cluster {
                         .send_frame(index, usize::from(peer), priority, size_bytes, message);
                 }
             }
-            Action::Verify {
-                id,
-                checks_transactions: true,
-                ..
-            } if self.invalid_batches.contains(&id) => {
+            Action::Verify { id, .. } if self.invalid_batches.contains(&id) => {
                 self.deliver_input(index, Input::Invalid(id))
             }
             Action::Verify { id, bytes, .. }

@@ -28,7 +28,6 @@ use super::{
     BulkContext, BulkQueues, BulkWatches,
     pipeline::Pipeline,
     quarantine::list_quarantined,
-    verifier::has_valid_transactions,
     writer::{IndexedBlock, WriteJob},
 };
 use crate::{chain::StoredHeaders, fork::record_fork, status::BulkLinkStatus};
@@ -96,8 +95,6 @@ pub(crate) fn start_threads(
             lane_heights,
             pending,
         },
-        &headers,
-        |location| has_valid_transactions(context, location),
     );
     plane.handle_input(Duration::ZERO, list_quarantined(context));
 

@@ -1,9 +1,8 @@
 //! The bulk plane: dissemination, verification, storage and retrieval of batches.
 //!
 //! The `bulk` thread drives the mesh and the lanes state machine, and touches no batch body. Bodies
-//! pass through the `verify` threads to the `batch-writer`; the `batch-reader` loads them for peers.
+//! pass through the `batch-check` threads to the `batch-writer`; the `batch-reader` loads them for peers.
 
-mod check_queue;
 mod driver;
 mod pipeline;
 mod quarantine;
@@ -11,7 +10,7 @@ mod repair;
 mod verifier;
 mod writer;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
 use vatrena_api::OwnLane;
@@ -42,7 +41,6 @@ pub(crate) struct BulkContext {
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
     pub restart: Restart,
-    pub delta: Duration,
     pub transport_key: SecretKey,
     pub role: Role,
     pub peers: Arc<[Peer]>,

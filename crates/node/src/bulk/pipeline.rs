@@ -17,6 +17,8 @@ use super::{
 
 /// Several times what the bulk thread and the own lane's quota admit to the pipeline.
 const QUEUE_CAPACITY_BYTES: usize = 1 << 30;
+/// Authentication takes about a tenth of a validator's CPU time.
+const CORES_PER_VERIFIER: usize = 6;
 
 /// A worker's result.
 pub(super) type Completion = Input<Location>;
@@ -48,24 +50,21 @@ impl Pipeline {
         let start_verifiers = |thread_name, queue_name, thread_count| -> Result<_> {
             let (sender, jobs) = supervisor.create_queue(queue_name, QUEUE_CAPACITY_BYTES);
             let verifier = Arc::new(Verifier::new(
-                context,
                 jobs,
                 writes.clone(),
                 completion_sender.clone(),
             ));
             for _ in 0..thread_count {
-                let verifier = verifier.clone();
-                context.spawn_thread(thread_name, move |context| verifier.run_loop(context))?;
+                let (verifier, context) = (verifier.clone(), context.clone());
+                supervisor
+                    .spawn_responsive_thread(thread_name, move |_| verifier.run_loop(&context))?;
             }
             Ok(sender)
         };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let live_batches = start_verifiers("verify", "live_batches", (core_count / 2).clamp(1, 4))?;
-        let catch_up_batches = start_verifiers(
-            "verify-catch-up",
-            "catch_up_batches",
-            (core_count / 4).clamp(1, 2),
-        )?;
+        let thread_count = core_count.div_ceil(CORES_PER_VERIFIER);
+        let live_batches = start_verifiers("batch-check", "live_batches", thread_count)?;
+        let catch_up_batches = start_verifiers("catch-up-check", "catch_up_batches", thread_count)?;
 
         let write_completions = completion_sender.clone();
         let writer_context = context.clone();

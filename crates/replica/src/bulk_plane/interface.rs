@@ -1,12 +1,6 @@
 //! What the bulk plane and its driver exchange. `L` is the driver's storage location of a batch.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatrena_lanes::{PacedRates, Priority, ReadRequest};
@@ -18,33 +12,8 @@ use crate::routing::{BulkInput, ControlInput, PeerEvent};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchToken(pub(super) u64);
 
-/// Whether the transactions of a batch must be checked. The bulk plane waives the check once the batch's
-/// lane height is finalized: an honest holder has checked the ordered batch, and nobody attests another.
-#[derive(Debug, Clone)]
-pub struct TransactionCheck(Arc<AtomicBool>);
-
-impl TransactionCheck {
-    pub fn new(is_required: bool) -> Self {
-        Self(Arc::new(is_required.into()))
-    }
-
-    pub fn is_required(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    pub(super) fn waive_check(&self) {
-        self.0.store(false, Ordering::Relaxed);
-    }
-}
-
-/// A received batch. The driver handles it in this order:
-///
-/// 1. [`authenticate_batches`](super::authenticate_batches). A failure ends the job as [`Verdict::Malformed`].
-/// 2. If `stores_early`, start to store the batch.
-/// 3. If `check` is still required, [`check_transactions`](super::check_transactions). Report the verdict.
-/// 4. If the batch is valid and was not stored early, store it.
-///
-/// Every store ends with [`Input::Synced`], before or after the verdict.
+/// A received batch. If it passes [`authenticate_batches`](super::authenticate_batches), the driver stores
+/// it and reports [`Input::Synced`]. Otherwise it reports [`Input::Rejected`].
 #[derive(Debug, Clone)]
 pub struct VerificationJob {
     pub token: BatchToken,
@@ -52,18 +21,7 @@ pub struct VerificationJob {
     /// The driver shares its CPU time fairly among senders.
     pub sender: PeerIndex,
     pub bytes: Bytes,
-    pub check: TransactionCheck,
-    pub stores_early: bool,
     pub is_catch_up: bool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
-    Valid,
-    /// The body does not match the header, or the lane's owner has not signed the header.
-    Malformed,
-    /// The owner signed a batch with a transaction that no honest validator admits.
-    InvalidTransaction,
 }
 
 #[derive(Debug)]
@@ -77,7 +35,8 @@ pub enum Input<L> {
     RoundTrip(PeerIndex, Duration),
     PacedRates(PacedRates),
     DiskSpace(vatrena_lanes::DiskSpace),
-    Verified(BatchToken, Verdict),
+    /// The batch is not authentic.
+    Rejected(BatchToken),
     /// The batch is durable at this location.
     Synced(BatchToken, L),
     /// See [`vatrena_lanes::Input::Quarantined`].

@@ -18,14 +18,13 @@ use std::{
 use bytes::Bytes;
 use vatrena_lanes::{self as lanes, Config, Lanes, Message, Priority, Recovered};
 use vatrena_types::{
-    BatchId, BlockHeader, Committee, Digest, Height, PeerIndex, SignedBatchHeader, ValidatorIndex,
-    ValidatorSet,
+    BatchId, BlockHeader, Committee, Digest, Height, PeerIndex, ValidatorIndex, ValidatorSet,
 };
 
 pub use self::{
     forwarding::is_answer_frame,
-    interface::{Action, BatchToken, Input, TransactionCheck, Verdict, VerificationJob},
-    verification::{authenticate_batches, check_transactions},
+    interface::{Action, BatchToken, Input, VerificationJob},
+    verification::authenticate_batches,
 };
 use self::{
     forwarding::{Forwarder, is_request},
@@ -52,7 +51,7 @@ const MAX_RECENT_HEADERS: usize = 64;
 pub struct BulkPlane<L> {
     lanes: Lanes<L>,
     own_lane: Option<ValidatorIndex>,
-    in_flight: InFlightBatches<L>,
+    in_flight: InFlightBatches,
     is_paused: bool,
     /// The peers whose send queues are checked: `true` if congested, `false` if recently sent a batch.
     served_peers: BTreeMap<PeerIndex, bool>,
@@ -70,33 +69,14 @@ pub struct BulkPlane<L> {
 }
 
 impl<L: Copy> BulkPlane<L> {
-    /// A batch may have been stored before its transactions were checked. So each recovered batch that
-    /// a future block could order is kept only if `has_valid_transactions` holds for its location.
-    pub fn new(
-        config: Config,
-        committee: Arc<Committee>,
-        mut recovered: Recovered<L>,
-        store: &impl HeaderStore,
-        mut has_valid_transactions: impl FnMut(L) -> bool,
-    ) -> Self {
-        let newest_block = store.get_block(store.get_heights().get_highest_height());
+    pub fn new(config: Config, committee: Arc<Committee>, mut recovered: Recovered<L>) -> Self {
+        // A change may have retired the key of an unordered batch, or a recovery may have abandoned it.
         recovered
             .pending
-            .retain(|(signed @ SignedBatchHeader { header, .. }, location)| {
-                // A change may have retired the key of an unordered batch, or a recovery may have abandoned it.
-                if !signed.verify_signature(&committee) {
-                    return false;
-                }
-                let entry = newest_block
-                    .as_ref()
-                    .map(|block| block.header.get_lane_entry(header.lane));
-                config.get_own_lane() == Some(header.lane)
-                    || entry.is_some_and(|entry| header.height <= entry.height)
-                    || has_valid_transactions(*location)
-            });
+            .retain(|(signed, _)| signed.verify_signature(&committee));
         Self {
             own_lane: config.get_own_lane(),
-            in_flight: InFlightBatches::new(),
+            in_flight: InFlightBatches::default(),
             is_paused: false,
             served_peers: BTreeMap::new(),
             forwarder: Forwarder::new(config.sources.len()),
@@ -118,16 +98,23 @@ impl<L: Copy> BulkPlane<L> {
             Input::OwnBatch(batch) => {
                 let input =
                     lanes::Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone());
-                self.actions
-                    .push_back(Action::Store(self.in_flight.add_own(batch.get_id()), batch));
+                self.actions.push_back(Action::Store(
+                    self.in_flight.insert_batch(batch.get_id(), 0),
+                    batch,
+                ));
                 Some(input)
             }
             Input::RoundTrip(peer, round_trip) => Some(lanes::Input::RoundTrip(peer, round_trip)),
             Input::PacedRates(rates) => Some(lanes::Input::PacedRates(rates)),
             Input::DiskSpace(space) => Some(lanes::Input::DiskSpace(space)),
             Input::Quarantined(batches) => Some(lanes::Input::Quarantined(batches)),
-            Input::Verified(token, verdict) => self.in_flight.record_verdict(token, verdict),
-            Input::Synced(token, location) => self.in_flight.record_sync(token, location),
+            Input::Rejected(token) => {
+                Some(lanes::Input::Invalid(self.in_flight.remove_batch(token)))
+            }
+            Input::Synced(token, location) => Some(lanes::Input::Stored(
+                self.in_flight.remove_batch(token),
+                location,
+            )),
             Input::Read(request, bytes) => Some(lanes::Input::Read(request, bytes)),
         };
         if let Some(input) = lanes_input {
@@ -291,13 +278,10 @@ impl<L: Copy> BulkPlane<L> {
                     self.recent_headers.pop_front();
                 }
                 self.recent_headers.push_back(header.clone());
-                self.lanes
-                    .handle_input(now, lanes::Input::Finalized(header));
-                let get_height = |lane| self.lanes.get_lane_progress(lane).finalized_height;
-                for stored in self.in_flight.waive_finalized_checks(get_height) {
-                    self.lanes.handle_input(now, stored);
-                }
-                None
+                Some(lanes::Input::Finalized(header))
+            }
+            BulkInput::Forgery { lane, timestamp_ms } => {
+                Some(lanes::Input::Forgery { lane, timestamp_ms })
             }
             // Every call of `handle_timers` looks for new blocks.
             BulkInput::BlocksStored => None,
@@ -394,21 +378,14 @@ impl<L: Copy> BulkPlane<L> {
                 id,
                 sender,
                 bytes,
-                checks_transactions,
                 is_catch_up,
-            } => {
-                let check = TransactionCheck::new(checks_transactions);
-                let (token, stores_early) = self.in_flight.add_received(id, bytes.len(), &check);
-                Action::Verify(VerificationJob {
-                    token,
-                    id,
-                    sender,
-                    bytes,
-                    check,
-                    stores_early,
-                    is_catch_up,
-                })
-            }
+            } => Action::Verify(VerificationJob {
+                token: self.in_flight.insert_batch(id, bytes.len()),
+                id,
+                sender,
+                bytes,
+                is_catch_up,
+            }),
             lanes::Action::Held(id) => {
                 return self
                     .own_lane

@@ -1,5 +1,5 @@
 use vatrena_types::{
-    Batch, FinalizedBlock, Height, PeerIndex, Signer,
+    Batch, BlockFields, FinalizedBlock, Height, PeerIndex, Signer,
     testing::{TestNetwork, derive_key, extend_block},
 };
 
@@ -17,16 +17,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        Self::recover_batches(&[], MemoryStore::default(), |_| {
-            unreachable!("nothing is stored")
-        })
+        Self::recover_batches(&[], MemoryStore::default())
     }
 
-    fn recover_batches(
-        batches: &[Batch],
-        store: MemoryStore,
-        has_valid_transactions: impl FnMut(usize) -> bool,
-    ) -> Self {
+    fn recover_batches(batches: &[Batch], store: MemoryStore) -> Self {
         let network = TestNetwork::new(3);
         let config = Config {
             signer: Some(network.signers[0].clone()),
@@ -42,13 +36,7 @@ impl Fixture {
                 .zip(0..)
                 .collect(),
         };
-        let plane = BulkPlane::new(
-            config,
-            network.committee.clone(),
-            recovered,
-            &store,
-            has_valid_transactions,
-        );
+        let plane = BulkPlane::new(config, network.committee.clone(), recovered);
         Self {
             network,
             plane,
@@ -118,22 +106,13 @@ fn finalize_header(header: &BlockHeader) -> FinalizedBlock {
 }
 
 #[test]
-fn batch_is_held_only_after_both_its_verdict_and_its_sync_in_either_order() {
-    for is_synced_first in [false, true] {
-        let (mut fixture, batch) = (Fixture::new(), seal_batch(1, 0));
-        let job = fixture.receive_batch(PeerIndex(1), &batch);
-        assert!(job.stores_early && job.check.is_required());
-        let mut inputs = [
-            Input::Verified(job.token, Verdict::Valid),
-            Input::Synced(job.token, 0),
-        ];
-        inputs.rotate_left(usize::from(is_synced_first));
-        assert_eq!(
-            inputs.map(|input| fixture.list_held(input)),
-            [vec![], vec![batch.get_id()]]
-        );
-        assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
-    }
+fn batch_is_held_after_its_sync_unless_it_is_rejected() {
+    let (mut fixture, batch) = (Fixture::new(), seal_batch(1, 0));
+    let token = fixture.receive_batch(PeerIndex(2), &batch).token;
+    assert_eq!(fixture.list_held(Input::Rejected(token)), []);
+    let token = fixture.receive_batch(PeerIndex(1), &batch).token;
+    assert_eq!(fixture.list_held(Input::Synced(token, 0)), [batch.get_id()]);
+    assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
 }
 
 #[test]
@@ -145,9 +124,6 @@ fn held_batches_that_the_control_queue_refuses_are_reported_again_in_order() {
             .receive_batch(PeerIndex(lane), &batches[lane - 1])
             .token
     });
-    for token in tokens {
-        fixture.apply_input(Input::Verified(token, Verdict::Valid));
-    }
     for token in tokens {
         fixture.plane.handle_input(NOW, Input::Synced(token, 0));
     }
@@ -170,51 +146,45 @@ fn held_batches_that_the_control_queue_refuses_are_reported_again_in_order() {
 }
 
 #[test]
-fn stored_batch_with_an_invalid_transaction_is_not_held_and_ends_early_storing_of_its_lane() {
-    for is_synced_first in [false, true] {
-        let mut fixture = Fixture::new();
-        let token = fixture.receive_batch(PeerIndex(1), &seal_batch(1, 0)).token;
-        let mut inputs = [
-            Input::Verified(token, Verdict::InvalidTransaction),
-            Input::Synced(token, 0),
-        ];
-        inputs.rotate_left(usize::from(is_synced_first));
-        assert_eq!(inputs.map(|input| fixture.list_held(input)), [[], []]);
-        assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
-        assert!(
-            !fixture
-                .receive_batch(PeerIndex(2), &seal_batch(1, 1))
-                .stores_early
+fn lane_with_a_forgery_is_not_held_for_ten_minutes_of_the_log() {
+    let mut fixture = Fixture::new();
+    let (lane, timestamp_ms) = (ValidatorIndex(1), 5_000);
+    fixture.apply_input(Input::Local(BulkInput::Forgery { lane, timestamp_ms }));
+    let batches = [1, 2].map(|lane| seal_batch(lane, 0));
+    let held_ids = batches.each_ref().map(|batch| {
+        let token = fixture.receive_batch(PeerIndex(1), batch).token;
+        fixture.list_held(Input::Synced(token, 0))
+    });
+    assert_eq!(held_ids, [vec![], vec![batches[1].get_id()]]);
+    let mut header = BlockHeader::create_genesis(&fixture.network.committee);
+    for (timestamp_ms, expected_height) in [(604_999, 0), (605_000, 1)] {
+        let fields = BlockFields::clone(&extend_block(&header, &[]));
+        header = BlockHeader::new(BlockFields {
+            timestamp_ms,
+            ..fields
+        });
+        let (now, plane) = (
+            Duration::from_millis(timestamp_ms * 100),
+            &mut fixture.plane,
         );
-        assert!(
-            fixture
-                .receive_batch(PeerIndex(2), &seal_batch(2, 1))
-                .stores_early
+        plane.handle_input(now, Input::Local(BulkInput::Finalized(header.clone())));
+        plane.handle_timers(now, &fixture.store, |_| 0);
+        assert_eq!(
+            plane.get_lanes().get_lane_progress(lane).held_height,
+            expected_height
         );
     }
 }
 
 #[test]
-fn recovered_batch_is_held_only_if_its_transactions_are_valid() {
-    let batches = [seal_batch(1, 0), seal_batch(2, 0)];
-    let mut fixture =
-        Fixture::recover_batches(&batches, MemoryStore::default(), |location| location == 1);
-    assert_eq!(
-        fixture.list_held(Input::Local(BulkInput::BlocksStored)),
-        [batches[1].get_id()]
-    );
-}
-
-#[test]
-fn recovered_batch_at_a_finalized_height_is_not_checked_again() {
+fn recovered_batch_at_a_finalized_height_is_assembled() {
     let batch = seal_batch(1, 0);
     let header = extend_block(
         &BlockHeader::create_genesis(&TestNetwork::new(3).committee),
         &[batch.get_id()],
     );
     let store = MemoryStore::new(&[finalize_header(&header)]);
-    let mut fixture =
-        Fixture::recover_batches(&[batch], store, |_| unreachable!("the batch is ordered"));
+    let mut fixture = Fixture::recover_batches(&[batch], store);
     assert_eq!(fixture.list_assembled(BulkInput::BlocksStored), [1]);
 }
 
@@ -369,32 +339,7 @@ fn finalize_batch(fixture: &mut Fixture, batch: &Batch) -> BulkInput {
 }
 
 #[test]
-fn finality_assembles_a_durable_batch_without_its_verdict_and_waives_no_other_check() {
-    let (mut fixture, batch) = (Fixture::new(), seal_batch(1, 0));
-    let signer = &fixture.network.signers[1];
-    let payments = batch.get_transactions().to_vec();
-    let child = Batch::seal_transactions(signer, 2, batch.get_id().digest, payments);
-    let jobs = [&batch, &child, &seal_batch(2, 0)]
-        .map(|batch| fixture.receive_batch(batch.get_id().lane.into(), batch));
-    for (location, job) in jobs.iter().enumerate() {
-        assert_eq!(fixture.list_held(Input::Synced(job.token, location)), []);
-    }
-
-    let finality = finalize_batch(&mut fixture, &batch);
-    let actions = fixture.apply_input(Input::Local(finality));
-    assert!((actions.iter()).any(|action| matches!(action, Action::Assembled(..))));
-    assert!(!(actions.iter()).any(|action| matches!(action, Action::Control(_))));
-    let requirements = jobs.each_ref().map(|job| job.check.is_required());
-    assert_eq!(requirements, [false, true, true]);
-
-    let held_ids =
-        (jobs.each_ref()).map(|job| fixture.list_held(Input::Verified(job.token, Verdict::Valid)));
-    assert_eq!(held_ids, [vec![], vec![jobs[1].id], vec![jobs[2].id]]);
-    assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
-}
-
-#[test]
-fn batch_whose_check_is_waived_is_assembled_only_after_its_sync() {
+fn ordered_batch_is_assembled_only_after_its_sync() {
     let (mut fixture, batch) = (Fixture::new(), seal_batch(1, 0));
     let token = fixture.receive_batch(PeerIndex(1), &batch).token;
     let finality = finalize_batch(&mut fixture, &batch);
@@ -404,27 +349,21 @@ fn batch_whose_check_is_waived_is_assembled_only_after_its_sync() {
 }
 
 #[test]
-fn unchecked_rival_of_an_ordered_batch_is_neither_held_nor_assembled() {
-    for verdict in [Verdict::Valid, Verdict::InvalidTransaction] {
-        let mut fixture = Fixture::new();
-        let token = fixture.receive_batch(PeerIndex(1), &seal_batch(1, 1)).token;
-        let finality = finalize_batch(&mut fixture, &seal_batch(1, 0));
-        let inputs = [
-            Input::Synced(token, 0),
-            Input::Local(finality),
-            Input::Verified(token, verdict),
-        ];
-        for action in inputs
-            .into_iter()
-            .flat_map(|input| fixture.apply_input(input))
-        {
-            assert!(
-                !matches!(action, Action::Control(_) | Action::Assembled(..)),
-                "{action:?}"
-            );
-        }
-        assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
+fn conflicting_batch_at_an_ordered_height_is_neither_held_nor_assembled() {
+    let mut fixture = Fixture::new();
+    let token = fixture.receive_batch(PeerIndex(1), &seal_batch(1, 1)).token;
+    let finality = finalize_batch(&mut fixture, &seal_batch(1, 0));
+    let inputs = [Input::Local(finality), Input::Synced(token, 0)];
+    for action in inputs
+        .into_iter()
+        .flat_map(|input| fixture.apply_input(input))
+    {
+        assert!(
+            !matches!(action, Action::Control(_) | Action::Assembled(..)),
+            "{action:?}"
+        );
     }
+    assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
 }
 
 #[test]
@@ -471,7 +410,7 @@ fn sources_that_only_hand_over_an_earlier_epoch_get_no_batch() {
         lane_heights: vec![0; 3],
         pending: Vec::new(),
     };
-    fixture.plane = BulkPlane::new(config, committee, recovered, &fixture.store, |_| true);
+    fixture.plane = BulkPlane::new(config, committee, recovered);
     let connections = PeerIndex::iter_below(4).skip(1).map(PeerEvent::Connected);
     let inputs = (connections.map(Input::Peer)).chain([Input::OwnBatch(seal_batch(0, 1).into())]);
     let receivers = inputs
@@ -498,7 +437,7 @@ fn stored_batch_with_the_signature_of_another_key_is_not_held_in_epoch_0() {
             vec![network.sign_payment("alice", 0, "bob", 1)],
         )
     });
-    let mut fixture = Fixture::recover_batches(&batches, MemoryStore::default(), |_| true);
+    let mut fixture = Fixture::recover_batches(&batches, MemoryStore::default());
     let held = fixture.list_held(Input::Local(BulkInput::BlocksStored));
     assert_eq!(held, [batches[1].get_id()]);
 }

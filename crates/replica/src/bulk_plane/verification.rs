@@ -1,18 +1,23 @@
-//! Verification of received batches, in two steps. A batch may be stored after the first.
+//! Authentication of received batches. The signatures of their transactions are checked before execution.
 //!
-//! A signature costs half as much in a group of 512 as in a group of 33, so each step takes the
-//! batches of many lanes at once.
+//! A signature costs half as much in a group of 33 as alone, so it takes the batches of many lanes at once.
 
 use vatrena_types::{Batch, BatchHeader, Committee, SignatureCheck, Statement, verify_signatures};
 
 use super::VerificationJob;
 
-/// Returns, for each job, its batch if the body matches the header and the lane's owner signed it.
-/// A batch of an inactive protocol version is malformed, as it is for a release that cannot decode it.
+/// Returns, for each job, its batch if the body matches the header, the lane's owner signed it and every
+/// transaction is for this network. A batch of an inactive protocol version is malformed, as it is
+/// for a release that cannot decode it.
 pub fn authenticate_batches(committee: &Committee, jobs: &[VerificationJob]) -> Vec<Option<Batch>> {
     let decode_batch = |job: &VerificationJob| {
         let batch = Batch::decode(job.bytes.clone())
             .and_then(|batch| batch.check_protocol(committee).map(|()| batch))
+            .and_then(|batch| {
+                batch
+                    .check_network(committee.get_chain_id())
+                    .map(|()| batch)
+            })
             .inspect_err(
                 |error| tracing::warn!(batch = ?job.id, %error, "received a malformed batch"),
             )
@@ -45,20 +50,6 @@ pub fn authenticate_batches(committee: &Committee, jobs: &[VerificationJob]) -> 
         .collect()
 }
 
-/// Returns, for each batch, whether every transaction is for this network and has a valid signature.
-pub fn check_transactions<'a>(
-    committee: &Committee,
-    batches: impl Iterator<Item = &'a Batch>,
-) -> Vec<bool> {
-    verify_groups(batches.map(|batch| {
-        let transactions = batch.get_transactions().iter();
-        let is_for_network = transactions
-            .clone()
-            .all(|transaction| transaction.check_network(committee.get_chain_id()).is_ok());
-        is_for_network.then(|| transactions.map(|transaction| transaction.get_signature_check()))
-    }))
-}
-
 /// Returns, for each group, whether it is present and all of its signatures are valid.
 fn verify_groups<'a>(
     groups: impl Iterator<Item = Option<impl IntoIterator<Item = SignatureCheck<'a>>>>,
@@ -88,7 +79,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::bulk_plane::{BatchToken, TransactionCheck};
+    use crate::bulk_plane::BatchToken;
 
     fn create_job(
         network: &TestNetwork,
@@ -101,10 +92,8 @@ mod tests {
         VerificationJob {
             id: batch.get_id(),
             bytes: bytes.into(),
-            check: TransactionCheck::new(true),
             token: BatchToken(0),
             sender: PeerIndex(1),
-            stores_early: true,
             is_catch_up: false,
         }
     }
@@ -167,10 +156,6 @@ mod tests {
         ];
         let batches = authenticate_batches(&network.committee, &pool);
         let are_authentic: Vec<_> = batches.iter().map(Option::is_some).collect();
-        assert_eq!(are_authentic, [true, true, true, false, false, true]);
-        assert_eq!(
-            check_transactions(&network.committee, batches.iter().flatten()),
-            [true, false, false, true]
-        );
+        assert_eq!(are_authentic, [true, true, false, false, false, true]);
     }
 }

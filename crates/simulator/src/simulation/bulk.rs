@@ -5,17 +5,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use vatrena_lanes::{Priority, Recovered};
 use vatrena_replica::{
-    bulk_plane::{
-        Action, BatchToken, BulkPlane, Input, Verdict, VerificationJob, authenticate_batches,
-        check_transactions,
-    },
+    bulk_plane::{Action, BatchToken, BulkPlane, Input, VerificationJob, authenticate_batches},
     routing::{ChainInput, Channel, ControlInput, ExecutionInput},
 };
 use vatrena_types::{Batch, BatchId, Height, ValidatorIndex};
 
 use super::{
     Mark, Scenario, World,
-    chain::BlockIndex,
     disk::Location,
     event::{LinkEvent, Machine, ProcessEvent},
     host::{Host, HostIndex},
@@ -30,7 +26,7 @@ pub(super) struct BulkThread {
 }
 
 impl BulkThread {
-    pub fn recover(host: &mut Host, scenario: &Scenario, blocks: &BlockIndex) -> Self {
+    pub fn recover(host: &mut Host, scenario: &Scenario) -> Self {
         // Opening the batch store syncs it.
         host.disk.batches.sync_all();
         let (disk, committee) = (&host.disk, host.signer.get_committee());
@@ -65,19 +61,7 @@ impl BulkThread {
                 .collect(),
             link_bytes_per_second: scenario.link_bytes_per_second,
         };
-        let has_valid_transactions = |location| {
-            check_transactions(
-                committee,
-                [disk.batches.get_entry(location).as_ref()].into_iter(),
-            )[0]
-        };
-        let mut plane = BulkPlane::new(
-            config,
-            committee.clone(),
-            recovered,
-            blocks,
-            has_valid_transactions,
-        );
+        let mut plane = BulkPlane::new(config, committee.clone(), recovered);
         (scenario.removed_lane_rules.iter()).for_each(|&rule| plane.remove_rule(rule));
         Self {
             plane,
@@ -212,30 +196,14 @@ impl World {
         }
     }
 
-    /// Follows the steps that [`VerificationJob`] lists. A Byzantine validator accepts any transaction.
     fn verify_batch(&mut self, host: HostIndex, job: VerificationJob) {
-        let batch = authenticate_batches(&self.committee, std::slice::from_ref(&job)).remove(0);
-        let checks_transactions = job.check.is_required() && !self.hosts[host].is_byzantine;
-        let verdict = match &batch {
-            None => Verdict::Malformed,
-            Some(batch)
-                if checks_transactions
-                    && !check_transactions(&self.committee, [batch].into_iter())[0] =>
-            {
-                Verdict::InvalidTransaction
+        match authenticate_batches(&self.committee, std::slice::from_ref(&job)).remove(0) {
+            Some(batch) => self.store_batch(host, job.token, Arc::new(batch)),
+            None => {
+                self.coverage.add_mark(Mark::BatchRejected);
+                self.post_process_event(host, ProcessEvent::Bulk(Input::Rejected(job.token)));
             }
-            Some(_) => Verdict::Valid,
-        };
-        if verdict != Verdict::Valid {
-            self.coverage.add_mark(Mark::BatchRejected);
         }
-        if let Some(batch) = batch.filter(|_| job.stores_early || verdict == Verdict::Valid) {
-            self.store_batch(host, job.token, Arc::new(batch));
-        }
-        self.post_process_event(
-            host,
-            ProcessEvent::Bulk(Input::Verified(job.token, verdict)),
-        );
     }
 
     fn store_batch(&mut self, host: HostIndex, token: BatchToken, batch: Arc<Batch>) {

@@ -177,7 +177,7 @@ impl Host {
             recovering_since: None,
             has_executed_approval: false,
             finalized_at: true_time,
-            bulk: BulkThread::recover(self, scenario, &chain.blocks),
+            bulk: BulkThread::recover(self, scenario),
             chain,
             execution: ExecutionThread::recover(self, scenario),
             deadlines: [Duration::MAX; 3],

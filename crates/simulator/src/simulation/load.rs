@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use vatrena_lanes::{OWN_LANE_QUOTA_BYTES, get_quota_charge};
 use vatrena_replica::bulk_plane::Input;
-use vatrena_types::{Batch, BatchId, Transaction, testing::TestNetwork};
+use vatrena_types::{
+    Batch, BatchId, Digest, Transaction, TransactionBody,
+    testing::{TestNetwork, derive_key},
+};
 
 use super::{Behavior, Mark, World, event::ProcessEvent, host::HostIndex};
 
@@ -16,20 +19,21 @@ const PAYMENT_COUNT: u64 = 16;
 /// The transactions that batches draw from.
 pub(super) struct Load {
     pub payments: Vec<Transaction>,
-    forged_payment: Transaction,
+    /// For another network, so no correct validator holds a batch with it.
+    foreign_payment: Transaction,
 }
 
 impl Load {
     pub fn new(network: &TestNetwork) -> Self {
         let sign_payment = |sequence| network.sign_payment("alice", sequence, "bob", 1);
-        let mut forged_bytes = sign_payment(PAYMENT_COUNT).get_bytes().to_vec();
-        *forged_bytes
-            .last_mut()
-            .expect("a transaction ends with its signature") ^= 1;
+        let foreign_body = TransactionBody {
+            chain_id: Digest::ZERO,
+            ..*sign_payment(PAYMENT_COUNT).get_body()
+        };
         Self {
             payments: (0..PAYMENT_COUNT).map(sign_payment).collect(),
-            forged_payment: Transaction::decode(forged_bytes.into())
-                .expect("any signature decodes"),
+            foreign_payment: Transaction::sign_body(foreign_body, &[], &derive_key("alice"))
+                .expect("the remittance is empty"),
         }
     }
 }
@@ -72,7 +76,7 @@ impl World {
     ) -> Batch {
         let transaction = match is_valid {
             true => self.random.choose_item(&self.load.payments),
-            false => self.load.forged_payment.clone(),
+            false => self.load.foreign_payment.clone(),
         };
         let transactions = vec![transaction; count];
         let signer = &self.hosts[host].signer;

@@ -14,7 +14,7 @@ use super::filter::{Disposition, Outbox, Strategy};
 use super::wire::{BulkMessage, ControlMessage, LanesMessage, corrupt_last_byte};
 use crate::history::{PaymentClass, PaymentTag};
 
-/// Outsiders that detect a forged payment ignore the whole lane for a while, so it is sent rarely.
+/// Outsiders that find a forged payment in the log stop holding its lane, so it is sent rarely.
 const FORGERY_INTERVAL: Duration = Duration::from_secs(12);
 
 /// The variants under the true header come first.

@@ -6,7 +6,7 @@ use vatrena_types::{Batch, BlockHeader, FinalizedBlock, testing::extend_block};
 
 use super::*;
 use crate::{
-    bulk_plane::{Action, BulkPlane, Input, Verdict},
+    bulk_plane::{Action, BulkPlane, Input},
     header_sync::tests::MemoryStore,
     routing::{BulkInput, PeerEvent},
 };
@@ -34,7 +34,7 @@ fn measure_assembly_delay(link_delay: Duration) -> Duration {
             pending: Vec::new(),
         };
         let (committee, store) = (network.committee.clone(), MemoryStore::default());
-        let plane = BulkPlane::new(config, committee, recovered, &store, |_: usize| true);
+        let plane = BulkPlane::<usize>::new(config, committee, recovered);
         (plane, store)
     });
     let mut inputs = Vec::new();
@@ -78,10 +78,7 @@ fn measure_assembly_delay(link_delay: Duration) -> Duration {
                         inputs.push((now + link_delay, 1 - index, Input::Peer(event)));
                     }
                     Action::Store(token, _) => inputs.push((now, index, Input::Synced(token, 0))),
-                    Action::Verify(job) => inputs.extend([
-                        (now, index, Input::Verified(job.token, Verdict::Valid)),
-                        (now, index, Input::Synced(job.token, 0)),
-                    ]),
+                    Action::Verify(job) => inputs.push((now, index, Input::Synced(job.token, 0))),
                     Action::Read(request) => {
                         let bytes = Some(batch.get_bytes().clone());
                         inputs.push((now, index, Input::Read(request, bytes)));

@@ -1,0 +1,174 @@
+//! The check of the transactions' signatures, which precedes every execution.
+//!
+//! Holders acknowledge a batch without it, so a Byzantine owner can have a forged transaction ordered.
+//! That transaction never reaches the ledger, and its outcome is [`Outcome::WrongKey`]. Batch and single
+//! verification agree under ZIP-215, so no outcome depends on how a node groups the signatures.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Sender};
+use vatrena_ledger::{Execution, Ledger, UsedIds};
+use vatrena_replica::routing::BulkInput;
+use vatrena_runtime::QueueSender;
+use vatrena_types::{Batch, BlockHeader, Outcome, Transaction, find_invalid_signatures};
+
+use crate::ExecutionContext;
+
+/// A job ends with the batch that reaches this many signatures, which take 3 to 9 ms.
+const JOB_SIGNATURE_COUNT: usize = 512;
+/// Under a backlog a thread verifies up to this many jobs together, which saves a quarter of the time.
+const MAX_POOLED_JOBS: usize = 8;
+/// These verify faster than the executor executes, even without AVX-512 IFMA.
+const MAX_THREAD_COUNT: usize = 16;
+/// On a saturated host, the threads that acknowledge and vote go first: a quorum may need them for
+/// every commit, whereas execution may lag. `journal/signatures-before-execution.md` has the measurements.
+const THREAD_NICE_INCREMENT: i32 = 10;
+
+/// A batch whose transactions' signatures have been checked.
+pub struct CheckedBatch {
+    batch: Arc<Batch>,
+    /// The transactions with an invalid signature, in ascending order.
+    forged_indexes: Vec<usize>,
+}
+
+impl CheckedBatch {
+    pub fn get_batch(&self) -> &Batch {
+        &self.batch
+    }
+
+    pub fn get_forged_count(&self) -> usize {
+        self.forged_indexes.len()
+    }
+
+    /// Like [`Ledger::replay_batch`], for the correctly signed transactions only.
+    pub fn execute_transactions(
+        &self,
+        ledger: &mut Ledger,
+        certified_outcomes: &[Outcome],
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+    ) -> Vec<Execution> {
+        let transactions = self.batch.get_transactions();
+        let mut executions = Vec::with_capacity(transactions.len());
+        for &end in self.forged_indexes.iter().chain([&transactions.len()]) {
+            let range = executions.len()..end;
+            let outcomes = certified_outcomes.get(range.clone()).unwrap_or_default();
+            executions.extend(ledger.replay_batch(
+                &transactions[range],
+                outcomes,
+                timestamp_ms,
+                used_ids,
+            ));
+            if end < transactions.len() {
+                executions.push(Execution {
+                    outcome: Outcome::WrongKey,
+                    consumer: None,
+                });
+            }
+        }
+        executions
+    }
+}
+
+/// Verifies the signatures of all `batches` together.
+pub fn check_batches(batches: Vec<Arc<Batch>>) -> Vec<CheckedBatch> {
+    let transactions = batches.iter().flat_map(|batch| batch.get_transactions());
+    let checks = Vec::from_iter(transactions.map(Transaction::get_signature_check));
+    let mut forged_ordinals = find_invalid_signatures(&checks).into_iter().peekable();
+    let mut end = 0;
+    let create_checked = |batch: Arc<Batch>| {
+        let start = end;
+        end += batch.get_transactions().len();
+        let ordinals = std::iter::from_fn(|| forged_ordinals.next_if(|&ordinal| ordinal < end));
+        CheckedBatch {
+            forged_indexes: ordinals.map(|ordinal| ordinal - start).collect(),
+            batch,
+        }
+    };
+    batches.into_iter().map(create_checked).collect()
+}
+
+/// Has the bulk plane stop holding the lane of `checked`, if that has a forged transaction.
+pub fn report_forgeries(
+    bulk: &QueueSender<BulkInput>,
+    block: &BlockHeader,
+    checked: &CheckedBatch,
+) {
+    let (id, forged_count) = (checked.batch.get_id(), checked.get_forged_count());
+    if forged_count > 0 {
+        tracing::warn!(batch = ?id, forged_count, "the owner of a lane signed a batch with an invalid transaction");
+        let (lane, timestamp_ms) = (id.lane, block.timestamp_ms);
+        bulk.push_or_drop(BulkInput::Forgery { lane, timestamp_ms }, 0);
+    }
+}
+
+/// Delivers the batches of one job.
+pub type PendingCheck = Receiver<Vec<CheckedBatch>>;
+
+struct Job {
+    batches: Vec<Arc<Batch>>,
+    reply: Sender<Vec<CheckedBatch>>,
+}
+
+/// The `verify` threads, which end when it is dropped. The chunks that wait for the executor bound their queue.
+pub struct SignatureChecker(Sender<Job>);
+
+impl SignatureChecker {
+    pub fn start_threads(context: &Arc<ExecutionContext>) -> Result<Self> {
+        let (sender, jobs) = crossbeam_channel::unbounded();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = core_count.min(MAX_THREAD_COUNT);
+        for _ in 0..thread_count {
+            let jobs = jobs.clone();
+            context.spawn_thread("verify", move |_| {
+                vatrena_runtime::lower_thread_priority(THREAD_NICE_INCREMENT);
+                while let Ok(first_job) = jobs.recv() {
+                    let further_count = (jobs.len() / thread_count).min(MAX_POOLED_JOBS - 1);
+                    let further_jobs = jobs.try_iter().take(further_count);
+                    run_jobs(std::iter::once(first_job).chain(further_jobs).collect());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(Self(sender))
+    }
+
+    /// Starts to check `batches` in parallel. The results have them in the same order.
+    pub fn start_checks(&self, mut batches: &[Arc<Batch>]) -> Vec<PendingCheck> {
+        let mut checks = Vec::new();
+        while !batches.is_empty() {
+            let (job_batches, remainder) = batches.split_at(count_job_batches(batches));
+            let (reply, check) = crossbeam_channel::bounded(1);
+            // The threads end only after the sender is dropped.
+            _ = self.0.send(Job {
+                batches: job_batches.to_vec(),
+                reply,
+            });
+            checks.push(check);
+            batches = remainder;
+        }
+        checks
+    }
+}
+
+/// Returns how many of the first `batches` form a job.
+fn count_job_batches(batches: &[Arc<Batch>]) -> usize {
+    let mut signature_count = 0;
+    let last_index = batches.iter().position(|batch| {
+        signature_count += batch.get_transactions().len();
+        signature_count >= JOB_SIGNATURE_COUNT
+    });
+    last_index.map_or(batches.len(), |index| index + 1)
+}
+
+fn run_jobs(jobs: Vec<Job>) {
+    let batches = jobs.iter().flat_map(|job| job.batches.iter().cloned());
+    let mut checked = check_batches(batches.collect()).into_iter();
+    for job in jobs {
+        // The receiver is gone only when the node stops.
+        _ = job
+            .reply
+            .send(checked.by_ref().take(job.batches.len()).collect());
+    }
+}

@@ -1,0 +1,81 @@
+//! Ordered transactions with invalid signatures.
+
+use std::fs;
+
+use vatrena_types::{Height, Outcome, PaymentDetails, Transaction};
+
+use super::{
+    cluster::{Cluster, OPENING_BALANCE},
+    prove_account,
+};
+
+/// More than one job of the `verify` threads.
+const PAYMENT_COUNT: u64 = 700;
+
+/// Returns a transaction with the id of `original` and an invalid signature.
+pub fn forge_signature(original: &Transaction) -> Transaction {
+    let mut bytes = original.get_bytes().to_vec();
+    *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
+    Transaction::decode(bytes.into()).unwrap()
+}
+
+#[test]
+fn forged_transaction_claims_nothing_and_moves_nothing_also_in_a_replay() {
+    let mut cluster = Cluster::with_payment_ids(3, None);
+    let sign_payment = |number: u64| match number % 2 {
+        0 => cluster.network.sign_payment("alice", number, "bob", 1),
+        _ => {
+            let details = PaymentDetails {
+                reference: Some(format!("TX-{number}").parse().unwrap()),
+                ..PaymentDetails::default()
+            };
+            cluster
+                .network
+                .sign_detailed_payment("alice", "bob", 1, &details)
+        }
+    };
+    let payments = Vec::from_iter((0..PAYMENT_COUNT).map(sign_payment));
+    let unsigned =
+        [PAYMENT_COUNT, PAYMENT_COUNT + 1].map(|number| forge_signature(&sign_payment(number)));
+    // At both ends of a batch, and adjacent.
+    let is_forged = |index: usize| matches!(index % 100, 0 | 41 | 42 | 99);
+    let mixed =
+        Vec::from_iter(payments.iter().enumerate().map(|(index, payment)| {
+            match is_forged(index) {
+                true => forge_signature(payment),
+                false => payment.clone(),
+            }
+        }));
+    cluster.append_block(mixed.chunks(100).map(|chunk| (1, chunk.to_vec())).collect());
+    cluster.append_block(vec![(0, payments.clone()), (2, unsigned.into())]);
+    cluster.time_ms += 1_000;
+    cluster.append_block(Vec::new());
+
+    for _ in 0..2 {
+        cluster.start_nodes(0..3);
+        cluster.run_until_complete();
+        let balance = prove_account(&cluster, 0, "alice").unwrap().account.balance;
+        assert_eq!(balance as u64, OPENING_BALANCE - PAYMENT_COUNT);
+        for (index, payment) in payments.iter().enumerate() {
+            let settlements = &cluster.get_node(0).settlements;
+            let receipt = settlements
+                .find_first_settlement(payment, |_| true)
+                .unwrap()
+                .unwrap();
+            assert_eq!(
+                (
+                    &receipt.transaction,
+                    receipt.proof.outcome,
+                    receipt.proof.header.height
+                ),
+                (
+                    payment,
+                    Outcome::Settled,
+                    Height(1 + u64::from(is_forged(index)))
+                )
+            );
+        }
+        cluster.stop_nodes().unwrap();
+        fs::remove_dir_all(cluster.get_directory(0).get_snapshot_directory()).unwrap();
+    }
+}
