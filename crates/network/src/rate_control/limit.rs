@@ -24,6 +24,8 @@ const MIN_SHARE: f64 = 0.02;
 /// estimate is untested, so beyond both it grows slowly, and a pause in a flood does not restore it.
 const HEADROOM: f64 = 1.5;
 const RECOVERY_SHARE: f64 = 0.5;
+/// When f validators fail, the clients of each other one double at once, and bring their backlog.
+const FAILOVER_FACTOR: f64 = 4.0;
 /// The delivered rate is the highest mean of `MEAN_UPDATE_COUNT` consecutive updates in the history.
 const HISTORY_UPDATE_COUNT: usize = 100;
 const MEAN_UPDATE_COUNT: usize = 5;
@@ -55,6 +57,8 @@ pub(super) struct Tuning {
     initial_share: f64,
     /// The highest estimate above `initial_share`, as a multiple of the delivered rate.
     max_overshoot: f64,
+    /// Up to this share, the estimate may instead be [`FAILOVER_FACTOR`] times the delivered rate.
+    max_failover_share: f64,
     /// Whether the previous estimate is tried again after a small queue.
     retries_estimate: bool,
 }
@@ -68,6 +72,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         growth_step: 0.001,
         initial_share: MAX_SHARE,
         max_overshoot: HEADROOM,
+        max_failover_share: 0.0,
         retries_estimate: false,
     },
     Tuning {
@@ -77,6 +82,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         growth_step: 0.002,
         initial_share: 0.4,
         max_overshoot: HEADROOM,
+        max_failover_share: 0.0,
         retries_estimate: true,
     },
     Tuning {
@@ -86,18 +92,21 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         growth_step: 0.004,
         initial_share: 0.25,
         max_overshoot: HEADROOM,
+        max_failover_share: 0.0,
         retries_estimate: true,
     },
 ];
 
 /// Indexed by [`ClientClass`]. Any client can start a burst, so it starts far below
-/// a configured rate that may be overstated, and exceeds a proven rate by little.
+/// a configured rate that may be overstated, and exceeds a proven rate by little. Payments keep
+/// capacity for a failover, up to the share that the link budget assures them.
 pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
     Tuning {
         target_share: 0.15,
         growth_step: 0.01,
         initial_share: 0.1,
         max_overshoot: 1.12,
+        max_failover_share: 0.25,
         ..TUNINGS[Priority::Repair as usize]
     },
     Tuning {
@@ -251,6 +260,11 @@ impl Limit {
     fn raise_estimate(&mut self, target_ratio: f64, delivered_share: f64) {
         let growth = self.tuning.growth_step * f64::from(self.growth_update_count);
         let max_estimate = (self.tuning.max_overshoot * delivered_share)
+            .max(
+                self.tuning
+                    .max_failover_share
+                    .min(FAILOVER_FACTOR * delivered_share),
+            )
             .clamp(self.tuning.initial_share, MAX_SHARE);
         self.estimate =
             max_estimate.min(self.estimate * (1.0 + growth * (1.0 - target_ratio).max(0.0)));
@@ -288,5 +302,21 @@ impl Limit {
             .make_contiguous()
             .windows(MEAN_UPDATE_COUNT + 1);
         windows.map(compute_rate).fold(0.0, f64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_of_payments_admits_three_times_their_steady_rate_at_once() {
+        for used_share in [0.02, 0.05, 0.08] {
+            let tuning = CLIENT_TUNINGS[ClientClass::Payments as usize];
+            let mut limit = Limit::new(tuning, Duration::from_millis(100));
+            let shares =
+                Vec::from_iter((0..30).map(|_| limit.update_share(Duration::ZERO, used_share)));
+            assert!(shares[29] >= 3.0 * used_share, "{shares:?}");
+        }
     }
 }
