@@ -105,6 +105,8 @@ pub enum Input<L> {
     PacedRates(PacedRates),
     /// Initially unlimited.
     DiskSpace(DiskSpace),
+    /// The largest quota of a member, in bytes per second. Initially unlimited.
+    MemberQuota(u64),
     /// Whether the send queue to the peer is too long to add batches.
     Congested(PeerIndex, bool),
     Message(PeerIndex, Message),

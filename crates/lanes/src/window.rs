@@ -37,6 +37,12 @@ const BATCH_OVERHEAD_BYTES: u64 = 1 << 10;
 /// An owner seals a batch below this size only on a timer, so their rate is limited too.
 const SMALL_BATCH_BYTES: u32 = 16 << 10;
 const SMALL_BATCH_LIMIT: RateLimit = RateLimit::per_second(1_000, 2_048);
+/// A lane may carry this multiple of the largest quota of a member, so that the lanes of a quorum can
+/// carry the quotas of all members.
+const LANE_QUOTA_COUNT: u64 = 2;
+/// The burst of that limit covers those of a member's quotas.
+const QUOTA_BURST_SECONDS: u64 = 10;
+const MIN_QUOTA_BURST_BYTES: u64 = 48 << 20;
 /// More ordered heights than this in one step mean that this node was away, and has no sizes for them.
 const MAX_STEP_HEIGHTS: u64 = 4_096;
 const MAX_UNSPREAD_BLOCKS: usize = 4_096;
@@ -76,6 +82,8 @@ struct LaneWindow {
     spread_height: u64,
     assembled_height: u64,
     small_batches: RateLimiter,
+    /// Charged with the lane's bytes in the log, so an owner gains nothing by changing holders.
+    quota: Option<RateLimiter>,
 }
 
 fn get_size(header: &BatchHeader) -> u64 {
@@ -128,6 +136,7 @@ impl Windows {
             spread_height,
             assembled_height: spread_height,
             small_batches: RateLimiter::new(SMALL_BATCH_LIMIT),
+            quota: None,
         };
         let create_limiter =
             |link_share| RateLimiter::new(create_limit(link_share * link_bytes_per_second));
@@ -158,6 +167,19 @@ impl Windows {
     /// Blocks that only a quorum has reported count as spread at a share of this rate.
     pub fn set_paced_rate(&mut self, bytes_per_second: f64) {
         self.paced_bytes_per_second = bytes_per_second;
+    }
+
+    /// Bounds the rate of every lane, given the largest quota of a member. Admission applies the quotas
+    /// themselves, but does not bind a Byzantine owner.
+    pub fn set_member_quota(&mut self, now: Duration, bytes_per_second: u64) {
+        let lane_rate = LANE_QUOTA_COUNT * bytes_per_second;
+        let burst_bytes = (QUOTA_BURST_SECONDS * lane_rate).max(MIN_QUOTA_BURST_BYTES);
+        let limit = RateLimit::per_second(lane_rate, burst_bytes);
+        for lane in &mut self.lanes {
+            lane.quota
+                .get_or_insert(RateLimiter::new(limit))
+                .set_limit(now, limit);
+        }
     }
 
     /// Adapts the windows, and the rate of blocks that only a quorum has reported, to the starving validators.
@@ -215,6 +237,9 @@ impl Windows {
         let is_admitted = (used_bytes as f64)
             < self.window_factor * (equal_part.max(lane.largest_batch_bytes as f64) + share)
             && self.disk_shares.has_room(header.lane, used_bytes)
+            && lane
+                .quota
+                .is_none_or(|quota| quota.get_available_tokens(now) > used_bytes)
             && (header.size_bytes >= SMALL_BATCH_BYTES
                 || lane.small_batches.try_consume_tokens(now, 1));
         if is_admitted {
@@ -339,6 +364,10 @@ impl Windows {
             let (lane, size) = (&mut self.lanes[header.lane], get_size(header));
             lane.assembled_height = lane.assembled_height.max(header.height);
             self.disk_shares.add_bytes(header.lane, size);
+            // A catch-up, or holders with a larger quota, must not leave a lasting debt.
+            if let Some(quota) = lane.quota.as_mut().filter(|quota| quota.has_tokens(now)) {
+                quota.consume_tokens(now, size);
+            }
             lane.recent_bytes += size as f64;
             recent_bytes += size as f64;
             if let Some((allowance, estimate)) = lane.estimates.remove(&header.height) {
@@ -354,5 +383,52 @@ impl Windows {
                 lane.recent_bytes *= self.recent_bytes / recent_bytes;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::{
+        Digest,
+        testing::{TestNetwork, extend_block},
+    };
+
+    use super::*;
+
+    /// Returns the MiB that lane 1 gets ordered in 100 s, if it offers 1 MiB every `interval_ms`.
+    fn count_ordered_mib(quota_mib_s: u64, interval_ms: usize) -> u64 {
+        let committee = TestNetwork::new(3).committee;
+        let (mut windows, peers) = (
+            Windows::new(&[0; 3], &committee, 1e9),
+            PeerScores::new(&[true; 3]),
+        );
+        let (mut block, mut height) = (BlockHeader::create_genesis(&committee), 0);
+        for now in (0..100_000).step_by(interval_ms).map(Duration::from_millis) {
+            windows.set_member_quota(now, quota_mib_s << 20);
+            let header = BatchHeader {
+                lane: ValidatorIndex(1),
+                height: height + 1,
+                parent: Digest::ZERO,
+                transactions_root: Digest::ZERO,
+                transaction_count: 1,
+                size_bytes: 1 << 20,
+            };
+            if windows.admit_batch(now, &header, height) {
+                height += 1;
+                block = extend_block(&block, &[header.compute_id()]);
+                windows.add_block(now, &block);
+                windows.record_assembled(now, [&header].into_iter());
+                windows.release_blocks(now, &peers, vec![block.height; 2], block.height);
+            }
+        }
+        height
+    }
+
+    #[test]
+    fn lane_is_held_at_twice_the_quota_of_a_member_after_its_burst() {
+        assert_eq!(count_ordered_mib(1, 1_000), 100);
+        assert_eq!(count_ordered_mib(64, 20), 5_000);
+        let ordered_mib = count_ordered_mib(1, 20);
+        assert!((240..=250).contains(&ordered_mib), "{ordered_mib} MiB");
     }
 }

@@ -189,6 +189,7 @@ impl<L: Copy> Lanes<L> {
                 self.fetcher.pacer.rates = rates;
             }
             Input::DiskSpace(space) => self.windows.disk_shares.set_space(now, space),
+            Input::MemberQuota(rate) => self.windows.set_member_quota(now, rate),
             Input::Congested(peer, is_congested) => {
                 self.uplink.set_congested(now, peer, is_congested)
             }

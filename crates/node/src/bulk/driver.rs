@@ -404,6 +404,9 @@ impl Driver {
             };
             self.plane.handle_input(now, Input::DiskSpace(space));
         }
+        if let Some(rate) = find_largest_quota(&self.context.config, &self.context.genesis) {
+            self.plane.handle_input(now, Input::MemberQuota(rate));
+        }
         let is_exhausted = self.plane.get_lanes().is_disk_share_exhausted();
         self.context.own_lane.set_disk_share_exhausted(is_exhausted);
         let status = &self.context.status;
@@ -452,6 +455,19 @@ impl Driver {
         status.bulk_bytes_received.set(self.received_bytes);
         status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
     }
+}
+
+/// Returns the largest quota of a member in bytes per second, unless the node applies no quotas.
+fn find_largest_quota(
+    config: &crate::config::NodeConfig,
+    genesis: &vatrena_types::Genesis,
+) -> Option<u64> {
+    let members = vatrena_types::ValidatorIndex::iter_below(genesis.validators.len());
+    let quotas = members.filter_map(|member| genesis.get_quota_mib_s(member));
+    let quota_mib_s = quotas
+        .map(u64::from)
+        .fold(config.member_quota_mib_s, u64::max);
+    (!config.anonymous_access).then_some(quota_mib_s << 20)
 }
 
 fn forward_event<T>(queue: &QueueSender<T>, event: PeerEvent, create_input: fn(PeerEvent) -> T) {

@@ -107,6 +107,7 @@ impl<L: Copy> BulkPlane<L> {
             Input::RoundTrip(peer, round_trip) => Some(lanes::Input::RoundTrip(peer, round_trip)),
             Input::PacedRates(rates) => Some(lanes::Input::PacedRates(rates)),
             Input::DiskSpace(space) => Some(lanes::Input::DiskSpace(space)),
+            Input::MemberQuota(rate) => Some(lanes::Input::MemberQuota(rate)),
             Input::Quarantined(batches) => Some(lanes::Input::Quarantined(batches)),
             Input::Rejected(token) => {
                 Some(lanes::Input::Invalid(self.in_flight.remove_batch(token)))
