@@ -1,7 +1,5 @@
 //! Ordered transactions with invalid signatures.
 
-use std::fs;
-
 use vatrena_types::{Height, Outcome, PaymentDetails, Transaction};
 
 use super::{
@@ -76,6 +74,7 @@ fn forged_transaction_claims_nothing_and_moves_nothing_also_in_a_replay() {
             );
         }
         cluster.stop_nodes().unwrap();
-        fs::remove_dir_all(cluster.get_directory(0).get_snapshot_directory()).unwrap();
+        // Without a snapshot, the next start executes the whole log again.
+        assert!(!cluster.get_directory(0).get_snapshot_directory().exists());
     }
 }

@@ -259,12 +259,16 @@ impl Limit {
 
     fn raise_estimate(&mut self, target_ratio: f64, delivered_share: f64) {
         let growth = self.tuning.growth_step * f64::from(self.growth_update_count);
+        let mut failover_share = self
+            .tuning
+            .max_failover_share
+            .min(FAILOVER_FACTOR * delivered_share);
+        // Traffic that takes all it gets would use that capacity at once, so it gains none.
+        if self.tuning.max_overshoot * self.history[0].used_share >= self.estimate {
+            failover_share = failover_share.min(self.estimate);
+        }
         let max_estimate = (self.tuning.max_overshoot * delivered_share)
-            .max(
-                self.tuning
-                    .max_failover_share
-                    .min(FAILOVER_FACTOR * delivered_share),
-            )
+            .max(failover_share)
             .clamp(self.tuning.initial_share, MAX_SHARE);
         self.estimate =
             max_estimate.min(self.estimate * (1.0 + growth * (1.0 - target_ratio).max(0.0)));
