@@ -41,6 +41,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [A byte budget for the bulk plane](byte-budget.md)
 - [The cost of verifying signatures](signature-pooling.md)
 - [Which validators check a batch, and in which order](verification-order.md)
+- [The collapse with f validators down, and signatures before execution](signatures-before-execution.md)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
 - [State transfer without the index of ids](state-transfer.md)
 
