@@ -202,10 +202,33 @@ impl Payment {
             })
     }
 
-    /// Returns whether `transaction` moves the same amount between the same accounts.
+    /// Returns whether `transaction` moves or reserves the same amount between the same accounts.
     pub fn has_same_transfer(&self, transaction: &Transaction) -> bool {
-        let Some((own, other)) = self.transfer.zip(Transfer::from_transaction(transaction)) else {
+        let TransactionBody {
+            payer, operation, ..
+        } = *transaction.get_body();
+        let (
+            Some(own),
+            Operation::Pay {
+                payee,
+                currency,
+                amount,
+            }
+            | Operation::Reserve {
+                payee,
+                currency,
+                amount,
+                ..
+            },
+        ) = (self.transfer, operation)
+        else {
             return false;
+        };
+        let other = Transfer {
+            payer,
+            payee,
+            currency,
+            amount,
         };
         let has_same_agent = || {
             let header = transaction.get_payment_header();

@@ -256,7 +256,9 @@ pub(crate) fn describe_holder(receipt: &SettlementReceipt, genesis: &Genesis) ->
         (Operation::Void { reason }, _) => {
             format!("{claims}, rejected ({}) on {day}", reason.as_str())
         }
-        (Operation::ReserveId, _) => format!("{claims}, reserved on {day}"),
+        (Operation::ReserveId, _) | (_, Outcome::Reserved) => {
+            format!("{claims}, reserved on {day}")
+        }
         (_, Outcome::Settled) => format!("{claims}, settled on {day}"),
         (_, outcome) => format!("{claims}, rejected ({outcome}) on {day}"),
     };

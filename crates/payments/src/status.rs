@@ -188,7 +188,8 @@ impl Payment {
                 && used_ids.iter().all(|id| has_id(holder, id))
         };
         let may_be_paid_by = |holder: &SettlementReceipt| {
-            is_settled(holder)
+            // The receipt of a reservation does not show whether its payee has accepted it.
+            matches!(holder.proof.outcome, Outcome::Settled | Outcome::Reserved)
                 && (self.transfer.is_none() || self.has_same_transfer(&holder.transaction))
         };
         let lacks_holder = |id| find_holder(&|holder| has_id(holder, id)).is_none();

@@ -5,6 +5,7 @@
 
 mod cases;
 mod files;
+mod instant;
 mod legacy;
 mod network;
 mod row;
