@@ -33,6 +33,7 @@ Another model, which also wrote none of those changes, then changed these tests 
 | `detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_skew` | It requires the refusal after the revocation delay of 7 s, instead of 40 s. A first attempt required it after exactly the lease of 6 s, and failed: the status report is refreshed only every 250 ms |
 | `random_faults.rs`, seeds | All 400 earlier cases run again, and the 50 that end at a boundary run in addition |
 | `random_faults.rs`, batches | The readable batches must again be equal before and after a recovery. That holds in every case |
+| Lookups in the node simulator | Each honest node must serve the feed of every account, and look up every settled payment |
 | `missed-change` | In four further seeds, the validator that loses its disk crosses five changes |
 
 **72b52fbd is as strict,** by reading. The lying node now replays its last correct absence instead of its first answer. The client's lookup must still fail at every attempt, and name the signature.

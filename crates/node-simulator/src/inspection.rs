@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
+use futures_util::{StreamExt as _, TryStreamExt as _};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     net::TcpStream,
@@ -16,7 +17,7 @@ use vatrena_node::{
     operator::{FindingCode, StatusReport},
 };
 use vatrena_simulated_kernel::get_elapsed_time;
-use vatrena_types::{FeedCursor, FeedSubject, Genesis, Height, MemberStatus};
+use vatrena_types::{AccountId, FeedCursor, FeedSubject, Genesis, Height, MemberStatus};
 
 use crate::{
     checker::{Block, Log},
@@ -30,8 +31,7 @@ use crate::{
 /// Exceeds the halt of 66 s that can follow long stalls of a quorum.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Per node, spread over the log.
-const MAX_LOOKUP_COUNT: usize = 16;
+const CONCURRENT_LOOKUP_COUNT: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node makes its indexes durable about once a second, and an audit reads only those.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
@@ -152,7 +152,7 @@ async fn read_log(client: &Client, last_height: u64) -> Result<Log> {
     Ok(Log(blocks))
 }
 
-/// Checks that the node of `member` alone serves `log`, and a feed and lookups that agree with it.
+/// Checks that the node of `member` alone serves `log`, and feeds and lookups that agree with it.
 async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
     let client = connect_node(&cluster.genesis, member);
     ensure!(
@@ -160,7 +160,14 @@ async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
         "its log differs"
     );
 
-    let account = format_account_id(rand::random_range(0..ACCOUNT_COUNT));
+    for account in (0..ACCOUNT_COUNT).map(format_account_id) {
+        check_account(&client, account, log).await?;
+    }
+    Ok(())
+}
+
+/// Compares the feed of `account` with `log`, and looks up every payment that it has made.
+async fn check_account(client: &Client, account: AccountId, log: &Log) -> Result<()> {
     let mut reader = client.read_feed(
         FeedSubject::Account(account),
         FeedCursor::from_height(Height(1)),
@@ -180,7 +187,7 @@ async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
 
     let lookups = feed
         .iter()
-        .step_by(1 + feed.len() / MAX_LOOKUP_COUNT)
+        .filter(|receipt| receipt.transaction.get_body().payer == account)
         .map(async |receipt| {
             let claim = receipt.transaction.get_claim();
             let settled = client
@@ -193,7 +200,10 @@ async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
             );
             Ok(())
         });
-    futures_util::future::try_join_all(lookups).await.map(drop)
+    futures_util::stream::iter(lookups)
+        .buffer_unordered(CONCURRENT_LOOKUP_COUNT)
+        .try_collect()
+        .await
 }
 
 /// Reads every balance and the whole log, and checks that each honest node serves that log.
