@@ -106,6 +106,11 @@ enum Command {
     /// Continue a network after a fork, or after most validators have lost their disks
     #[command(subcommand)]
     Recovery(commands::recovery::Command),
+    /// Prepare the object store to which a node moves its log
+    #[command(subcommand)]
+    Store(commands::store::Command),
+    /// Build a node's data directory from its object store
+    Restore(commands::store::RestoreArguments),
     /// Move a node's sealed segments to another file system
     Archive(commands::archive::Arguments),
 }
@@ -199,6 +204,8 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Evidence(arguments) => commands::evidence::run_command(arguments),
         Command::Recovery(command) => commands::recovery::run_command(command),
         Command::Follower(command) => commands::follower::run_command(command),
+        Command::Store(command) => commands::store::run_command(command),
+        Command::Restore(arguments) => commands::store::run_restore(arguments),
         Command::Archive(arguments) => commands::archive::run_command(arguments),
         Command::Node(arguments) => commands::node::run_command(arguments),
         Command::Audit(arguments) => commands::audit::run_command(arguments),

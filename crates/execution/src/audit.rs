@@ -65,11 +65,12 @@ struct Job {
 pub fn audit_log(
     genesis: &Genesis,
     directory: &NodeDirectory,
+    sealed_log: Option<&std::sync::Arc<vatrena_storage::SealedLog>>,
     thread_count: NonZeroUsize,
     mut report_progress: impl FnMut(&AuditSummary),
 ) -> Result<AuditSummary> {
     let committee = genesis.build_committee();
-    let log = StoredLog::open(directory, &committee)?;
+    let log = StoredLog::open(directory, sealed_log, &committee)?;
     let mut replay = Replay::new(
         genesis,
         &committee,

@@ -98,6 +98,9 @@ pub fn start_threads(
     )?;
     let base_height = context.log.get_gap().get_base_height();
     results.get_height_store().set_base_height(base_height);
+    results
+        .get_height_store()
+        .attach_sealed_log(context.log.get_sealed_log());
     let snapshot_directory = context.directory.get_snapshot_directory();
     let snapshot = load_snapshot(
         &snapshot_directory,

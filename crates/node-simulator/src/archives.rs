@@ -13,7 +13,7 @@ use crate::{
     network::{get_disk, get_node_directory, get_node_host},
 };
 
-const MOUNT_POINT: &str = "archive";
+pub const MOUNT_POINT: &str = "archive";
 /// Where the archive is while it is not mounted.
 const DETACHED_DIRECTORY: &str = "detached-archive";
 
@@ -46,7 +46,13 @@ impl Archiver {
 fn archive_segments(root: &Path, is_mounted: bool) -> Result<()> {
     let (node, directory) = (get_node_directory(root), root.join(MOUNT_POINT));
 
-    // Like the command, it needs a node that has started.
+    // Like the command, it needs a node that has started, and that has no store.
+    if vatrena_node::config::NodeConfig::read_file(&node.get_config_path())?
+        .store
+        .is_some()
+    {
+        return Ok(());
+    }
     node.get_batches_directory().metadata()?;
     create_directory(&directory)?;
     let archive = match is_mounted {

@@ -51,6 +51,8 @@ pub struct Cluster {
     pub history: SharedHistory,
     /// Whether each operator runs `vatrena archive` regularly.
     pub has_archives: bool,
+    /// Whether about half of the nodes have an object store instead.
+    has_stores: bool,
     snapshot_interval_blocks: u64,
     scheduled_actions: Vec<(Duration, Action)>,
 }
@@ -62,6 +64,7 @@ impl Cluster {
         genesis: Genesis,
         coalition: Option<Coalition>,
         snapshot_interval_blocks: u64,
+        has_stores: bool,
     ) -> Result<Self> {
         let mut cluster = Self {
             genesis,
@@ -69,6 +72,7 @@ impl Cluster {
             coalition,
             history: SharedHistory::default(),
             has_archives: false,
+            has_stores,
             scheduled_actions: Vec::new(),
             snapshot_interval_blocks,
         };
@@ -78,7 +82,13 @@ impl Cluster {
 
     pub fn install_new_members(&mut self) -> Result<()> {
         for member in self.nodes.len()..self.genesis.validators.len() {
-            install_node(member, &self.genesis, self.snapshot_interval_blocks)?;
+            let has_store = self.has_stores && rand::random_bool(0.5);
+            install_node(
+                member,
+                &self.genesis,
+                self.snapshot_interval_blocks,
+                has_store,
+            )?;
             self.nodes.push(Node::default());
         }
         Ok(())

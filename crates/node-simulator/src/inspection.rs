@@ -270,6 +270,7 @@ fn audit_node(cluster: &Cluster, member: usize, height: Height) -> Result<()> {
         audit_log(
             &genesis,
             &get_node_directory(&root),
+            vatrena_node::store::open_sealed_log(&get_node_directory(&root))?.as_ref(),
             NonZeroUsize::MIN,
             |_| {},
         )

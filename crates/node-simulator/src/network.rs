@@ -189,14 +189,32 @@ pub fn generate_genesis(validator_count: usize, version: u32) -> Result<Genesis>
     Ok(genesis)
 }
 
-pub fn install_node(member: usize, genesis: &Genesis, snapshot_interval_blocks: u64) -> Result<()> {
+pub fn install_node(
+    member: usize,
+    genesis: &Genesis,
+    snapshot_interval_blocks: u64,
+    has_store: bool,
+) -> Result<()> {
     let config = NodeConfig {
+        disk_budget_mib: has_store.then_some(32),
         operator_listen: (Ipv4Addr::UNSPECIFIED, OPERATOR_PORT).into(),
         api_threads: 1,
-        min_free_disk_mib: Some(MIN_FREE_DISK_BYTES >> 20),
+        min_free_disk_mib: Some(if has_store {
+            6
+        } else {
+            MIN_FREE_DISK_BYTES >> 20
+        }),
         batch_cache_mib: 1,
         segment_mib: 1,
         scan_interval_s: 2,
+        // It is on the volume of the archive, and so has its outages.
+        store: has_store.then(|| vatrena_node::store::StoreConfig {
+            location: format!("../{}/store", crate::archives::MOUNT_POINT),
+            seal_interval_s: 1,
+            backup_interval_s: 2,
+            verify_interval_s: 2,
+            ..Default::default()
+        }),
         snapshot_interval_blocks,
         ..get_ports().create_config(Ipv4Addr::UNSPECIFIED.into(), 1_000)
     };
@@ -214,6 +232,9 @@ pub fn install_node(member: usize, genesis: &Genesis, snapshot_interval_blocks: 
             &directory.get_accounts_path(),
             &build_accounts_file().0,
         )?;
+        if config.store.is_some() {
+            vatrena_node::store::initialize_store(&directory)?;
+        }
         Ok(vatrena_storage::sync_directory(&root)?)
     })
 }

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 pub use vatrena_storage::NodeDirectory;
 use vatrena_types::{Genesis, Parameters, PublicKey};
 
+use crate::store::StoreConfig;
+
+/// Space is freed in whole segments, and three are always open.
+const MIN_BUDGET_SEGMENT_COUNT: u64 = 32;
+
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -82,6 +87,8 @@ pub struct NodeConfig {
     pub followers: Vec<PublicKey>,
     /// Required for a follower, that is, a node whose key is not in the genesis file.
     pub upstreams: Vec<Upstream>,
+    /// Without an object store, the whole log stays on the local disk.
+    pub store: Option<StoreConfig>,
 }
 
 impl Default for NodeConfig {
@@ -115,6 +122,7 @@ impl Default for NodeConfig {
             test_protocol: false,
             followers: Vec::new(),
             upstreams: Vec::new(),
+            store: None,
         }
     }
 }
@@ -157,6 +165,12 @@ impl NodeConfig {
         parameters.availability_ttl_ms =
             (parameters.availability_ttl_ms).max(parameters.get_min_availability_ttl_ms());
         parameters
+    }
+
+    pub(crate) fn has_remote_peers(&self) -> bool {
+        [self.control_listen, self.bulk_listen]
+            .iter()
+            .any(|address| !address.ip().is_loopback())
     }
 
     pub(crate) fn get_link_bytes_per_second(&self) -> f64 {
@@ -221,7 +235,12 @@ impl NodeConfig {
                 "{name} is {value}, expected 1 to {maximum}"
             );
         }
-        Ok(())
+        let min_budget_mib = MIN_BUDGET_SEGMENT_COUNT * u64::from(self.segment_mib);
+        ensure!(
+            self.disk_budget_mib.is_none_or(|mib| mib >= min_budget_mib),
+            "disk_budget_mib must be at least {min_budget_mib}, which is {MIN_BUDGET_SEGMENT_COUNT} times segment_mib"
+        );
+        self.store.iter().try_for_each(StoreConfig::validate_fields)
     }
 }
 

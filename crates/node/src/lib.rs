@@ -26,6 +26,7 @@ pub mod scan;
 pub mod setup;
 pub mod signals;
 pub mod status;
+pub mod store;
 pub mod transfer;
 mod upstream_poller;
 mod wiring;

@@ -124,6 +124,9 @@ impl ReadinessReader {
                 || report.get_finding(FindingCode::DataLost).is_some(),
             has_unreadable_blocks: report.has_lost_records
                 || report.scan.has_unrepaired_blocks()
+                || report.store.as_ref().is_some_and(|store| {
+                    store.evicted_height > 0 && (!store.is_readable || store.damage.is_some())
+                })
                 || !has_recent_archive_check
                 || !report.unavailable_archives.is_empty(),
             links: links.collect(),
@@ -148,7 +151,7 @@ fn is_blocking_finding(code: FindingCode) -> bool {
         // `has_blocked_storage`, `has_complete_log` and `is_caught_up` have their lasting cases.
         SlowDisk | IncompleteLog | ApiRefusing => false,
         // `has_unreadable_blocks` has these, which matter only if a holder of the log leaves.
-        ArchiveUnavailable | DamagedData => false,
+        ArchiveUnavailable | StoreUnavailable | StoreDamaged | DamagedData => false,
         // These end without an operator, at the latest with the start-up of the next epoch.
         Starting | Abstaining | OwnStall | MemberSuspended => false,
         // These concern other validators, which report their own state.

@@ -106,6 +106,7 @@ pub struct Status {
     /// The voters to which a control or bulk connection is missing. The control thread never waits for this lock.
     pub unlinked_indexes: Mutex<Vec<u8>>,
     // Scan threads.
+    pub store: Mutex<Option<vatrena_storage::TierReport>>,
     pub scan: Mutex<crate::scan::ScanReport>,
     /// Whether a batch or a header of a missing segment is not yet fetched again.
     pub has_lost_records: AtomicBool,

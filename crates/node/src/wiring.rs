@@ -47,9 +47,7 @@ fn start_link_budget(
     config: &NodeConfig,
     hooks: &Hooks,
 ) -> Result<LinkBudget> {
-    let peer_addresses = [config.control_listen, config.bulk_listen];
-    let has_remote_peers = (peer_addresses.iter()).any(|address| !address.ip().is_loopback());
-    let link_budget = LinkBudget::new(has_remote_peers || hooks.paces_loopback_clients);
+    let link_budget = LinkBudget::new(config.has_remote_peers() || hooks.paces_loopback_clients);
     let dispatcher = link_budget.clone();
     supervisor.spawn_responsive_thread("link-budget", move |supervisor| {
         dispatcher.run_dispatcher(|| supervisor.is_stopping());
@@ -115,6 +113,13 @@ pub(crate) fn start_subsystems(
     if config.disk_budget_mib.is_some() {
         start_disk_budget(supervisor, log.get_disk_budget().clone())?;
     }
+    let tiered_settlements = crate::store::start_thread(
+        supervisor,
+        identity,
+        &link_budget,
+        log.clone(),
+        status.clone(),
+    )?;
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
     let freshness = Freshness::new(&genesis.parameters, to_freshness.clone());
@@ -333,6 +338,7 @@ pub(crate) fn start_subsystems(
         if let Some(restart) = handover {
             restart.wait_for_previous_epoch(api_context.genesis.clone(), settlements.clone())?;
         }
+        tiered_settlements.get_or_init(|| settlements.clone());
         scan::start_threads(ScanContext {
             supervisor: api_context.supervisor.clone(),
             directory: scan_directory,

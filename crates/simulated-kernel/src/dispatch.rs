@@ -76,7 +76,7 @@ impl Kernel {
 
             SYS_pwrite64 | SYS_pwritev | SYS_ftruncate | SYS_fsync | SYS_fdatasync | SYS_mkdir
             | SYS_mkdirat | SYS_rename | SYS_renameat | SYS_renameat2 | SYS_unlink
-            | SYS_unlinkat | SYS_rmdir => {
+            | SYS_unlinkat | SYS_rmdir | SYS_linkat => {
                 return Ok(self.begin_disk_mutation(call));
             }
             SYS_open | SYS_openat | SYS_pread64 | SYS_lseek | SYS_stat | SYS_lstat | SYS_fstat
@@ -84,6 +84,8 @@ impl Kernel {
             | SYS_readlinkat => {
                 return self.access_disk(call);
             }
+            // The disk has no sparse files.
+            SYS_fallocate => return Err(std::io::Error::from_raw_os_error(EOPNOTSUPP)),
 
             SYS_getrandom => {
                 let length = call.arguments[1];

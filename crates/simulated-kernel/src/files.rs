@@ -75,9 +75,11 @@ impl Kernel {
     pub(crate) fn begin_disk_mutation(&mut self, call: Call) -> Outcome {
         let call = normalize_call(call);
         let path = match call.number {
-            libc::SYS_mkdirat | libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_unlinkat => {
-                self.resolve_path(call, 0)
-            }
+            libc::SYS_mkdirat
+            | libc::SYS_renameat
+            | libc::SYS_renameat2
+            | libc::SYS_unlinkat
+            | libc::SYS_linkat => self.resolve_path(call, 0),
             _ => self
                 .find_file(call.get_integer(0))
                 .map(|file| file.path.clone()),
@@ -115,6 +117,20 @@ impl Kernel {
                     return Err(Errno::EXIST.into());
                 }
                 disk.rename_file(&self.resolve_path(call, 0)?, &destination)?;
+                0
+            }
+            // The disk has one name per file. Programs link only a synced file that they do not write again.
+            libc::SYS_linkat => {
+                let (source, destination) =
+                    (self.resolve_path(call, 0)?, self.resolve_path(call, 2)?);
+                if disk.read_metadata(&destination).is_ok() {
+                    return Err(Errno::EXIST.into());
+                }
+                let copy = disk.get_path(source.with_added_extension("link"));
+                let file = copy.open_file(OpenMode::Truncate)?;
+                file.write_all_at(&disk.get_path(source).read_file(u64::MAX)?, 0)?;
+                file.sync_data()?;
+                copy.rename_file(&destination)?;
                 0
             }
             libc::SYS_newfstatat if call.get_address(1).get_path().as_os_str().is_empty() => {

@@ -34,7 +34,7 @@ use crate::record_log::{
 };
 use crate::recovery::Cut;
 use crate::segment_store::SegmentStore;
-use crate::{CHECKPOINT_FILE, DirectReader, LogGap};
+use crate::{CHECKPOINT_FILE, DirectReader, LogCursor, LogGap, RecordKey, SealedLog};
 
 /// Version 2 puts the index's number of interleaved lanes before the [`Checkpoint`]. Version 3 has the same
 /// layout. It stops the releases without a manifest, to which the archived segments would seem lost.
@@ -53,6 +53,36 @@ struct Checkpoint {
     assembled_height: Height,
     lane_heights: Vec<u64>,
     pending: BTreeSet<PendingBatch>,
+}
+
+impl Checkpoint {
+    /// The evicted blocks count as assembled, whatever is lost locally.
+    fn advance_to(&mut self, evicted: LogCursor) {
+        if self.assembled_height < evicted.height {
+            let lane_count = self.lane_heights.len().max(evicted.lane_heights.len());
+            (self.assembled_height, self.lane_heights) = (evicted.height, evicted.lane_heights);
+            self.lane_heights.resize(lane_count, 0);
+        }
+    }
+
+    /// A change can add lanes, so only a greater count is an error.
+    fn check_lane_count(&self, segments: &SegmentStore, expected: usize) -> Result<()> {
+        let (found, path) = (
+            self.lane_heights.len(),
+            segments
+                .get_store_directory()
+                .join(CHECKPOINT_FILE)
+                .to_path_buf(),
+        );
+        match found > expected {
+            true => Err(StorageError::LaneCountMismatch {
+                path,
+                found,
+                expected,
+            }),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Returns the checkpoint of the store after its recoveries, and the index that it describes.
@@ -82,24 +112,18 @@ fn read_plausible_checkpoint(
     let Some((index, mut checkpoint)) = read_indexed_checkpoint(segments)? else {
         return Ok(None);
     };
-    let found = checkpoint.lane_heights.len();
-    // A change can add lanes.
-    if found > lane_count {
-        return Err(StorageError::LaneCountMismatch {
-            path: segments
-                .get_store_directory()
-                .join(CHECKPOINT_FILE)
-                .to_path_buf(),
-            found,
-            expected: lane_count,
-        });
-    }
+    let evicted = segments.get_evicted_cursor();
+    checkpoint.advance_to(evicted.clone());
+    checkpoint.check_lane_count(segments, lane_count)?;
     checkpoint.lane_heights.resize(lane_count, 0);
     let index = index.with_stream_count(lane_count);
     for (lane, &lane_height) in checkpoint.lane_heights.iter().enumerate() {
         // A single damaged entry is restored by a `BatchSearch` from its predecessor's segment on.
-        let may_be_absent =
-            |height| gap.contains_batch(lane, height) || index.get_entry(lane, height - 1).is_ok();
+        let may_be_absent = |height| {
+            height <= evicted.get_lane_height(lane)
+                || gap.contains_batch(lane, height)
+                || index.get_entry(lane, height - 1).is_ok()
+        };
         if !index.is_plausible(lane, lane_height, may_be_absent)? {
             return Ok(None);
         }
@@ -107,20 +131,20 @@ fn read_plausible_checkpoint(
     Ok(Some((index, checkpoint)))
 }
 
-/// Returns the index and the checkpoint of a store in which no block is assembled.
+/// Returns the index and the checkpoint of a store in which only the evicted blocks are assembled.
 fn create_empty_checkpoint(
     segments: &SegmentStore,
     lane_count: usize,
-) -> (LocationIndex, Checkpoint) {
+) -> Result<(LocationIndex, Checkpoint)> {
     let index = LocationIndex::new(segments.get_store_directory(), lane_count);
     apply_cuts(segments, &index, &mut Checkpoint::default());
-    (
-        index,
-        Checkpoint {
-            lane_heights: vec![0; lane_count],
-            ..Checkpoint::default()
-        },
-    )
+    let mut checkpoint = Checkpoint {
+        lane_heights: vec![0; lane_count],
+        ..Checkpoint::default()
+    };
+    checkpoint.advance_to(segments.get_evicted_cursor());
+    checkpoint.check_lane_count(segments, lane_count)?;
+    Ok((index, checkpoint))
 }
 
 /// Durably writes the entries of `index` that `checkpoint` covers, and then the checkpoint.
@@ -170,7 +194,7 @@ impl BatchStore {
         let (shared, mut recovered, replay_from) =
             Shared::load_checkpoint(segments.clone(), lane_count)?;
         // Assembly skips the blocks up to the gap's base, so only the backfill can index their batches.
-        if recovered.assembled_height == 0 {
+        if recovered.assembled_height == segments.get_evicted_cursor().height {
             let mut gap = shared.gap.lock();
             if let LogGap::Open { base, .. } = &*gap {
                 *gap = LogGap::create_unfilled(base.clone());
@@ -324,7 +348,7 @@ impl Shared {
         let directory = &segments.get_store_directory();
         let gap = LogGap::read_file(directory)?;
         let (index, checkpoint) = read_plausible_checkpoint(&segments, lane_count, &gap)?
-            .unwrap_or_else(|| create_empty_checkpoint(&segments, lane_count));
+            .map_or_else(|| create_empty_checkpoint(&segments, lane_count), Ok)?;
         let Checkpoint {
             replay_from,
             assembled_height,
@@ -522,24 +546,58 @@ impl BatchReader {
         let Some(assembled_height) = assembled_height.filter(|_| lane_height > 0) else {
             return Ok(None);
         };
-        match self.shared.index.get_entry(lane.into(), lane_height) {
-            Ok(location) => self.read_batch(location).map(Some),
-            Err(error)
-                if error.is_corruption()
-                    && (lane_height > assembled_height || self.is_in_gap(lane, lane_height)) =>
-            {
-                Ok(None)
-            }
-            Err(error) => Err(error),
+        let (segments, key) = (
+            &self.shared.records.segments,
+            RecordKey::Batch((lane, lane_height)),
+        );
+        let location = self.shared.index.get_entry(lane.into(), lane_height);
+        if location.as_ref().is_err_and(StorageError::is_corruption)
+            && (lane_height > assembled_height || self.is_in_gap(lane, lane_height))
+        {
+            return Ok(None);
         }
+        let bytes = location.and_then(|location| self.read_batch(location));
+        bytes
+            .or_else(|error| segments.read_sealed(key, error))
+            .map(Some)
     }
 
-    /// Returns whether the index has an entry for the ordered batch. It reads no segment.
+    /// Makes reads fall back on `sealed_log`.
+    pub fn attach_sealed_log(&self, sealed_log: Option<&Arc<SealedLog>>) {
+        self.shared.records.segments.attach_sealed_log(sealed_log);
+    }
+
+    /// Returns whether a read of the ordered batch may wait for the object store. It performs no IO.
+    pub fn is_evicted(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
+        lane_height > 0
+            && self
+                .shared
+                .records
+                .segments
+                .is_evicted(RecordKey::Batch((lane, lane_height)))
+    }
+
+    pub(crate) fn get_files(&self) -> (&Arc<SegmentStore>, &LocationIndex) {
+        (&self.shared.records.segments, &self.shared.index)
+    }
+
+    /// Returns the assembled height of the durable checkpoint, and the first segment that a restart scans.
+    pub(crate) fn read_checkpoint_position(&self) -> Result<(Height, u32)> {
+        let contents = read_indexed_checkpoint(&self.shared.records.segments)?;
+        let checkpoint = contents
+            .map(|(_, checkpoint)| checkpoint)
+            .unwrap_or_default();
+        Ok((checkpoint.assembled_height, checkpoint.replay_from.segment))
+    }
+
+    /// Returns whether the ordered batch is evicted, or has an index entry. It reads no segment.
     pub fn is_indexed(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
-        self.shared
-            .index
-            .get_entry(lane.into(), lane_height)
-            .is_ok()
+        self.is_evicted(lane, lane_height)
+            || self
+                .shared
+                .index
+                .get_entry(lane.into(), lane_height)
+                .is_ok()
     }
 
     /// Returns each lane's height at the last checkpoint.
@@ -576,9 +634,9 @@ impl BatchReader {
             .is_none()
     }
 
-    /// Returns the segment that the index names for an assembled batch, or `None` in the [`LogGap`].
+    /// Returns the segment that the index names for an assembled batch, or `None` if that is evicted or in the [`LogGap`].
     pub fn find_segment(&self, lane: ValidatorIndex, lane_height: u64) -> Result<Option<u32>> {
-        if self.is_in_gap(lane, lane_height) {
+        if self.is_in_gap(lane, lane_height) || self.is_evicted(lane, lane_height) {
             return Ok(None);
         }
         let location = self.shared.index.get_entry(lane.into(), lane_height)?;
@@ -587,7 +645,12 @@ impl BatchReader {
 
     /// Returns whether the batch is in the [`LogGap`], so that its absence is no damage.
     pub fn is_in_gap(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
-        (self.shared.gap.lock()).contains_batch(lane.into(), lane_height)
+        !self.is_evicted(lane, lane_height)
+            && self
+                .shared
+                .gap
+                .lock()
+                .contains_batch(lane.into(), lane_height)
     }
 
     /// Returns whether every index entry up to `lane_heights` is durable.

@@ -165,6 +165,10 @@ impl BlockStore {
         heights
     }
 
+    pub fn get_height_store(&self) -> &HeightStore {
+        &self.0.store
+    }
+
     pub fn create_monitor(&self) -> SegmentMonitor {
         self.0.store.create_monitor()
     }

@@ -87,6 +87,11 @@ pub enum StorageError {
         target: PathBuf,
         cause: Arc<io::Error>,
     },
+    /// It says nothing about the data, which a later attempt may read.
+    #[error("the store {location} is unavailable: {cause}")]
+    StoreUnavailable { location: String, cause: String },
+    #[error("{path} already has a log; to replace it with the store's, move that directory away")]
+    LogExists { path: PathBuf },
     /// The payload exceeds [`MAX_RECORD_BYTES`](crate::MAX_RECORD_BYTES).
     #[error(
         "record of {size_bytes} bytes exceeds the limit of {} bytes",
@@ -106,7 +111,10 @@ impl StorageError {
 
     /// Returns true if the data is in an archive that is not mounted or does not work.
     pub fn is_archive_unavailable(&self) -> bool {
-        matches!(self, Self::ArchiveUnavailable { .. })
+        matches!(
+            self,
+            Self::ArchiveUnavailable { .. } | Self::StoreUnavailable { .. }
+        )
     }
 
     /// Classifies the failure to open or read the numbered file at `path`, which may be archived.

@@ -133,11 +133,16 @@ pub fn write_checksummed(
     value: &impl BorshSerialize,
 ) -> Result<()> {
     let path = &path.into();
-    let mut contents = borsh::to_vec(&(version, value)).with_path("encode", path)?;
-    contents.extend(crc32_iscsi(&contents).to_le_bytes());
+    let contents = encode_checksummed(version, value);
     replace_file(path, |temporary_path| {
         write_synced(temporary_path, &contents)
     })
+}
+
+pub(crate) fn encode_checksummed(version: u32, value: &impl BorshSerialize) -> Vec<u8> {
+    let mut contents = vatrena_types::encode(&(version, value));
+    contents.extend(crc32_iscsi(&contents).to_le_bytes());
+    contents
 }
 
 /// Far above any file that a node writes. It bounds the read of a file that a user names.

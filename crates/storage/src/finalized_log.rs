@@ -15,7 +15,10 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
-use crate::{BatchReader, BlockStore, DiskBudget, Location, LogGap, StorageError};
+use crate::{
+    BatchReader, BlockStore, DiskBudget, Location, LogCursor, LogGap, RecordKey, SealedLog,
+    StorageError,
+};
 
 /// Execution and live readers follow within milliseconds, so older batches only occupy memory.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
@@ -90,6 +93,27 @@ impl FinalizedLog {
             disk_budget,
             ..self
         }
+    }
+
+    /// Makes the reads of headers and batches fall back on `sealed_log`.
+    pub fn attach_sealed_log(&self, sealed_log: Option<&Arc<SealedLog>>) {
+        self.blocks.get_height_store().attach_sealed_log(sealed_log);
+        self.batches.attach_sealed_log(sealed_log);
+    }
+
+    pub fn get_sealed_log(&self) -> Option<&Arc<SealedLog>> {
+        self.batches.get_files().0.sealed_log.get()
+    }
+
+    /// Returns whether the object store replaces a lost local copy of the record.
+    pub fn is_sealed(&self, key: RecordKey) -> bool {
+        self.get_sealed_log()
+            .is_some_and(|log| log.contains_record(key))
+    }
+
+    /// Returns the last block that only the object store need have.
+    pub fn get_evicted_cursor(&self) -> LogCursor {
+        self.batches.get_files().0.get_evicted_cursor()
     }
 
     pub fn get_disk_budget(&self) -> &DiskBudget {
@@ -210,7 +234,24 @@ impl FinalizedLog {
         lane: ValidatorIndex,
         height: u64,
     ) -> Result<Arc<Batch>, LogError> {
-        match self.read_batch(lane, height) {
+        self.request_if_unreadable((lane, height), self.read_batch(lane, height))
+    }
+
+    /// Like [`Self::read_batch_for_rebuild`], without parsing the batch. Only sealing it frees disk space.
+    pub(crate) fn read_bytes_for_sealing(
+        &self,
+        lane: ValidatorIndex,
+        height: u64,
+    ) -> Result<Bytes, LogError> {
+        self.request_if_unreadable((lane, height), self.read_batch_bytes(lane, height))
+    }
+
+    fn request_if_unreadable<T>(
+        &self,
+        (lane, height): LanePosition,
+        result: Result<T, LogError>,
+    ) -> Result<T, LogError> {
+        match result {
             Err(LogError::Storage(error)) if error.is_archive_unavailable() => {
                 Err(self.request_repair(lane, height))
             }
@@ -297,6 +338,15 @@ impl FinalizedLog {
             } else {
                 low = base.height + 1;
             }
+        }
+        let (evicted, key) = (
+            self.get_evicted_cursor(),
+            RecordKey::Batch((lane, lane_height)),
+        );
+        if !evicted.covers_record(key) {
+            low = low.max(evicted.height + 1);
+        } else if let Some(heights) = self.get_sealed_log().and_then(|log| log.find_heights(key)) {
+            (low, high) = heights.into_inner();
         }
         while low <= high {
             let middle = low + (high - low) / 2;

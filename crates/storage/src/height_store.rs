@@ -24,7 +24,7 @@ use crate::record_log::{
 };
 use crate::recovery::Cut;
 use crate::segment_store::SegmentStore;
-use crate::{CHECKPOINT_FILE, DirectReader};
+use crate::{CHECKPOINT_FILE, DirectReader, SealedLog};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -206,15 +206,11 @@ impl HeightStore {
         if !self.contains_height(height) {
             return Ok(None);
         }
-        match self
-            .index
-            .get_entry(0, u64::from(height))
-            .and_then(|location| self.reader.read_record(location))
-        {
-            Ok(record) => {
+        match self.read_value(height) {
+            Ok(value) => {
                 // A failed read may have listed the height after its repair, or an archive is back.
                 self.corrupt_heights.lock().remove(&height);
-                Ok(Some(record.slice(HEIGHT_BYTES..)))
+                Ok(Some(value))
             }
             Err(error) if error.is_archive_unavailable() && self.log.is_some() => Ok(None),
             Err(error) => {
@@ -230,18 +226,60 @@ impl HeightStore {
         }
     }
 
+    fn read_value(&self, height: Height) -> Result<Bytes> {
+        let segments = &self.reader.segments;
+        match self
+            .index
+            .get_entry(0, height.0)
+            .and_then(|location| self.reader.read_record(location))
+        {
+            Ok(record) => Ok(record.slice(HEIGHT_BYTES..)),
+            Err(error) => segments.read_sealed(segments.create_height_key(height), error),
+        }
+    }
+
+    /// Makes reads fall back on `sealed_log`.
+    pub fn attach_sealed_log(&self, sealed_log: Option<&Arc<SealedLog>>) {
+        self.reader.segments.attach_sealed_log(sealed_log);
+    }
+
+    /// Returns the height up to which only the object store need have the values.
+    pub fn get_evicted_height(&self) -> Height {
+        self.reader.segments.manifest.get_state().evicted.height
+    }
+
+    /// Takes note of an eviction that another store has committed.
+    pub(crate) fn apply_eviction(&self) -> Result<()> {
+        self.reader.segments.manifest.refresh_state()?;
+        let evicted_height = self.get_evicted_height();
+        self.heights.lock().insert_prefix(evicted_height);
+        Ok(())
+    }
+
+    pub(crate) fn write_checkpoint(&self) -> Result<()> {
+        self.sync_log(0)
+    }
+
+    pub(crate) fn get_files(&self) -> (&Arc<SegmentStore>, &LocationIndex) {
+        (&self.reader.segments, &self.index)
+    }
+
+    pub(crate) fn get_active_segment(&self) -> Result<u32> {
+        Ok(self.lock_log()?.get_end().segment)
+    }
+
     /// Returns whether the value at `height` is corrupt. Unlike [`Self::get_record`], it does not list
     /// `height` for fetching.
     pub fn is_corrupt(&self, height: Height) -> bool {
         self.contains_height(height)
-            && (self.index.get_entry(0, height.0))
-                .and_then(|location| self.reader.read_record(location))
+            && self
+                .read_value(height)
                 .is_err_and(|error| error.is_corruption())
     }
 
-    /// Returns the segment that the index names for `height`, or `None` if no value is stored.
+    /// Returns the segment that the index names for `height`, or `None` if the value is absent or evicted.
     pub fn find_segment(&self, height: Height) -> Result<Option<u32>> {
-        if !self.contains_height(height) {
+        if !self.contains_height(height) || height <= self.get_evicted_height() {
             return Ok(None);
         }
         Ok(Some(self.index.get_entry(0, height.0)?.position.segment))
@@ -265,6 +303,14 @@ impl HeightStore {
     /// Returns whether the node cannot proceed without the repair of `height`.
     pub(crate) fn is_repair_required(&self, height: Height) -> bool {
         self.required_heights.lock().contains(&height)
+    }
+
+    /// Has the unreadable values from `height` on fetched, into spare disk space.
+    pub(crate) fn request_window(&self, height: Height) {
+        self.list_unavailable_values(height);
+        // A failed read lists its height.
+        _ = Height::iter_range(height..height + REPAIR_WINDOW_COUNT)
+            .all(|height| self.get_record(height).is_err());
     }
 
     fn list_unavailable_values(&self, height: Height) {
@@ -413,10 +459,10 @@ impl HeightStore {
                 checkpoint.heights.remove_above(cut.kept.height);
             }
         }
-        let heights = &checkpoint.heights;
+        let (heights, evicted_height) = (&checkpoint.heights, segments.get_evicted_cursor().height);
         let is_plausible = |last_height: Height| {
             index.is_plausible(0, last_height.0, |height| {
-                !heights.contains_height(Height(height))
+                !heights.contains_height(Height(height)) || evicted_height >= height
             })
         };
         if !is_plausible(heights.get_contiguous_height())?
@@ -424,6 +470,7 @@ impl HeightStore {
         {
             checkpoint = Checkpoint::default();
         }
+        checkpoint.heights.insert_prefix(evicted_height);
         let store = Self {
             directory: directory.to_owned(),
             log: None,

@@ -260,6 +260,17 @@ impl LocationIndex {
         Ok(())
     }
 
+    /// Frees the pages from that of `first_height` up to the last one that ends by `last_height`. No entry of the
+    /// stream up to `last_height` may be needed.
+    pub(crate) fn discard_entries(&self, (stream, first_height): Key, last_height: u64) {
+        for page in first_height / ENTRIES_PER_PAGE..(last_height + 1) / ENTRIES_PER_PAGE {
+            let (number, offset) = self.get_address((stream, page * ENTRIES_PER_PAGE));
+            if let Ok(file) = self.files.get_path(number).open_file(OpenMode::Write) {
+                file.discard_range(offset..offset + PAGE_BYTES);
+            }
+        }
+    }
+
     /// Returns the number of the entry's file and its offset there.
     pub(crate) fn get_address(&self, (stream, height): Key) -> (u32, u64) {
         let number = u32::try_from(height / HEIGHTS_PER_FILE).unwrap_or(u32::MAX);

@@ -9,6 +9,7 @@
 //! | [`BlockStore`] | Finalized headers and their commit certificates |
 //! | [`BatchStore`] | Batches, and the index of the ordered ones |
 //! | [`FinalizedLog`] | Read access to the blocks and their batches, with a cache |
+//! | [`SealedLog`] | The blocks that have moved to the object store |
 //! | [`ResultStore`] | The outcomes and certificates of executed blocks |
 //! | [`sequence_index`] | The transaction that consumed each sequence |
 //! | [`feed_index`] | The positions of each account's and each member's transactions |
@@ -54,6 +55,7 @@ mod segment_store;
 pub mod sequence_index;
 mod snapshot_chunks;
 pub mod snapshot_store;
+mod tier;
 mod wal;
 
 pub use archive::{
@@ -75,7 +77,7 @@ pub use files::{
 pub use finalized_log::{FinalizedLog, LanePosition, LogError, RepairPriority};
 pub use height_store::HeightStore;
 pub use log_gap::{LogCursor, LogGap, has_segments};
-pub use manifest::{DamagedRecord, KnownDamage, Manifest};
+pub use manifest::{KnownDamage, Manifest, RecordKey};
 pub use node_directory::NodeDirectory;
 pub use open_syncs::find_oldest_sync;
 pub use record_log::{
@@ -85,6 +87,10 @@ pub use recovery::{RecoveryPlan, RecoverySummary, commit_recovery, list_recoveri
 pub use result_store::{ResultStore, read_result_record};
 pub use segment::MAX_RECORD_BYTES;
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
+pub use tier::{
+    ObjectClient, PutMode, RestoreSummary, SealedLog, TierConfig, TierReport, TierWorker,
+    initialize_store, restore_node,
+};
 pub use wal::Wal;
 
 /// The subdirectory of a store that holds its segments.

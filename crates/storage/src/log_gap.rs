@@ -11,7 +11,7 @@ use vatrena_types::{BlockHeader, Height};
 use crate::disk::DiskPath;
 use crate::file_cache::FileCache;
 use crate::{
-    NodeDirectory, Result, SEGMENT_DIRECTORY, create_directory,
+    NodeDirectory, RecordKey, Result, SEGMENT_DIRECTORY, create_directory,
     error::IoContext,
     files::{read_checkpoint, remove_durably, write_checksummed},
 };
@@ -20,10 +20,24 @@ const FILE_NAME: &str = "gap";
 const FORMAT_VERSION: u32 = 1;
 
 /// A block, and the height of each lane in it.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LogCursor {
     pub height: Height,
     pub lane_heights: Vec<u64>,
+}
+
+impl LogCursor {
+    pub fn get_lane_height(&self, lane: usize) -> u64 {
+        self.lane_heights.get(lane).copied().unwrap_or(0)
+    }
+
+    /// Returns whether the record belongs to this block or an earlier one.
+    pub(crate) fn covers_record(&self, key: RecordKey) -> bool {
+        match key {
+            RecordKey::Header(height) | RecordKey::Results(height) => height <= self.height,
+            RecordKey::Batch((lane, height)) => height <= self.get_lane_height(lane.into()),
+        }
+    }
 }
 
 impl From<&BlockHeader> for LogCursor {

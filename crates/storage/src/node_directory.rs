@@ -7,6 +7,8 @@ pub(crate) const BLOCKS_DIRECTORY: &str = "blocks";
 pub(crate) const RESULTS_DIRECTORY: &str = "results";
 pub(crate) const LOG_DIRECTORIES: [&str; 3] =
     [BATCHES_DIRECTORY, BLOCKS_DIRECTORY, RESULTS_DIRECTORY];
+pub(crate) const CHANGES_FILE: &str = "changes";
+pub(crate) const WAL_DIRECTORY: &str = "wal";
 pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 pub(crate) const SEQUENCE_INDEX_DIRECTORY: &str = "sequence-index";
 pub(crate) const FEED_INDEX_DIRECTORY: &str = "feed-index";
@@ -47,7 +49,7 @@ impl NodeDirectory {
 
     /// The file with the certified changes that the node knows.
     pub fn get_changes_path(&self) -> PathBuf {
-        self.get_data_directory().join("changes")
+        self.get_data_directory().join(CHANGES_FILE)
     }
 
     /// The same changes outside the data directory, so that an older copy of that reopens no epoch.
@@ -74,7 +76,7 @@ impl NodeDirectory {
     }
 
     pub fn get_wal_directory(&self) -> PathBuf {
-        self.get_data_directory().join("wal")
+        self.get_data_directory().join(WAL_DIRECTORY)
     }
 
     pub fn get_results_directory(&self) -> PathBuf {

@@ -15,8 +15,11 @@ use crate::files::{DirectoryLock, discard_cached_pages};
 use crate::manifest::{StoreEdit, derive_marker};
 use crate::open_syncs::track_sync;
 use crate::record_table::RecordTable;
-use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_with_table};
+use crate::segment::{
+    Extent, RECORD_HEADER_BYTES, SegmentScan, SegmentWriter, read_payload, scan_with_table,
+};
 use crate::segment_store::SegmentStore;
+use crate::tier::FileSummary;
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
@@ -136,6 +139,8 @@ pub struct RecordLog {
     segment_number: u32,
     segment_bytes: u32,
     marker_seed: u64,
+    /// That of the active segment, if this process has written all of it and the node has an object store.
+    summary: Option<FileSummary>,
     latch: FailureLatch,
     /// Linux reports a write-back error to only one of several concurrent `fsync` calls.
     sync_mutex: Arc<Mutex<()>>,
@@ -244,6 +249,7 @@ impl RecordLog {
             segment_number,
             segment_bytes: segment_bytes.min(MAX_SEGMENT_BYTES),
             marker_seed,
+            summary: None,
             latch: FailureLatch::default(),
             sync_mutex: Arc::default(),
             _lock: None,
@@ -266,6 +272,13 @@ impl RecordLog {
             .guard_write(|| self.segment.append_record(parts))?;
         let location = Location::from_extent(self.segment_number, extent);
         self.reader.segments.defer_table_entry(location);
+        if let Some(summary) = &mut self.summary {
+            let key = self
+                .reader
+                .segments
+                .identify_record(&[], self.segment_number, parts[0]);
+            summary.add_record(key, RECORD_HEADER_BYTES + u64::from(extent.length));
+        }
         Ok(location)
     }
 
@@ -312,6 +325,10 @@ impl RecordLog {
             .latch
             .guard_write(|| SegmentWriter::create_with_marker(&path, marker, NO_RECORDS))?;
         self.segment_number += 1;
+        let next_summary = segments.sealed_log.get().map(|_| FileSummary::default());
+        if let Some(summary) = std::mem::replace(&mut self.summary, next_summary) {
+            segments.summaries.lock().insert(number, Arc::new(summary));
+        }
         segments.defer_edit(StoreEdit::SealSegment { number, size_bytes });
         segments.defer_edit(StoreEdit::AddSegment(number + 1));
         Ok(())
@@ -462,7 +479,7 @@ impl RecordReader {
         };
         let marker = self.segments.get_marker(number);
         let read_table = || RecordTable::read_file(&self.segments.get_table_path(number));
-        let scan = scan_with_table(
+        let mut scan = scan_with_table(
             &*file,
             &path,
             start_offset,
@@ -470,6 +487,13 @@ impl RecordReader {
             read_table,
             |extent, payload| visit(Location::from_extent(number, extent), payload),
         )?;
+        if self
+            .segments
+            .read_state(|state| state.compacted_numbers.contains(&number))
+        {
+            scan.damaged.clear();
+            return Ok(Some((scan, true)));
+        }
         let has_sealed_size = || match self.segments.get_sealed_bytes(number) {
             Some(size_bytes) => size_bytes <= scan.file_bytes,
             None => self.segments.get_copy(number).is_some_and(|copy| {
@@ -496,6 +520,8 @@ impl RecordReader {
         let get_path = |number| self.segments.files.get_path(number);
         let mut expected_number = start.segment;
         for (index, &number) in numbers.iter().enumerate() {
+            expected_number =
+                expected_number.max(self.segments.read_state(|state| state.deleted_end_number));
             if number > expected_number {
                 log_scan
                     .damage

@@ -57,7 +57,27 @@ pub(crate) struct Cut {
     pub kept: LogCursor,
 }
 
+impl Manifest {
+    pub(crate) fn list_recovery_plans(&self) -> Vec<RecoveryPlan> {
+        self.get_state()
+            .recoveries
+            .values()
+            .map(|recovery| recovery.plan.clone())
+            .collect()
+    }
+}
+
 impl Recovery {
+    /// Returns the entry for a data directory that has nothing of the abandoned chain.
+    pub(crate) fn create_applied(plan: RecoveryPlan) -> Self {
+        Self {
+            plan,
+            first_segments: BTreeMap::new(),
+            is_finished: true,
+            is_restored: false,
+        }
+    }
+
     pub(crate) fn get_cut(&self, store_name: &str) -> Option<Cut> {
         Some(Cut {
             first_segment: *self.first_segments.get(store_name)?,
@@ -120,7 +140,12 @@ pub fn commit_recovery(
     };
     let manifest = &batches.manifest;
     let index = manifest.get_state().recoveries.len() as u32;
-    let mut edits = vec![Edit::SetRecovery(index, recovery)];
+    let mut tier = manifest.get_state().tier.clone();
+    tier.contents.truncate_log(&plan.kept);
+    let mut edits = vec![Edit::SetRecovery(index, recovery), Edit::SetTierState(tier)];
+    if manifest.get_state().evicted.height > kept_height {
+        edits.push(Edit::SetEvicted(plan.kept.clone()));
+    }
     for store in [&blocks, &batches, &results] {
         let height = store.read_state(|state| state.complete_height.min(kept_height));
         edits.push(Edit::Store(

@@ -2,20 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use vatrena_types::{Height, SignedBatchHeader};
 
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::manifest::{ArchivedCopy, Edit, Manifest, StoreEdit, StoreState};
+use crate::node_directory::{BATCHES_DIRECTORY, BLOCKS_DIRECTORY};
 use crate::record_log::Location;
 use crate::record_table::append_entries;
 use crate::recovery::{Cut, finish_recoveries};
 use crate::segment::{Extent, Marker, SEGMENT_HEADER_BYTES, decode_segment_header};
-use crate::{SEGMENT_DIRECTORY, archive, create_directory, migration, sync_directory};
+use crate::tier::FileSummary;
+use crate::{
+    LogCursor, RecordKey, SEGMENT_DIRECTORY, SealedLog, archive, create_directory, migration,
+    sync_directory,
+};
 
 #[derive(Debug)]
 pub(crate) struct SegmentStore {
@@ -24,6 +31,9 @@ pub(crate) struct SegmentStore {
     pub files: FileCache,
     pub manifest: Manifest,
     pub archive_workers: Arc<archive::ArchiveWorkers>,
+    pub sealed_log: OnceLock<Arc<SealedLog>>,
+    /// Of the closed segments that this process has written, or that an eviction has read.
+    pub summaries: Mutex<BTreeMap<u32, Arc<FileSummary>>>,
     /// They wait for a checkpoint, so that no append waits for the manifest.
     deferred_edits: Mutex<Vec<StoreEdit>>,
     /// By segment: the records that its [table](crate::record_table) lacks.
@@ -57,6 +67,8 @@ impl SegmentStore {
             files: FileCache::new(&directory.join(SEGMENT_DIRECTORY), "segment"),
             manifest: Manifest::open(directory.get_parent())?,
             archive_workers: Arc::default(),
+            sealed_log: OnceLock::new(),
+            summaries: Mutex::default(),
             deferred_edits: Mutex::default(),
             unlisted_extents: Mutex::default(),
         }))
@@ -75,6 +87,59 @@ impl SegmentStore {
                 .get(&self.name)
                 .unwrap_or(&StoreState::default()),
         )
+    }
+
+    pub fn attach_sealed_log(&self, sealed_log: Option<&Arc<SealedLog>>) {
+        if let Some(sealed_log) = sealed_log {
+            self.sealed_log.get_or_init(|| sealed_log.clone());
+        }
+    }
+
+    pub fn get_evicted_cursor(&self) -> LogCursor {
+        self.manifest.get_state().evicted.clone()
+    }
+
+    pub fn is_evicted(&self, key: RecordKey) -> bool {
+        self.manifest.get_state().evicted.covers_record(key)
+    }
+
+    /// Reads a record from the sealed log, after its local read has failed with `local_error`.
+    pub fn read_sealed(&self, key: RecordKey, local_error: StorageError) -> Result<Bytes> {
+        match self
+            .sealed_log
+            .get()
+            .filter(|sealed_log| sealed_log.contains_record(key))
+        {
+            Some(sealed_log) if self.is_evicted(key) => sealed_log.read_record(key),
+            Some(sealed_log) => sealed_log.read_record(key).or(Err(local_error)),
+            None if self.is_evicted(key) => Err(StorageError::StoreUnavailable {
+                location: format!("of {}", self.manifest.get_data_directory().display()),
+                cause: "node.toml has no table [store]".to_owned(),
+            }),
+            None => Err(local_error),
+        }
+    }
+
+    /// Returns the key of the value at `height` of a store of headers or results.
+    pub fn create_height_key(&self, height: Height) -> RecordKey {
+        match self.name.as_str() {
+            BLOCKS_DIRECTORY => RecordKey::Header(height),
+            _ => RecordKey::Results(height),
+        }
+    }
+
+    /// Returns the key of a record of the segment `number` that begins with `prefix`, unless `cuts` set it aside.
+    pub fn identify_record(&self, cuts: &[Cut], number: u32, prefix: &[u8]) -> Option<RecordKey> {
+        let key = match self.name.as_str() {
+            BATCHES_DIRECTORY => {
+                let header = SignedBatchHeader::decode_prefix(prefix).ok()?.header;
+                RecordKey::Batch((header.lane, header.height))
+            }
+            _ => self.create_height_key(Height(u64::from_le_bytes(*prefix.first_chunk()?))),
+        };
+        cuts.iter()
+            .all(|cut| number >= cut.first_segment || cut.kept.covers_record(key))
+            .then_some(key)
     }
 
     pub fn get_copy(&self, number: u32) -> Option<ArchivedCopy> {
@@ -138,7 +203,15 @@ impl SegmentStore {
             let is_absent = |number: &u32| {
                 local_numbers.binary_search(number).is_err() && state.get_copy(*number).is_none()
             };
-            let numbers = last_number.into_iter().flat_map(|last| 0..=last);
+            let retained_numbers = state
+                .segments
+                .range(..state.deleted_end_number)
+                .map(|(&number, _)| number);
+            let numbers = retained_numbers.chain(
+                last_number
+                    .into_iter()
+                    .flat_map(|last| state.deleted_end_number..=last),
+            );
             numbers.filter(is_absent).collect()
         }))
     }
@@ -152,6 +225,9 @@ impl SegmentStore {
             match path.open_file(mode) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 result => return result,
+            }
+            if self.read_state(|state| number < state.deleted_end_number) && copy.is_none() {
+                return Err(ErrorKind::NotFound.into());
             }
             // If this fails, the segment may have been archived.
             self.manifest.refresh_state().map_err(io::Error::other)?;
@@ -233,7 +309,7 @@ impl SegmentStore {
         }
     }
 
-    fn wrap_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Vec<Edit> {
+    pub fn wrap_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Vec<Edit> {
         let wrap_edit = |edit| Edit::Store(self.name.clone(), edit);
         edits.into_iter().map(wrap_edit).collect()
     }

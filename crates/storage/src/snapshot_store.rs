@@ -147,6 +147,11 @@ pub(crate) fn read_lowest_height(directory: &DiskPath) -> Height {
     heights.min().unwrap_or(Height(0))
 }
 
+/// Returns the height of the newest snapshot, or 0. It verifies nothing.
+pub(crate) fn read_current_height(directory: &DiskPath) -> Height {
+    read_height(&directory.join(CURRENT_FILE)).unwrap_or_default()
+}
+
 fn read_height(path: &DiskPath) -> Option<Height> {
     let file = path.open_file(OpenMode::Read).ok()?;
     let mut prefix = vec![

@@ -31,6 +31,15 @@ impl HeightSet {
         );
     }
 
+    /// Inserts all of `1..=height`.
+    pub fn insert_prefix(&mut self, height: Height) {
+        let last_height = self.get_contiguous_height_above(height);
+        if height > 0 {
+            self.ranges.retain(|first, _| *first > last_height);
+            self.ranges.insert(Height(1), last_height);
+        }
+    }
+
     pub fn remove_above(&mut self, height: Height) {
         self.ranges.retain(|first, last| {
             *last = height.min(*last);

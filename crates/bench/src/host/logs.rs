@@ -195,6 +195,7 @@ fn audit_validator(host: &HostState, validator: usize, genesis: &Genesis) -> Res
     audit_log(
         &genesis,
         &directory,
+        vatrena_node::store::open_sealed_log(&directory)?.as_ref(),
         std::thread::available_parallelism()?,
         |_| {},
     )

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
-use vatrena_node::config::NodeDirectory;
+use vatrena_node::config::{NodeConfig, NodeDirectory};
 use vatrena_storage::{
     Archive, ArchivePlan, DirectoryLock, SealedSegment, create_directory, plan_archive,
 };
@@ -33,6 +33,11 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let node_directory = NodeDirectory(arguments.dir);
     let batches_directory = node_directory.get_batches_directory();
     let source_device = get_device(&batches_directory)?;
+    let config = NodeConfig::read_file(&node_directory.get_config_path());
+    ensure!(
+        !config.is_ok_and(|config| config.store.is_some()),
+        "the node has a [store], to which it moves its log by itself"
+    );
     // The node locks only the directories below this one. Locking it needs no space on a full disk.
     let _lock = DirectoryLock::acquire_exclusive(&node_directory.get_data_directory())
         .context("cannot exclude another run of `vatrena archive`")?;

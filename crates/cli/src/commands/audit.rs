@@ -34,10 +34,16 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let directory = NodeDirectory(arguments.directory);
     apply_stored_changes(&directory, &mut genesis)?;
     let progress_bar = create_progress_bar(0, "blocks");
-    let summary = audit_log(&genesis, &directory, thread_count, move |summary| {
-        progress_bar.set_length(u64::from(summary.finalized_height));
-        progress_bar.set_position(u64::from(summary.height));
-    })
+    let summary = audit_log(
+        &genesis,
+        &directory,
+        vatrena_node::store::open_sealed_log(&directory)?.as_ref(),
+        thread_count,
+        move |summary| {
+            progress_bar.set_length(u64::from(summary.finalized_height));
+            progress_bar.set_position(u64::from(summary.height));
+        },
+    )
     .with_context(|| format!("audit of {} failed", directory.0.display()))?;
 
     if summary.height < summary.finalized_height {

@@ -26,4 +26,5 @@ pub mod probe;
 pub mod recovery;
 pub mod statement;
 pub mod status;
+pub mod store;
 pub mod verify;

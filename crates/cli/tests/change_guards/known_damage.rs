@@ -5,7 +5,7 @@ use std::fs;
 use vatrena_node::operator::FindingCode;
 use vatrena_node::scan::DataKind;
 use vatrena_storage::{
-    DamagedRecord, HeightStore, KnownDamage, Manifest, NodeDirectory, write_checksummed,
+    HeightStore, KnownDamage, Manifest, NodeDirectory, RecordKey, write_checksummed,
 };
 use vatrena_types::Height;
 
@@ -153,7 +153,7 @@ fn open_manifest(cluster: &Cluster) -> Manifest {
     Manifest::open(cluster.get_path("validator-0/data")).unwrap()
 }
 
-fn write_saved_damage(cluster: &Cluster, records: impl IntoIterator<Item = DamagedRecord>) {
+fn write_saved_damage(cluster: &Cluster, records: impl IntoIterator<Item = RecordKey>) {
     let damage = records.into_iter().map(|record| (record, None)).collect();
     open_manifest(cluster).store_damage(&damage).unwrap();
 }
@@ -166,10 +166,7 @@ fn saved_damage_is_not_requested_without_spare_disk_space() {
     // The intact result record is checked after the damaged header.
     write_saved_damage(
         cluster,
-        [
-            DamagedRecord::Header(Height(1)),
-            DamagedRecord::Results(Height(1)),
-        ],
+        [RecordKey::Header(Height(1)), RecordKey::Results(Height(1))],
     );
     cluster.edit_config(NODE, |config| config.min_free_disk_mib = Some(1 << 30));
     cluster.start_node(NODE);
@@ -190,7 +187,7 @@ fn restored_headers_are_cleared_before_their_batches_are_verified() {
     let cluster = &mut node.cluster;
     write_saved_damage(
         cluster,
-        (1..=4_096).map(|height| DamagedRecord::Header(Height(height))),
+        (1..=4_096).map(|height| RecordKey::Header(Height(height))),
     );
     cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
     cluster.start_node(NODE);
@@ -214,8 +211,8 @@ fn saved_damage_is_rechecked_while_batches_of_restored_headers_are_verified() {
     cluster.stop_node(NODE, Signal::TERM);
     let path = cluster.get_path("validator-0/data/batches/segments/0000000001.segment");
     overwrite_range(&path, fs::metadata(&path).unwrap().len() / 2, DAMAGE_BYTES);
-    let headers = (1..=4_096).map(|height| DamagedRecord::Header(Height(height)));
-    write_saved_damage(&cluster, headers.chain([DamagedRecord::Results(Height(1))]));
+    let headers = (1..=4_096).map(|height| RecordKey::Header(Height(height)));
+    write_saved_damage(&cluster, headers.chain([RecordKey::Results(Height(1))]));
     cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
     cluster.start_node(NODE);
     let report = cluster.wait_for_report(NODE, "the damaged batch", |report| {
@@ -256,7 +253,7 @@ fn damaged_result_record_stays_reported_while_its_archive_is_unmounted() {
     std::os::unix::fs::symlink(cluster.get_path("mount/results.segment"), &path).unwrap();
     write_saved_damage(
         &cluster,
-        [1, 2, ABSENT_HEIGHT].map(|height| DamagedRecord::Results(Height(height))),
+        [1, 2, ABSENT_HEIGHT].map(|height| RecordKey::Results(Height(height))),
     );
     cluster.start_node(NODE);
     harness::wait_until("the first recheck is saved", || {
@@ -264,7 +261,7 @@ fn damaged_result_record_stays_reported_while_its_archive_is_unmounted() {
     });
     assert_eq!(
         open_manifest(&cluster).get_damage(),
-        KnownDamage::from([(DamagedRecord::Results(Height(1)), None)])
+        KnownDamage::from([(RecordKey::Results(Height(1)), None)])
     );
 
     // The archived copy is intact.

@@ -35,6 +35,7 @@ fn every_finding_is_awaited_by_a_test() {
         include_str!("outages.rs"),
         include_str!("payments.rs"),
         include_str!("peers.rs"),
+        include_str!("../tiering.rs"),
         include_str!("timing.rs"),
         include_str!("tolerance.rs"),
     ];

@@ -1,13 +1,13 @@
 //! Reads the stores of a stopped node as a sequence of steps.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use vatrena_ledger::ResultRecord;
 use vatrena_storage::{
     BatchReader, BatchStore, BlockStore, HeightStore, Location, LogGap, NodeDirectory,
-    SEGMENT_DIRECTORY, read_result_record,
+    SEGMENT_DIRECTORY, SealedLog, read_result_record,
 };
 use vatrena_types::{BatchId, BlockHeader, Committee, FinalizedBlock, Height, ValidatorIndex};
 
@@ -44,7 +44,11 @@ pub struct StoredLog {
 }
 
 impl StoredLog {
-    pub fn open(directory: &NodeDirectory, committee: &Committee) -> Result<Self> {
+    pub fn open(
+        directory: &NodeDirectory,
+        sealed_log: Option<&Arc<SealedLog>>,
+        committee: &Committee,
+    ) -> Result<Self> {
         let gap = LogGap::read_file(&directory.get_batches_directory())?;
         if let Some(heights) = gap.get_missing_heights() {
             bail!(
@@ -76,6 +80,10 @@ impl StoredLog {
             .iter()
             .try_for_each(|store| store.check_completeness(&[])))
         .with_context(|| format!("the results are incomplete; {INCOMPLETE_ADVICE}"))?;
+        batches.attach_sealed_log(sealed_log);
+        for store in results.iter().chain([blocks.get_height_store()]) {
+            store.attach_sealed_log(sealed_log);
+        }
         let executed_height =
             (results.as_ref()).map_or(Height(0), HeightStore::get_contiguous_height);
         let (header_height, body_height) = (

@@ -35,6 +35,7 @@ fn audit_node(cluster: &Cluster) -> Result<AuditSummary> {
     audit_log(
         &cluster.network.genesis,
         &cluster.get_directory(0),
+        None,
         NonZeroUsize::new(2).unwrap(),
         |_| {},
     )
@@ -398,7 +399,7 @@ fn boundary_blocks_above_the_log_are_no_evidence_of_lost_headers() {
     let keys = ["a", "b", "c"].map(|label| Some(derive_key(label).get_public_key()));
     let successor = committee.create_successor(change.into(), keys.into());
     let open_log = |committee: &Committee| {
-        (StoredLog::open(&directory, committee).map(|log| log.get_finalized_height()))
+        (StoredLog::open(&directory, None, committee).map(|log| log.get_finalized_height()))
             .map_err(|error| format!("{error:#}"))
     };
     [24, 25].into_iter().for_each(store_block);

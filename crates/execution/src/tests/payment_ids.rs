@@ -318,6 +318,7 @@ fn a_window_bounds_the_index_and_an_audit_agrees() {
     crate::audit::audit_log(
         &cluster.network.genesis,
         &cluster.get_directory(0),
+        None,
         std::num::NonZeroUsize::MIN,
         |_| {},
     )

@@ -131,6 +131,7 @@ fn verdicts_do_not_depend_on_what_a_node_has_dropped() {
     audit_log(
         &cluster.network.genesis,
         &directory,
+        None,
         NonZeroUsize::MIN,
         |_| {},
     )

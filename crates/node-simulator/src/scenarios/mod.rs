@@ -54,6 +54,7 @@ impl Scenario {
                 generate_genesis(VALIDATOR_COUNT, GENESIS_VERSION)?,
                 None,
                 choose_value(&[1, 2, 8]),
+                false,
             );
         }
         let validator_count = choose_value(&[3, 3, 4, 5]);
@@ -67,6 +68,7 @@ impl Scenario {
             generate_genesis(validator_count, version)?,
             coalition,
             choose_value(&[8, 32, 4_096]),
+            true,
         )?;
         cluster.has_archives = rand::random_bool(0.5);
         Ok(cluster)

@@ -84,8 +84,20 @@ impl Pipeline {
         context.spawn_thread("batch-reindex", move |context| {
             super::quarantine::run_reindexer(context, &restored_batches)
         })?;
+        // These reads wait for the object store, and must not delay those of recent batches.
+        let (evicted_reads, evicted_jobs) =
+            supervisor.create_queue("evicted_reads", QUEUE_CAPACITY_BYTES);
+        let evicted_completions = completion_sender.clone();
+        context.spawn_thread("store-reader", move |context| {
+            run_reader(context, &evicted_jobs, None, &evicted_completions)
+        })?;
         context.spawn_thread("batch-reader", move |context| {
-            run_reader(context, &read_jobs, &completion_sender)
+            run_reader(
+                context,
+                &read_jobs,
+                Some(&evicted_reads),
+                &completion_sender,
+            )
         })?;
         context.spawn_thread("batch-repair", move |context| {
             super::repair::run_repairer(context, repairs);
@@ -104,10 +116,16 @@ impl Pipeline {
 fn run_reader(
     context: &BulkContext,
     requests: &QueueReceiver<ReadRequest<Location>>,
+    evicted_reads: Option<&QueueSender<ReadRequest<Location>>>,
     completions: &QueueSender<Completion>,
 ) -> Result<()> {
     while !context.is_stopping() {
         if let Some(request) = requests.pop_with_timeout(STOP_CHECK_INTERVAL) {
+            let (id, reader) = (request.range.tip, context.log.get_batch_reader());
+            if let Some(queue) = evicted_reads.filter(|_| reader.is_evicted(id.lane, id.height)) {
+                queue.try_push(request, 0)?;
+                continue;
+            }
             let bytes = read_batch(context, &request).unwrap_or_else(|error| {
                 tracing::warn!(batch = ?request.range.tip, %error, "cannot read a batch for a peer");
                 None

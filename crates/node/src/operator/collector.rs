@@ -227,6 +227,7 @@ impl StatusCollector {
             index: *status.index.lock(),
             id_window_days: context.genesis.get_rules().id_window_days,
             scan: status.scan.lock().clone(),
+            store: status.store.lock().clone(),
             unavailable_archives: self.archive_check.list_failures(),
             api: status.api.get_report(),
             queues: context.supervisor.list_queue_statistics(),

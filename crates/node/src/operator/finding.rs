@@ -105,6 +105,8 @@ declare_enumeration! {
         DiskUnreadable,
         DiskSpace,
         ArchiveUnavailable,
+        StoreUnavailable,
+        StoreDamaged,
         DamagedData,
         IncompleteLog,
         IndexRebuild,

@@ -115,6 +115,9 @@ pub struct StatusReport {
     #[serde(default)]
     pub open_sync: Option<OpenSync>,
     pub unavailable_archives: Vec<Party>,
+    /// `None` if the node has no object store.
+    #[serde(default)]
+    pub store: Option<vatrena_storage::TierReport>,
     #[serde(default)]
     pub scan: crate::scan::ScanReport,
     /// The index of payment ids and sequences.

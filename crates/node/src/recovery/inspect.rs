@@ -336,6 +336,7 @@ impl Inspection<'_> {
             return Ok(());
         };
         let results = HeightStore::open_read_only(directory)?;
+        results.attach_sealed_log(self.files.open_sealed_log()?.as_ref());
         self.report
             .headers
             .sort_by_key(|header| (header.height, header.get_hash()));

@@ -82,6 +82,10 @@ impl NodeFiles {
             .then_some(path))
     }
 
+    fn open_sealed_log(&self) -> Result<Option<std::sync::Arc<vatrena_storage::SealedLog>>> {
+        crate::store::open_sealed_log(&NodeDirectory(self.0.to_path_buf()))
+    }
+
     fn get_decision_path(&self) -> DiskPath {
         self.0.join("recovery-decision")
     }

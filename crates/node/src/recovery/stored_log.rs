@@ -36,6 +36,15 @@ impl StoredLog {
             .find_store(NodeDirectory::get_batches_directory)?
             .map(open_batches)
             .transpose()?;
+        let sealed_log = files.open_sealed_log()?;
+        blocks.iter().for_each(|store| {
+            store
+                .get_height_store()
+                .attach_sealed_log(sealed_log.as_ref())
+        });
+        batches
+            .iter()
+            .for_each(|(reader, _)| reader.attach_sealed_log(sealed_log.as_ref()));
         let assembled_height = batches
             .as_ref()
             .map_or(Height(0), |(_, recovered)| recovered.assembled_height);

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::{DamagedRecord, DirectReader, KnownDamage, LanePosition};
+use vatrena_storage::{DirectReader, KnownDamage, LanePosition, RecordKey};
 use vatrena_types::{BlockHeader, Height};
 
 use super::{DataKind, PositionFile, ScanContext};
@@ -21,11 +21,11 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A round of checks ends after this many records that are still damaged.
 const RECHECK_COUNT: usize = 128;
 
-fn get_data_kind(record: DamagedRecord) -> DataKind {
+fn get_data_kind(record: RecordKey) -> DataKind {
     match record {
-        DamagedRecord::Header(_) => DataKind::Header,
-        DamagedRecord::Results(_) => DataKind::Results,
-        DamagedRecord::Batch(_) => DataKind::Batch,
+        RecordKey::Header(_) => DataKind::Header,
+        RecordKey::Results(_) => DataKind::Results,
+        RecordKey::Batch(_) => DataKind::Batch,
     }
 }
 
@@ -35,8 +35,8 @@ pub(super) fn load_damage(context: &ScanContext) -> KnownDamage {
     // A header that the store does not list is missing, not damaged, and the ledger may not have its height.
     let heights = context.log.get_block_store().get_heights();
     records.retain(|record, _| match record {
-        DamagedRecord::Header(height) => heights.contains_height(*height),
-        DamagedRecord::Results(_) | DamagedRecord::Batch(_) => true,
+        RecordKey::Header(height) => heights.contains_height(*height),
+        RecordKey::Results(_) | RecordKey::Batch(_) => true,
     });
     for &record in records.keys() {
         context.record_damage(get_data_kind(record), 1);
@@ -51,7 +51,7 @@ struct LogScan<'a> {
     /// Whether a member of `unrepaired` was added or removed since the last save.
     has_unsaved_changes: bool,
     /// The members of `unrepaired`, in the order in which they are checked again.
-    rechecks: VecDeque<DamagedRecord>,
+    rechecks: VecDeque<RecordKey>,
     rechecked_at: Instant,
     /// When a member of `unrepaired` was last added or removed.
     progressed_at: Instant,
@@ -86,6 +86,14 @@ pub(super) fn run_scan(
         scan.reader.clear_windows();
         context.status.scan.lock().unavailable_batch_count = 0;
         loop {
+            // The thread `tiering` verifies the object store.
+            height = height.max(
+                context
+                    .log
+                    .get_block_store()
+                    .get_height_store()
+                    .get_evicted_height(),
+            );
             let mut report = context.status.scan.lock();
             (report.height, report.end_height) = (height.min(end_height), end_height);
             if height >= end_height {
@@ -182,7 +190,7 @@ impl LogScan<'_> {
             .get_height_store()
             .verify_record(&mut self.reader, height)
         {
-            self.report_damage(height, DamagedRecord::Results(height));
+            self.report_damage(height, RecordKey::Results(height));
             report_search_failure(results.get_height_store().restore_entries(height));
         }
         let blocks = self.context.log.get_block_store();
@@ -191,7 +199,7 @@ impl LogScan<'_> {
                 .iter()
                 .for_each(|block| self.verify_batches(&block.header)),
             Err(error) if error.is_corruption() => {
-                self.report_damage(height, DamagedRecord::Header(height));
+                self.report_damage(height, RecordKey::Header(height));
                 report_search_failure(blocks.restore_entries(height));
             }
             // It says nothing about the record, which the next pass verifies.
@@ -218,10 +226,7 @@ impl LogScan<'_> {
                         self.context.status.scan.lock().unavailable_batch_count += 1;
                     }
                     Err(error) if error.is_corruption() => {
-                        self.report_damage(
-                            header.height,
-                            DamagedRecord::Batch((lane, lane_height)),
-                        );
+                        self.report_damage(header.height, RecordKey::Batch((lane, lane_height)));
                     }
                     // Any other failure says nothing about the batch.
                     _ => {}
@@ -240,7 +245,7 @@ impl LogScan<'_> {
         result.map(drop)
     }
 
-    fn report_damage(&mut self, height: Height, record: DamagedRecord) {
+    fn report_damage(&mut self, height: Height, record: RecordKey) {
         self.has_new_damage = true;
         if self.unrepaired.is_empty() {
             tracing::warn!(
@@ -254,7 +259,7 @@ impl LogScan<'_> {
         }
     }
 
-    fn track_record(&mut self, record: DamagedRecord, height: Option<Height>) {
+    fn track_record(&mut self, record: RecordKey, height: Option<Height>) {
         if self.unrepaired.insert(record, height).is_none() {
             self.has_unsaved_changes = true;
             self.progressed_at = Instant::now();
@@ -268,12 +273,12 @@ impl LogScan<'_> {
         let log = &self.context.log;
         let blocks = log.get_block_store();
         for height in blocks.get_corrupt_heights() {
-            self.track_if_corrupt(DamagedRecord::Header(height), |_| {
+            self.track_if_corrupt(RecordKey::Header(height), |_| {
                 blocks.get_block(height).map(drop)
             });
         }
         for position in log.take_failed_reads() {
-            self.track_if_corrupt(DamagedRecord::Batch(position), |scan| {
+            self.track_if_corrupt(RecordKey::Batch(position), |scan| {
                 scan.confirm_batch(position)
             });
         }
@@ -281,7 +286,7 @@ impl LogScan<'_> {
 
     fn track_if_corrupt(
         &mut self,
-        record: DamagedRecord,
+        record: RecordKey,
         read_record: impl Fn(&Self) -> vatrena_storage::Result<()>,
     ) {
         if self.unrepaired.len() < MAX_UNREPAIRED_COUNT
@@ -293,7 +298,7 @@ impl LogScan<'_> {
         }
     }
 
-    fn untrack_record(&mut self, record: DamagedRecord) {
+    fn untrack_record(&mut self, record: RecordKey) {
         self.unrepaired.remove(&record);
         self.has_unsaved_changes = true;
         self.progressed_at = Instant::now();
@@ -305,7 +310,7 @@ impl LogScan<'_> {
         let blocks = self.context.log.get_block_store();
         let mut headers = Vec::new();
         for record in std::mem::take(&mut self.rechecks) {
-            if let DamagedRecord::Header(height) = record
+            if let RecordKey::Header(height) = record
                 && !self.context.supervisor.is_stopping()
                 && !blocks.is_corrupt(height)
                 && let Ok(Some(block)) = blocks.get_block(height)
@@ -338,11 +343,9 @@ impl LogScan<'_> {
             && let Some(record) = self.rechecks.pop_front()
         {
             let is_repaired = match record {
-                DamagedRecord::Header(height) if is_disk_low && blocks.is_corrupt(height) => false,
-                DamagedRecord::Results(height) if is_disk_low && results.is_corrupt(height) => {
-                    false
-                }
-                DamagedRecord::Header(height) => {
+                RecordKey::Header(height) if is_disk_low && blocks.is_corrupt(height) => false,
+                RecordKey::Results(height) if is_disk_low && results.is_corrupt(height) => false,
+                RecordKey::Header(height) => {
                     let block = context.log.get_block(height).ok().flatten();
                     if block.is_none() && !is_disk_low && !blocks.is_corrupt(height) {
                         blocks.request_repair(height);
@@ -352,10 +355,10 @@ impl LogScan<'_> {
                         .is_some()
                 }
                 // `None` for a stored height means that its archive is unavailable.
-                DamagedRecord::Results(height) => results
+                RecordKey::Results(height) => results
                     .get_record(height)
                     .is_ok_and(|value| value.is_some() || !results.contains_height(height)),
-                DamagedRecord::Batch(position) => self.recheck_batch(position),
+                RecordKey::Batch(position) => self.recheck_batch(position),
             };
             if is_repaired {
                 self.untrack_record(record);

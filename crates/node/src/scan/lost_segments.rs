@@ -10,7 +10,7 @@ use std::{
 };
 
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::{Result, SegmentMonitor};
+use vatrena_storage::{RecordKey, Result, SegmentMonitor};
 use vatrena_types::{Height, ValidatorIndex};
 
 use super::ScanContext;
@@ -106,16 +106,20 @@ fn wait_for_lost_records(
         context.log.get_batch_reader(),
     );
     let assembled_height = context.log.get_assembled_height();
+    let evicted = context.log.get_evicted_cursor();
     for (lane, last_height) in ValidatorIndex::enumerate(batches.get_assembled_lane_heights()) {
-        for height in 1..=last_height {
+        for height in evicted.get_lane_height(lane.into()) + 1..=last_height {
             wait_for_record(context, || {
                 missing_batches.is_lost(batches.find_segment(lane, height))
+                    && !context.log.is_sealed(RecordKey::Batch((lane, height)))
             })?;
         }
     }
-    for height in Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height()) {
+    for height in Height::iter_range(evicted.height + 1..=blocks.get_heights().get_highest_height())
+    {
         wait_for_record(context, || {
             missing_headers.is_lost(blocks.find_segment(height))
+                && !context.log.is_sealed(RecordKey::Header(height))
         })?;
     }
     // The store does not list the heights that it lost after its last checkpoint.

@@ -79,6 +79,11 @@ impl<'a> Backfill<'a> {
         if log.get_assembled_height() < self.base.height {
             return Ok(false);
         }
+        let evicted_height = log.get_evicted_cursor().height.min(self.base.height);
+        if evicted_height > self.assembled_height {
+            (self.assembled_height, self.window_batch_count) = (evicted_height, 0);
+            self.window.clear();
+        }
         while let Some(header) = (self.window).pop_front_if(|header| {
             let mut batches = header.iter_batches();
             batches.all(|(lane, height)| log.get_batch_reader().is_indexed(lane, height))

@@ -23,7 +23,7 @@ use crate::index::LocationIndex;
 use crate::manifest::StoreEdit;
 use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
 use crate::segment_store::SegmentStore;
-use crate::{BlockStore, CHECKPOINT_FILE, LogGap};
+use crate::{BlockStore, CHECKPOINT_FILE, LogCursor, LogGap};
 
 /// The index entries that wait in memory.
 const MAX_UNFLUSHED_COUNT: usize = 1 << 16;
@@ -64,7 +64,7 @@ impl BatchStore {
         // It must not describe the new index, whose layout may differ.
         remove_durably(&directory.join(CHECKPOINT_FILE))?;
 
-        let (index, mut checkpoint) = create_empty_checkpoint(&segments, lane_count);
+        let (index, mut checkpoint) = create_empty_checkpoint(&segments, lane_count)?;
         checkpoint.replay_from = log.get_end();
         if !index_blocks(
             blocks,
@@ -74,7 +74,13 @@ impl BatchStore {
             &index,
             &mut checkpoint,
         )? {
-            let numbers = erase_absent_entries(&gap, &candidates, &index, &checkpoint)?;
+            let numbers = erase_absent_entries(
+                &gap,
+                &segments.get_evicted_cursor(),
+                &candidates,
+                &index,
+                &checkpoint,
+            )?;
             segments.commit_edits(numbers.into_iter().map(StoreEdit::MarkUnindexed))?;
         }
         checkpoint.pending = candidates.list_pending(&checkpoint.lane_heights)?;
@@ -111,7 +117,9 @@ fn index_blocks(
     let base_height = gap.get_base_height().unwrap_or_default();
     let (mut parent_hash, mut absent_count, mut is_complete) = (None, 0, true);
     let mut lanes_without_tip = BTreeSet::new();
-    for height in Height::iter_range(Height(1)..=blocks.get_heights().get_highest_height()) {
+    for height in Height::iter_range(
+        checkpoint.assembled_height + 1..=blocks.get_heights().get_highest_height(),
+    ) {
         let is_known = height <= known_height.max(base_height);
         let header = match read_header(blocks, height)? {
             Some(header) => header,
@@ -164,13 +172,16 @@ fn index_blocks(
 /// height: its child or its header is absent, and will tell whether it is the ordered one.
 fn erase_absent_entries(
     gap: &LogGap,
+    evicted: &LogCursor,
     candidates: &CandidateTable<'_>,
     index: &LocationIndex,
     checkpoint: &Checkpoint,
 ) -> Result<BTreeSet<u32>> {
     let mut numbers = BTreeSet::new();
     for (lane, &last_height) in ValidatorIndex::enumerate(&checkpoint.lane_heights) {
-        for height in (1..=last_height).filter(|&height| !gap.contains_batch(lane.into(), height)) {
+        for height in (evicted.get_lane_height(lane.into()) + 1..=last_height)
+            .filter(|&height| !gap.contains_batch(lane.into(), height))
+        {
             match index.get_entry(lane.into(), height) {
                 Err(error) if error.is_corruption() => index.erase_entry(lane.into(), height),
                 Err(error) => return Err(error),
@@ -199,7 +210,8 @@ fn flush_if_full(index: &LocationIndex, checkpoint: &Checkpoint) -> Result<()> {
 }
 
 fn read_last_header(blocks: &BlockStore) -> Result<Option<BlockHeader>> {
-    let mut heights = (1..=blocks.get_heights().get_highest_height().0).rev();
+    let evicted_height = blocks.get_height_store().get_evicted_height();
+    let mut heights = (evicted_height.0 + 1..=blocks.get_heights().get_highest_height().0).rev();
     heights
         .find_map(|height| read_header(blocks, Height(height)).transpose())
         .transpose()

@@ -66,6 +66,11 @@ impl<'a> BatchReindexer<'a> {
         let reader = self.log.get_batch_reader();
         for (lane, &last_height) in ValidatorIndex::enumerate(lane_heights) {
             let height = &mut self.indexed_heights[lane];
+            *height = self
+                .log
+                .get_evicted_cursor()
+                .get_lane_height(lane.into())
+                .clamp(*height, last_height.max(*height));
             while *height < last_height && !is_cancelled() && reader.is_indexed(lane, *height + 1) {
                 *height += 1;
             }

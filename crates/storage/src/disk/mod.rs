@@ -116,6 +116,9 @@ pub trait DiskFile: Debug + Send + Sync {
     /// Drops the file's clean pages from the cache, so that the next read shows what the device has.
     fn evict_pages(&self) {}
 
+    /// Frees the blocks of `range`, which then reads as zeros, if the file system can.
+    fn discard_range(&self, _range: std::ops::Range<u64>) {}
+
     /// Fills `buffer`, or fails with [`ErrorKind::UnexpectedEof`].
     fn read_exact_at(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
         while !buffer.is_empty() {

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat};
+use rustix::fs::{Advice, AtFlags, CWD, Dir, FallocateFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::retry_on_intr;
 
 use super::path::get_parent;
@@ -209,6 +209,11 @@ impl DiskFile for SystemFile {
 
     fn read_metadata(&self) -> io::Result<FileMetadata> {
         Ok(convert_metadata(rustix::fs::fstat(&self.file)?))
+    }
+
+    fn discard_range(&self, range: std::ops::Range<u64>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        _ = rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start);
     }
 
     fn evict_pages(&self) {

@@ -72,13 +72,14 @@ impl HeightStore {
     }
 
     fn is_indexed(&self, height: Height) -> bool {
-        matches!(self.find_segment(height), Ok(Some(_)))
+        height <= self.get_evicted_height() || matches!(self.find_segment(height), Ok(Some(_)))
     }
 
     /// Returns whether every height is known to be indexed, up to a value more than one segment after `number`.
     fn is_complete_beyond(&self, number: u32) -> bool {
         let highest_height = self.heights.lock().get_highest_height();
         let mut indexed_height = self.indexed_height.lock();
+        *indexed_height = self.get_evicted_height().max(*indexed_height);
         let next_heights =
             Height::iter_range(*indexed_height + 1..=highest_height).take(MAX_CHECKED_ENTRY_COUNT);
         *indexed_height += next_heights
@@ -98,7 +99,10 @@ impl HeightStore {
     }
 
     fn find_damaged_range(&self, height: Height) -> Result<Option<DamagedRange>> {
-        let last_segment = self.lock_log()?.get_end().segment;
+        if height <= self.get_evicted_height() {
+            return Ok(None);
+        }
+        let last_segment = self.get_active_segment()?;
         let last_height = self.heights.lock().get_highest_height();
         Ok((self.index).find_damaged_range((0, height.0), last_height.0, last_segment))
     }

@@ -16,7 +16,7 @@ use self::copy::{ManifestCopy, encode_commit};
 pub(crate) use self::state::{
     ArchivedCopy, Edit, ManifestState, StoreEdit, StoreState, StoredPath, derive_marker,
 };
-pub use self::state::{DamagedRecord, KnownDamage};
+pub use self::state::{KnownDamage, RecordKey};
 use crate::disk::{DiskPath, OpenMode};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, remove_durably, sync_ancestors, sync_directory};
@@ -28,6 +28,8 @@ const RESERVE_FILE: &str = "reserve";
 const RESERVE_BYTES: u64 = 64 << 10;
 /// Longer lists of edits that need not be atomic are split into several commits.
 pub(crate) const MAX_COMMIT_EDIT_COUNT: usize = 1 << 14;
+/// The copies are written again when they exceed this size, and twice that of their last rewrite.
+const MIN_COMPACTION_BYTES: u64 = 256 << 10;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// For the work that a running node repeats later.
 const BACKGROUND_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,6 +54,7 @@ struct ManifestLog {
     is_rewrite_due: bool,
     /// Whether the state has a recovery's backup, which is newer than the files.
     is_restored: bool,
+    rewritten_bytes: u64,
 }
 
 impl Manifest {
@@ -67,6 +70,7 @@ impl Manifest {
                 is_synced: false,
                 is_rewrite_due: false,
                 is_restored: false,
+                rewritten_bytes: 0,
             }),
             directory,
         };
@@ -102,6 +106,10 @@ impl Manifest {
             self.apply_uncommitted(backup.list_edits());
             self.log.lock().is_restored = true;
         }
+    }
+
+    pub fn has_sealed_blocks(&self) -> bool {
+        !self.get_state().tier.contents.root.is_empty()
     }
 
     /// Returns the records that await their repair.
@@ -186,7 +194,13 @@ impl Manifest {
         for copy in &log.copies {
             copy.append_record(&record)?;
         }
-        self.read_commits(log)
+        self.read_commits(log)?;
+        let size_bytes = log.copies[0].get_scan().map_or(0, |scan| scan.end_offset);
+        if size_bytes > MIN_COMPACTION_BYTES.max(2 * log.rewritten_bytes) {
+            // The commit is durable, and the next one repairs what a failure leaves.
+            log.is_synced &= self.rewrite_copies(log).is_ok();
+        }
+        Ok(())
     }
 
     /// Makes both copies complete and durable. Returns whether one was not complete.
@@ -223,6 +237,7 @@ impl Manifest {
     /// The new commits restate the state, so either new copy agrees with the other old one.
     fn rewrite_copies(&self, log: &mut ManifestLog) -> Result<()> {
         let records = self.encode_state(log.last_sequence + 1);
+        log.rewritten_bytes = records.iter().map(|record| record.len() as u64).sum();
         for copy in &log.copies {
             copy.replace_records(&records)?;
         }

@@ -10,7 +10,8 @@ use vatrena_types::{Digest, Height, SignedBatchHeader};
 
 use crate::recovery::Recovery;
 use crate::segment::{Marker, copy_array};
-use crate::{LanePosition, Location};
+use crate::tier::TierState;
+use crate::{LanePosition, Location, LogCursor};
 
 /// A path, which need not be UTF-8.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -46,6 +47,10 @@ pub(crate) struct SegmentEntry {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct StoreState {
     pub segments: BTreeMap<u32, SegmentEntry>,
+    /// An unlisted segment below this number was evicted, and is not missing.
+    pub deleted_end_number: u32,
+    /// The segments from which an eviction has removed all but a few records.
+    pub compacted_numbers: BTreeSet<u32>,
     /// The segments that may have records which the index lacks.
     pub unindexed_numbers: BTreeSet<u32>,
     /// The store has had the records of every block up to this height, so an absent one is damage.
@@ -57,16 +62,26 @@ pub(crate) struct StoreState {
     marker_seeds: BTreeMap<u32, u64>,
 }
 
-/// A record of the log that awaits its repair.
+/// Names a record of the finalized log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum DamagedRecord {
+pub enum RecordKey {
     Header(Height),
     Results(Height),
     Batch(LanePosition),
 }
 
+impl RecordKey {
+    /// Returns the stream and the height of the record in its location index.
+    pub(crate) fn get_index_key(self) -> (usize, u64) {
+        match self {
+            Self::Header(height) | Self::Results(height) => (0, height.0),
+            Self::Batch((lane, height)) => (lane.into(), height),
+        }
+    }
+}
+
 /// Each record with the height of its block, which is unknown if only a read has found it.
-pub type KnownDamage = BTreeMap<DamagedRecord, Option<Height>>;
+pub type KnownDamage = BTreeMap<RecordKey, Option<Height>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ManifestState {
@@ -76,29 +91,47 @@ pub(crate) struct ManifestState {
     pub archive_identities: BTreeMap<StoredPath, u64>,
     pub damage: KnownDamage,
     pub recoveries: BTreeMap<u32, Recovery>,
+    pub tier: TierState,
+    /// The last block that the local segments need not have, since the object store does.
+    pub evicted: LogCursor,
 }
 
-/// Each edit sets a value, so applying it again changes nothing. No edit removes a segment.
+/// Each edit sets a value, so applying it again changes nothing. Only an eviction removes a segment.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Edit {
     Store(String, StoreEdit),
     SetArchiveIdentity(StoredPath, u64),
-    AddDamage(DamagedRecord, Option<Height>),
-    RemoveDamage(DamagedRecord),
+    AddDamage(RecordKey, Option<Height>),
+    RemoveDamage(RecordKey),
     SetRecovery(u32, Recovery),
+    SetTierState(TierState),
+    SetEvicted(LogCursor),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum StoreEdit {
     AddSegment(u32),
-    SealSegment { number: u32, size_bytes: u64 },
+    SealSegment {
+        number: u32,
+        size_bytes: u64,
+    },
     ArchiveSegment(u32, ArchivedCopy),
     MarkUnindexed(u32),
     MarkIndexed(u32),
     SetCompleteHeight(Height),
     QuarantineBatch(Location, SignedBatchHeader),
     SetMarker(u32, Marker),
-    SetMarkerSeed { first_number: u32, seed: u64 },
+    SetMarkerSeed {
+        first_number: u32,
+        seed: u64,
+    },
+    /// Removes the segments below `end_number`, except for `retained_numbers`.
+    DeleteSegments {
+        end_number: u32,
+        retained_numbers: BTreeSet<u32>,
+    },
+    MarkCompacted(u32),
+    ForgetCopy(u32),
 }
 
 pub(crate) fn derive_marker(seed: u64, number: u32) -> Marker {
@@ -125,8 +158,45 @@ impl StoreState {
         entries.filter_map(|(&number, entry)| Some((number, entry.copy.as_ref()?)))
     }
 
+    /// Returns the edit that removes `numbers`, and restates the earlier removals.
+    pub fn create_deletion_edit(&self, numbers: impl IntoIterator<Item = u32>) -> StoreEdit {
+        let numbers = BTreeSet::from_iter(numbers);
+        let end_number = self
+            .deleted_end_number
+            .max(numbers.last().map_or(0, |last| last + 1));
+        let listed_numbers = self.segments.range(..end_number).map(|(&number, _)| number);
+        StoreEdit::DeleteSegments {
+            end_number,
+            retained_numbers: listed_numbers
+                .filter(|number| !numbers.contains(number))
+                .collect(),
+        }
+    }
+
+    fn delete_segments(&mut self, end_number: u32, retained_numbers: &BTreeSet<u32>) {
+        let markers = retained_numbers
+            .iter()
+            .filter_map(|&number| Some((number, self.get_marker(number)?)));
+        self.markers.extend(Vec::from_iter(markers));
+        if let Some((&first_number, _)) = self.marker_seeds.range(..=end_number).next_back() {
+            self.marker_seeds = self.marker_seeds.split_off(&first_number);
+        }
+        let is_retained = |number: &u32| *number >= end_number || retained_numbers.contains(number);
+        self.segments.retain(|number, _| is_retained(number));
+        self.markers.retain(|number, _| is_retained(number));
+        self.unindexed_numbers.retain(is_retained);
+        self.compacted_numbers.retain(is_retained);
+        self.deleted_end_number = self.deleted_end_number.max(end_number);
+    }
+
     fn apply_edit(&mut self, edit: StoreEdit) {
         match edit {
+            StoreEdit::DeleteSegments {
+                end_number,
+                retained_numbers,
+            } => self.delete_segments(end_number, &retained_numbers),
+            StoreEdit::MarkCompacted(number) => _ = self.compacted_numbers.insert(number),
+            StoreEdit::ForgetCopy(number) => self.segments.entry(number).or_default().copy = None,
             StoreEdit::AddSegment(number) => _ = self.segments.entry(number).or_default(),
             StoreEdit::SealSegment { number, size_bytes } => {
                 self.segments.entry(number).or_default().size_bytes = Some(size_bytes);
@@ -148,7 +218,10 @@ impl StoreState {
     }
 
     fn list_edits(&self) -> Vec<StoreEdit> {
-        let mut edits = vec![StoreEdit::SetCompleteHeight(self.complete_height)];
+        let mut edits = vec![
+            StoreEdit::SetCompleteHeight(self.complete_height),
+            self.create_deletion_edit([]),
+        ];
         for (&number, entry) in &self.segments {
             edits.push(match entry.size_bytes {
                 Some(size_bytes) => StoreEdit::SealSegment { number, size_bytes },
@@ -181,13 +254,18 @@ impl ManifestState {
             }
             Edit::AddDamage(record, height) => _ = self.damage.insert(record, height),
             Edit::RemoveDamage(record) => _ = self.damage.remove(&record),
+            Edit::SetTierState(state) => self.tier = state,
+            Edit::SetEvicted(cursor) => self.evicted = cursor,
             Edit::SetRecovery(index, recovery) => _ = self.recoveries.insert(index, recovery),
         }
     }
 
     /// Returns edits that produce this state from the empty one.
     pub fn list_edits(&self) -> Vec<Edit> {
-        let mut edits = Vec::new();
+        let mut edits = vec![
+            Edit::SetTierState(self.tier.clone()),
+            Edit::SetEvicted(self.evicted.clone()),
+        ];
         for (name, store) in &self.stores {
             let store_edits = store.list_edits().into_iter();
             edits.extend(store_edits.map(|edit| Edit::Store(name.clone(), edit)));

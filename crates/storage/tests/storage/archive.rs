@@ -140,7 +140,7 @@ fn a_commit_on_a_full_disk_takes_the_space_of_the_reserve() {
     let disk = create_disk(&[]);
     disk.set_capacity(disk.measure_used_bytes());
     let records =
-        (1..1_000).map(|height| (vatrena_storage::DamagedRecord::Header(Height(height)), None));
+        (1..1_000).map(|height| (vatrena_storage::RecordKey::Header(Height(height)), None));
     let manifest = vatrena_storage::Manifest::open(disk.get_path("/data")).unwrap();
     manifest.store_damage(&records.collect()).unwrap();
 }

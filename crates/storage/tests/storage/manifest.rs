@@ -1,8 +1,8 @@
 //! The manifest under crashes and damage, and the import of earlier releases' directories.
 
 use vatrena_storage::{
-    Archive, DamagedRecord, KnownDamage, Manifest, SegmentMonitor, StorageError, Wal,
-    create_directory, sync_directory, write_atomically, write_checksummed,
+    Archive, KnownDamage, Manifest, RecordKey, SegmentMonitor, StorageError, Wal, create_directory,
+    sync_directory, write_atomically, write_checksummed,
 };
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::Height;
@@ -19,7 +19,7 @@ fn open_manifest(disk: &MemoryDisk) -> Manifest {
 
 fn create_damage(record_count: u64) -> KnownDamage {
     (1..=record_count)
-        .map(|height| (DamagedRecord::Header(Height(height)), None))
+        .map(|height| (RecordKey::Header(Height(height)), None))
         .collect()
 }
 

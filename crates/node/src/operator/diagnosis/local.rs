@@ -290,6 +290,34 @@ impl Diagnosis<'_> {
             "Mount the archive at this path, and give its files to the node's user. The node needs no restart. If it is mounted and lacks this node's files, see \"Archiving\" in docs/storage.md.",
         );
         self.add_about(self.report.unavailable_archives.clone(), finding);
+        self.check_store();
+    }
+
+    fn check_store(&mut self) {
+        const MAX_BACKLOG_MS: u64 = 10_000;
+        let Some(store) = self.report.store.clone() else {
+            return;
+        };
+        if let Some(failure) = &store.failure {
+            self.add_finding(Finding::new_degraded(
+                Code::StoreUnavailable,
+                format!("The blocks after {} stay on the local disk, since {failure}.", store.sealed_height),
+                "Repair the store or the link to it before the disk is full. The node then continues by itself.",
+            ));
+        } else if store.backlog_ms > MAX_BACKLOG_MS {
+            self.add_finding(Finding::new_degraded(
+                Code::StoreUnavailable,
+                format!("The uploads to {} have been behind the log for {} s, and are at block {}.", store.location, store.backlog_ms / 1_000, store.sealed_height),
+                "Wait if the node is catching up after an outage. Otherwise give the store a faster link, or one of its own.",
+            ));
+        }
+        if let Some(damage) = &store.damage {
+            self.add_finding(Finding::new_degraded(
+                Code::StoreDamaged,
+                format!("The sealed log awaits a repair: {damage}."),
+                "Wait. If the height does not advance, connect the node to a peer that has the log, or restore the file.",
+            ));
+        }
     }
 
     fn check_clients(&mut self) {

@@ -1,0 +1,256 @@
+//! Real validators that move their logs to directories, and to an S3 server.
+
+mod harness;
+
+use std::fs;
+
+use harness::cluster::{Cluster, overwrite_range};
+use harness::{Process, Signal, wait_until};
+use vatrena_node::operator::FindingCode;
+use vatrena_node::store::StoreConfig;
+
+const FIRST: &str = "validator-0";
+
+fn configure_stores(cluster: &Cluster, template: &StoreConfig) {
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| {
+            config.disk_budget_mib = Some(32);
+            let location = format!("{}{name}", template.location);
+            config.store = Some(StoreConfig {
+                location,
+                seal_interval_s: 1,
+                backup_interval_s: 1,
+                ..template.clone()
+            });
+        });
+    }
+}
+
+fn start_with_directories(validator_count: u16) -> Cluster {
+    let mut cluster = Cluster::create_stopped(validator_count);
+    configure_stores(
+        &cluster,
+        &StoreConfig {
+            location: "../store-".into(),
+            ..StoreConfig::default()
+        },
+    );
+    cluster.start_validators();
+    wait_for_finding(&cluster, FindingCode::StoreUnavailable, true);
+    assert!(!cluster.get_path("store-validator-0").exists());
+    initialize_stores(&cluster);
+    cluster
+}
+
+fn initialize_stores(cluster: &Cluster) {
+    for name in cluster.list_validators() {
+        wait_until("the store is initialized", || {
+            cluster
+                .run_command(&format!("store init --dir {name}"))
+                .stdout
+                .contains("initialized")
+        });
+    }
+}
+
+fn wait_for_finding(cluster: &Cluster, code: FindingCode, is_expected: bool) {
+    cluster.wait_for_report(FIRST, &format!("{code}: {is_expected}"), |report| {
+        report.get_finding(code).is_some() == is_expected
+    });
+}
+
+fn pay_until_evicted(cluster: &mut Cluster) {
+    wait_until("every validator has evicted its first segment", || {
+        cluster.send_payments(200);
+        cluster.list_validators().iter().all(|name| {
+            !cluster
+                .get_path(name)
+                .join("data/batches/segments/0000000000.segment")
+                .exists()
+        })
+    });
+}
+
+fn delete_data(cluster: &mut Cluster) {
+    cluster.stop_node(FIRST, Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("validator-0/data")).unwrap();
+}
+
+fn restore_first_validator(cluster: &mut Cluster) {
+    cluster.wait_for_report(FIRST, "a backup", |report| {
+        report.store.as_ref().unwrap().backup_height > 0
+    });
+    delete_data(cluster);
+    let summary = cluster
+        .run_command("restore --dir validator-0 --json")
+        .assert_exit(0)
+        .parse_json();
+    assert!(summary["snapshot_height"].as_u64() > Some(0), "{summary}");
+    cluster
+        .run_command("restore --dir validator-0")
+        .assert_exit(1)
+        .assert_contains("already has a log");
+    cluster.start_node(FIRST);
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(FIRST);
+}
+
+#[test]
+fn a_log_larger_than_the_budget_survives_kills_an_outage_and_a_restore() {
+    let mut cluster = start_with_directories(3);
+    pay_until_evicted(&mut cluster);
+    let [mounted, unmounted] =
+        ["store-validator-0", "unmounted"].map(|name| cluster.get_path(name));
+    fs::rename(&mounted, &unmounted).unwrap();
+    cluster.stop_node(FIRST, Signal::KILL);
+    _ = fs::remove_dir_all(&mounted);
+    cluster.start_node(FIRST);
+    cluster.send_payments(200);
+    wait_for_finding(&cluster, FindingCode::StoreUnavailable, true);
+    assert!(
+        !mounted.exists(),
+        "the node has written below the mount point"
+    );
+    fs::rename(&unmounted, &mounted).unwrap();
+    wait_for_finding(&cluster, FindingCode::StoreUnavailable, false);
+    (0..12).for_each(|_| cluster.send_payments(400));
+    cluster.assert_serves_payments(FIRST);
+    restore_first_validator(&mut cluster);
+    cluster.assert_passes_audit(FIRST);
+    cluster.assert_passes_audit("validator-1");
+    fs::rename(&mounted, &unmounted).unwrap();
+    cluster
+        .run_command("audit --genesis genesis.toml validator-0")
+        .assert_exit(1)
+        .assert_contains("is unavailable");
+}
+
+#[test]
+fn damaged_objects_a_lost_store_and_a_lost_disk_are_replaced_from_the_peers_stores() {
+    let mut cluster = start_with_directories(3);
+    pay_until_evicted(&mut cluster);
+    let wait_for_repair = |cluster: &mut Cluster| {
+        cluster.assert_serves_payments(FIRST);
+        cluster.wait_for_report(FIRST, "the repair", |report| {
+            report
+                .store
+                .as_ref()
+                .is_some_and(|store| store.repaired_count > 0 && store.damage.is_none())
+        });
+        cluster.assert_passes_audit(FIRST);
+    };
+    let objects = cluster.list_files("store-validator-0/log/000000");
+    overwrite_range(
+        objects
+            .iter()
+            .find(|path| path.metadata().unwrap().len() > 200_000)
+            .unwrap(),
+        100_000,
+        64,
+    );
+    wait_for_repair(&mut cluster);
+
+    fs::remove_dir_all(cluster.get_path("store-validator-0")).unwrap();
+    initialize_stores(&cluster);
+    let signal_peers = |cluster: &Cluster, signal| {
+        for name in ["validator-1", "validator-2"] {
+            cluster.processes[name].send_signal(signal);
+        }
+    };
+    signal_peers(&cluster, Signal::STOP);
+    cluster.start_node(FIRST);
+    wait_for_finding(&cluster, FindingCode::StoreDamaged, true);
+    signal_peers(&cluster, Signal::CONT);
+    wait_for_repair(&mut cluster);
+
+    cluster.start_node(FIRST);
+    delete_data(&mut cluster);
+    cluster.start_node(FIRST);
+    cluster.assert_serves_payments(FIRST);
+    cluster.wait_for_report(FIRST, "the whole log", |report| {
+        report.missing_heights.is_none()
+    });
+    cluster.assert_passes_audit(FIRST);
+}
+
+#[test]
+#[ignore = "takes about two minutes"]
+fn validators_write_ten_times_their_budget_with_kills_and_outages() {
+    let mut cluster = start_with_directories(3);
+    let (names, mut max_used_mib) = (cluster.list_validators(), 0);
+    // A round has 3.2 MB of payments.
+    for round in 0..110 {
+        let name = &names[round / 10 % 3];
+        let [mounted, unmounted] =
+            [&format!("store-{name}"), "unmounted"].map(|name| cluster.get_path(name));
+        match round % 10 {
+            1 => _ = cluster.stop_node(name, Signal::KILL),
+            2 => cluster.start_node(name),
+            6 => fs::rename(&mounted, &unmounted).unwrap(),
+            8 => {
+                _ = fs::remove_dir_all(&mounted);
+                fs::rename(&unmounted, &mounted).unwrap();
+            }
+            _ => {}
+        }
+        cluster.send_payments(400);
+        for report in names.iter().filter_map(|name| cluster.read_status(name)) {
+            max_used_mib =
+                max_used_mib.max((report.disk_total_bytes - report.disk_available_bytes) >> 20);
+        }
+    }
+    println!("the largest data directory had {max_used_mib} MiB");
+    assert!(max_used_mib < 32);
+    names
+        .iter()
+        .for_each(|name| cluster.assert_passes_audit(name));
+}
+
+/// Every port of the server is on loopback, and the clients have static credentials.
+#[test]
+#[ignore = "needs `weed`, the server of SeaweedFS"]
+fn validators_use_an_s3_server_that_hangs_for_a_while() {
+    let mut cluster = Cluster::create_stopped(3);
+    let identity = r#"{"identities": [{"name": "node", "credentials": [{"accessKey": "node", "secretKey": "secret"}], "actions": ["Admin"]}]}"#;
+    fs::write(cluster.get_path("s3.json"), identity).unwrap();
+    fs::write(
+        cluster.get_path("s3.toml"),
+        "access_key_id = 'node'\nsecret_access_key = 'secret'",
+    )
+    .unwrap();
+    let mut command = std::process::Command::new("weed");
+    command.args("server -s3 -s3.config=s3.json -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=100 -volume.minFreeSpace=0 -s3.port.iceberg=0".split(' '));
+    let listeners = [(); 8].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    for (service, ports) in ["s3", "master", "volume", "filer"]
+        .iter()
+        .zip(ports.chunks(2))
+    {
+        command.args([
+            format!("-{service}.port={}", ports[0]),
+            format!("-{service}.port.grpc={}", ports[1]),
+        ]);
+    }
+    command.current_dir(cluster.get_path(""));
+    let mut server = Process::spawn_prepared(&cluster.get_path(""), command);
+    configure_stores(
+        &cluster,
+        &StoreConfig {
+            location: "s3://ledger/".into(),
+            endpoint: Some(format!("http://127.0.0.1:{}", ports[0])),
+            credentials_file: Some("../s3.toml".into()),
+            ..StoreConfig::default()
+        },
+    );
+    initialize_stores(&cluster);
+    cluster.start_validators();
+    pay_until_evicted(&mut cluster);
+    server.send_signal(Signal::STOP);
+    cluster.send_payments(200);
+    wait_for_finding(&cluster, FindingCode::StoreUnavailable, true);
+    server.send_signal(Signal::CONT);
+    wait_for_finding(&cluster, FindingCode::StoreUnavailable, false);
+    restore_first_validator(&mut cluster);
+    cluster.assert_passes_audit(FIRST);
+    server.stop_with(Signal::KILL);
+}

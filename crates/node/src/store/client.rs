@@ -1,0 +1,275 @@
+//! Blocking calls to S3 or a directory, through `object_store`.
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    path::Path,
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use object_store::{
+    GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder},
+    local::LocalFileSystem,
+    path::Path as ObjectPath,
+    prefix::PrefixStore,
+};
+use serde::Deserialize;
+use tokio::runtime::Runtime;
+use vatrena_network::LinkBudget;
+use vatrena_runtime::Supervisor;
+use vatrena_storage::{ObjectClient, PutMode, read_bounded_text};
+
+use super::{
+    config::{S3_SCHEME, StoreConfig},
+    http::PacedHttpClient,
+};
+
+/// A call may take this long, plus the time of its bytes at [`MIN_BYTES_PER_SECOND`].
+const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+const WORKER_THREAD_COUNT: usize = 2;
+/// Bounds the threads that a hung file system can keep.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+pub(super) struct StoreClient {
+    location: String,
+    store: Arc<dyn ObjectStore>,
+    /// `None` only during the drop.
+    runtime: Option<Runtime>,
+    /// Its stop cancels every call.
+    supervisor: Supervisor,
+}
+
+impl std::fmt::Debug for StoreClient {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.location.fmt(formatter)
+    }
+}
+
+impl StoreClient {
+    /// It does not access the store.
+    pub fn new(
+        node_directory: &Path,
+        config: &StoreConfig,
+        budget: LinkBudget,
+        supervisor: Supervisor,
+    ) -> Result<Self> {
+        let (location, store): (_, Arc<dyn ObjectStore>) =
+            match config.location.strip_prefix(S3_SCHEME) {
+                Some(path) => {
+                    let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+                    let store = build_s3_store(node_directory, config, bucket, budget)?;
+                    (
+                        config.location.clone(),
+                        Arc::new(PrefixStore::new(store, ObjectPath::parse(prefix)?)),
+                    )
+                }
+                None => {
+                    // An object's path cannot contain `..`, which a URL resolves.
+                    let node_directory = node_directory
+                        .canonicalize()
+                        .or_else(|_| std::path::absolute(node_directory))?;
+                    let path = node_directory.join(&config.location);
+                    let url = url::Url::from_file_path(&path)
+                        .map_err(|()| anyhow!("{} is not absolute", path.display()))?;
+                    let prefix = ObjectPath::from_url_path(url::Url::parse(url.as_str())?.path())?;
+                    (
+                        format!("/{prefix}"),
+                        Arc::new(PrefixStore::new(
+                            LocalFileSystem::new().with_fsync(true),
+                            prefix,
+                        )),
+                    )
+                }
+            };
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .thread_name("store-io")
+            .worker_threads(WORKER_THREAD_COUNT)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            location,
+            store,
+            runtime: Some(runtime),
+            supervisor,
+        })
+    }
+
+    /// The caller may be a thread of another runtime, so this one's threads run the call.
+    fn run_call<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+        &self,
+        name: &str,
+        create_call: impl FnOnce(Arc<dyn ObjectStore>, ObjectPath) -> F,
+    ) -> io::Result<T> {
+        let (call, supervisor) = (
+            create_call(self.store.clone(), name.into()),
+            self.supervisor.clone(),
+        );
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.runtime
+            .as_ref()
+            .expect("only the drop takes `runtime`")
+            .spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = supervisor.wait_for_stop() => {}
+                    result = call => drop(sender.send(result)),
+                }
+            });
+        receiver
+            .recv()
+            .map_err(|_| io::Error::other("the node is stopping"))?
+    }
+}
+
+impl Drop for StoreClient {
+    fn drop(&mut self) {
+        // A call on a network file system may never return.
+        self.runtime
+            .take()
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
+    }
+}
+
+fn build_s3_store(
+    node_directory: &Path,
+    config: &StoreConfig,
+    bucket: &str,
+    budget: LinkBudget,
+) -> Result<AmazonS3> {
+    let mut builder = match &config.credentials_file {
+        Some(path) => {
+            let path = node_directory.join(path);
+            let text = read_bounded_text(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            // The parser's message would quote the secret.
+            let credentials: Credentials = toml::from_str(&text).ok().with_context(|| {
+                format!(
+                    "{} must be TOML with the two strings access_key_id and secret_access_key",
+                    path.display()
+                )
+            })?;
+            AmazonS3Builder::new()
+                .with_access_key_id(credentials.access_key_id)
+                .with_secret_access_key(credentials.secret_access_key)
+        }
+        None => AmazonS3Builder::from_env(),
+    };
+    if let Some(endpoint) = &config.endpoint {
+        builder = builder.with_endpoint(endpoint).with_allow_http(true);
+    }
+    if let Some(region) = &config.region {
+        builder = builder.with_region(region);
+    }
+    let budget = if config.separate_link {
+        LinkBudget::default()
+    } else {
+        budget
+    };
+    Ok(builder
+        .with_bucket_name(bucket)
+        .with_retry(RetryConfig {
+            max_retries: 2,
+            retry_timeout: BASE_TIMEOUT / 2,
+            ..RetryConfig::default()
+        })
+        .with_http_connector(PacedHttpClient::new(budget, BASE_TIMEOUT)?)
+        .build()?)
+}
+
+/// Runs `request`, which transfers `size_bytes`. A failure that took as long as a timeout counts as one.
+async fn await_request<T>(
+    size_bytes: u64,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> io::Result<T> {
+    let (timeout, started_at) = (
+        BASE_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_SECOND),
+        Instant::now(),
+    );
+    let result = tokio::time::timeout(timeout, request).await;
+    let result = result
+        .map_err(|_| io::Error::new(ErrorKind::TimedOut, format!("no answer for {timeout:?}")))?;
+    result.map_err(|error| {
+        let kind = match error {
+            object_store::Error::NotFound { .. } => ErrorKind::NotFound,
+            object_store::Error::AlreadyExists { .. } => ErrorKind::AlreadyExists,
+            _ if started_at.elapsed() >= BASE_TIMEOUT => ErrorKind::TimedOut,
+            _ => ErrorKind::Other,
+        };
+        io::Error::new(kind, error)
+    })
+}
+
+impl ObjectClient for StoreClient {
+    fn get_location(&self) -> &str {
+        &self.location
+    }
+
+    fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> io::Result<()> {
+        let mode = match mode {
+            PutMode::Overwrite => object_store::PutMode::Overwrite,
+            PutMode::Create => object_store::PutMode::Create,
+        };
+        self.run_call(name, |store, path| async move {
+            await_request(
+                contents.len() as u64,
+                store.put_opts(&path, contents.into(), mode.into()),
+            )
+            .await
+            .map(drop)
+        })
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.run_call(name, |store, path| async move {
+            let options = GetOptions::new().with_range(range.clone());
+            match (
+                await_request(0, store.get_opts(&path, options)).await,
+                range,
+            ) {
+                (Ok(response), _) => {
+                    await_request(response.range.end - response.range.start, response.bytes()).await
+                }
+                // A range that begins after the end of a truncated object is an error.
+                (Err(error), Some(range)) if error.kind() == ErrorKind::Other => {
+                    match await_request(0, store.head(&path)).await {
+                        Ok(metadata) if metadata.size <= range.start => Ok(Bytes::new()),
+                        _ => Err(error),
+                    }
+                }
+                (Err(error), _) => Err(error),
+            }
+        })
+    }
+
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.run_call(directory, |store, path| async move {
+            let (mut objects, mut names) = (store.list(Some(&path)), Vec::new());
+            while let Some(object) =
+                await_request(0, futures_util::TryStreamExt::try_next(&mut objects)).await?
+            {
+                names.push(object.location.into());
+            }
+            Ok(names)
+        })
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.run_call(name, |store, path| async move {
+            await_request(0, store.delete(&path)).await
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! The table `[store]` of `node.toml`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use vatrena_storage::TierConfig;
+use vatrena_types::ValidatorIndex;
+
+pub(super) const S3_SCHEME: &str = "s3://";
+/// A node keeps up to five sealed segments in memory.
+const MAX_SEALED_BYTES: u64 = 64 << 20;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StoreConfig {
+    /// `s3://BUCKET/PREFIX`, or a directory. Paths are relative to the node's directory.
+    pub location: String,
+    /// The URL of an S3 service other than Amazon's.
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    /// A TOML file with `access_key_id` and `secret_access_key`.
+    pub credentials_file: Option<PathBuf>,
+    /// Takes the credentials from the `AWS_*` variables, or else from the role of the container or instance.
+    pub environment_credentials: bool,
+    /// Declares that the store is reached over another link than the peers are, so its traffic is not paced.
+    pub separate_link: bool,
+    /// The longest time for which a certified block waits for its segment to fill.
+    pub seal_interval_s: u64,
+    /// The least time between two backups of the snapshot and the indexes.
+    pub backup_interval_s: u64,
+    /// The time between the verifications of two randomly chosen sealed segments.
+    pub verify_interval_s: u64,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            location: String::new(),
+            endpoint: None,
+            region: None,
+            credentials_file: None,
+            environment_credentials: false,
+            separate_link: false,
+            seal_interval_s: 60,
+            backup_interval_s: 180,
+            verify_interval_s: 600,
+        }
+    }
+}
+
+impl StoreConfig {
+    pub(crate) fn validate_fields(&self) -> Result<()> {
+        let location = &self.location;
+        if let Some(path) = location.strip_prefix(S3_SCHEME) {
+            ensure!(
+                !path.is_empty() && !path.starts_with('/'),
+                "store.location is {location:?}, which names no bucket"
+            );
+            ensure!(
+                self.credentials_file.is_some() != self.environment_credentials,
+                "an S3 store needs either store.credentials_file or store.environment_credentials = true"
+            );
+            ensure!(
+                self.endpoint
+                    .as_ref()
+                    .is_none_or(|url| url.starts_with("https://") || url.starts_with("http://")),
+                "store.endpoint must begin with https:// or http://"
+            );
+        } else {
+            ensure!(
+                !location.is_empty() && !location.contains("://"),
+                "store.location is {location:?}, expected s3://BUCKET/PREFIX or a directory"
+            );
+            ensure!(
+                self.endpoint.is_none()
+                    && self.region.is_none()
+                    && self.credentials_file.is_none()
+                    && !self.environment_credentials,
+                "store.location is the directory {location:?}, which takes no endpoint, region or credentials; a bucket begins with s3://"
+            );
+        }
+        for (name, value) in [
+            ("seal_interval_s", self.seal_interval_s),
+            ("backup_interval_s", self.backup_interval_s),
+            ("verify_interval_s", self.verify_interval_s),
+        ] {
+            ensure!(
+                (1..=1 << 25).contains(&value),
+                "store.{name} is {value}, expected 1 to {}",
+                1 << 25
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_tier_config(
+        &self,
+        member: Option<ValidatorIndex>,
+        segment_bytes: u32,
+    ) -> TierConfig {
+        TierConfig {
+            member,
+            segment_bytes: MAX_SEALED_BYTES.min(segment_bytes.into()),
+            seal_interval: Duration::from_secs(self.seal_interval_s),
+            backup_interval: Duration::from_secs(self.backup_interval_s),
+            verify_interval: Duration::from_secs(self.verify_interval_s),
+        }
+    }
+}

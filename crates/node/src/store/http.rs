@@ -1,0 +1,147 @@
+//! The HTTP client below the S3 client. Its connections draw on the link budget like a client that reads the log.
+
+use std::{
+    io,
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures_util::future::BoxFuture;
+use http_body_util::BodyExt;
+use hyper::{Uri, rt};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_timeout::TimeoutConnector;
+use hyper_util::{
+    client::legacy::{Client, connect},
+    rt::{TokioExecutor, TokioIo},
+};
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+        HttpResponse, HttpResponseBody, HttpService,
+    },
+};
+use tower_service::Service;
+use vatrena_api::{PacedStream, ReadBacklog};
+use vatrena_network::{ClientKey, LinkBudget};
+
+/// No member has this key, so the store gets the share of one more.
+const STORE_KEY: ClientKey = ClientKey {
+    member: u64::MAX - 2,
+    credential: 0,
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct PacedHttpClient(
+    Client<TimeoutConnector<HttpsConnector<PacedConnector>>, HttpRequestBody>,
+);
+
+impl PacedHttpClient {
+    /// A request fails when no byte has moved for `idle_timeout`.
+    pub fn new(budget: LinkBudget, idle_timeout: Duration) -> anyhow::Result<Self> {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let tls_config = rustls::ClientConfig::builder_with_provider(
+            rustls::crypto::aws_lc_rs::default_provider().into(),
+        )
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+        let builder = HttpsConnectorBuilder::new()
+            .with_tls_config(tls_config)
+            .https_or_http()
+            .enable_http1();
+        let mut connector = TimeoutConnector::new(builder.wrap_connector(PacedConnector(budget)));
+        connector.set_connect_timeout(Some(idle_timeout));
+        connector.set_read_timeout(Some(idle_timeout));
+        connector.set_write_timeout(Some(idle_timeout));
+        connector.set_reset_reader_on_write(true);
+        Ok(Self(Client::builder(TokioExecutor::new()).build(connector)))
+    }
+}
+
+impl HttpConnector for PacedHttpClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for PacedHttpClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // Every request of a node may be repeated.
+        let response = self.0.request(request).await.map_err(|error| {
+            let message = format!("{:#}", anyhow::Error::new(error));
+            HttpError::new(HttpErrorKind::Request, io::Error::other(message))
+        })?;
+        let convert_error = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
+    }
+}
+
+#[derive(Clone, Debug)]
+struct PacedConnector(LinkBudget);
+
+impl Service<Uri> for PacedConnector {
+    type Response = PacedConnection;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<PacedConnection>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let (budget, mut connector) = (self.0.clone(), connect::HttpConnector::new());
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        Box::pin(async move {
+            let stream = connector
+                .call(uri)
+                .await
+                .map_err(io::Error::other)?
+                .into_inner();
+            let stream =
+                PacedStream::new(stream, &budget, STORE_KEY, ReadBacklog::create_permanent())?;
+            Ok(PacedConnection(TokioIo::new(stream)))
+        })
+    }
+}
+
+struct PacedConnection(TokioIo<PacedStream>);
+
+impl connect::Connection for PacedConnection {
+    fn connected(&self) -> connect::Connected {
+        connect::Connected::new()
+    }
+}
+
+impl rt::Read for PacedConnection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: rt::ReadBufCursor<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+impl rt::Write for PacedConnection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}

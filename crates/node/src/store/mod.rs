@@ -1,0 +1,175 @@
+//! The node's object store: its client, the thread `tiering`, and the commands that work on a stopped node.
+
+mod client;
+mod config;
+mod http;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use vatrena_execution::Settlements;
+use vatrena_network::{ClientClass, Direction, LinkBudget};
+use vatrena_runtime::Supervisor;
+use vatrena_storage::{FinalizedLog, Manifest, RestoreSummary, SealedLog, TierWorker};
+use vatrena_types::{Digest, Height};
+
+use self::client::StoreClient;
+pub use self::config::StoreConfig;
+use crate::{
+    config::{NodeConfig, NodeDirectory, read_genesis},
+    identity::Identity,
+    status::Status,
+};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// The share of `bulk_mbit_s` that a command uses, since another node may vote over the same link.
+const COMMAND_LINK_SHARE: f64 = 0.8;
+
+/// Returns `None` if `config` has no store. It does not access the store.
+fn create_sealed_log(
+    directory: &NodeDirectory,
+    config: &NodeConfig,
+    chain_id: Digest,
+    budget: &LinkBudget,
+    supervisor: &Supervisor,
+) -> Result<Option<Arc<SealedLog>>> {
+    let Some(store) = &config.store else {
+        return Ok(None);
+    };
+    let client = StoreClient::new(&directory.0, store, budget.clone(), supervisor.clone())
+        .with_context(|| format!("cannot use the store {}", store.location))?;
+    Ok(Some(SealedLog::open(
+        directory.get_data_directory(),
+        Arc::new(client),
+        chain_id,
+    )?))
+}
+
+/// Returns the sealed log for a program that reads the node's files, if it has sealed any block. Reads of evicted
+/// blocks fail if that does not answer now.
+pub fn open_sealed_log(directory: &NodeDirectory) -> Result<Option<Arc<SealedLog>>> {
+    if !Manifest::open(directory.get_data_directory())?.has_sealed_blocks() {
+        return Ok(None);
+    }
+    let (config, chain_id) = (
+        NodeConfig::read_file(&directory.get_config_path())?,
+        read_chain_id(directory)?,
+    );
+    let sealed_log = create_sealed_log(
+        directory,
+        &config,
+        chain_id,
+        &LinkBudget::new(false),
+        &Supervisor::default(),
+    )?;
+    Ok(sealed_log.inspect(|sealed_log| _ = sealed_log.check_store()))
+}
+
+fn read_chain_id(directory: &NodeDirectory) -> Result<Digest> {
+    Ok(read_genesis(&directory.get_genesis_path())?
+        .build_committee()
+        .get_chain_id())
+}
+
+fn run_command<T>(
+    directory: &NodeDirectory,
+    command: impl FnOnce(&SealedLog) -> vatrena_storage::Result<T>,
+) -> Result<T> {
+    let (config, supervisor) = (
+        NodeConfig::read_file(&directory.get_config_path())?,
+        Supervisor::default(),
+    );
+    let (budget, rate) = (
+        LinkBudget::new(config.has_remote_peers()),
+        (COMMAND_LINK_SHARE * config.get_link_bytes_per_second()) as u64,
+    );
+    for direction in [Direction::Egress, Direction::Ingress] {
+        budget.set_rates(direction, rate, [rate; ClientClass::COUNT]);
+    }
+    let chain_id = read_chain_id(directory)?;
+    let sealed_log = create_sealed_log(directory, &config, chain_id, &budget, &supervisor)?
+        .with_context(|| {
+            format!(
+                "{} has no table [store]",
+                directory.get_config_path().display()
+            )
+        })?;
+    supervisor.spawn_thread("link-budget", move |supervisor| {
+        budget.run_dispatcher(|| supervisor.is_stopping());
+        Ok(())
+    })?;
+    let result = command(&sealed_log);
+    supervisor.request_stop();
+    supervisor.join_threads()?;
+    Ok(result?)
+}
+
+/// See [`vatrena_storage::initialize_store`]. The node may be running.
+pub fn initialize_store(directory: &NodeDirectory) -> Result<bool> {
+    run_command(directory, vatrena_storage::initialize_store)
+}
+
+/// See [`vatrena_storage::restore_node`].
+pub fn restore_node(directory: &NodeDirectory) -> Result<RestoreSummary> {
+    run_command(directory, |sealed_log| {
+        vatrena_storage::restore_node(directory.get_data_directory(), sealed_log)
+    })
+}
+
+/// Attaches the sealed log to `log` and starts the thread, if the node has a store. That seals nothing before the
+/// returned cell has the node's results.
+pub(crate) fn start_thread(
+    supervisor: &Supervisor,
+    identity: &Identity,
+    budget: &LinkBudget,
+    log: Arc<FinalizedLog>,
+    status: Arc<Status>,
+) -> Result<Arc<OnceLock<Settlements>>> {
+    let (directory, config, member) = (&identity.directory, &identity.config, identity.member);
+    let evicted_height = log.get_evicted_cursor().height;
+    ensure!(
+        config.store.is_some() || evicted_height == 0,
+        "only a store has this node's blocks up to {evicted_height}, but {} has no table [store]",
+        directory.get_config_path().display()
+    );
+    let sealed_log = create_sealed_log(
+        directory,
+        config,
+        identity.committee.get_chain_id(),
+        budget,
+        supervisor,
+    )?;
+    log.attach_sealed_log(sealed_log.as_ref());
+    let settlements = Arc::<OnceLock<Settlements>>::default();
+    let tier_config = config
+        .store
+        .as_ref()
+        .map(|store| store.create_tier_config(member, config.segment_mib << 20));
+    let Some(mut worker) =
+        tier_config.and_then(|tier_config| TierWorker::new(log.clone(), tier_config))
+    else {
+        return Ok(settlements);
+    };
+    *status.store.lock() = Some(worker.create_report(Duration::ZERO));
+    let (thread_settlements, origin) = (settlements.clone(), Instant::now());
+    supervisor.spawn_thread("tiering", move |supervisor| {
+        while !supervisor.is_stopping() {
+            let results = thread_settlements
+                .get()
+                .map(|settlements| settlements.get_stores().0.get_height_store());
+            worker.set_snapshot_height(Height(status.snapshot_height.get()));
+            // The status reports a failed measurement.
+            let space = log.get_disk_budget().measure_space().unwrap_or_default();
+            let has_work = worker.run_round(origin.elapsed(), results, space);
+            *status.store.lock() = Some(worker.create_report(origin.elapsed()));
+            if !has_work {
+                std::thread::sleep(ROUND_INTERVAL);
+            }
+        }
+        Ok(())
+    })?;
+    Ok(settlements)
+}

@@ -1,0 +1,243 @@
+//! Backups of the files that execution derives from the log, so that a restore need not replay it.
+//!
+//! A file is stored in parts, which are named by their digests. Index runs are immutable, so each is uploaded once.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
+use std::path::{Component, Path};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{Digest, Height};
+
+use super::checkpoint::BackupRef;
+use super::remote_store::{PutMode, RemoteStore, hash_object, list_copy_names};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
+use crate::error::IoContext;
+use crate::files::replace_file;
+use crate::node_directory::{
+    CHANGES_FILE, FEED_INDEX_DIRECTORY, SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY,
+};
+use crate::{Result, create_directory, snapshot_store};
+
+const BACKUP_DIRECTORY: &str = "backups";
+const PART_DIRECTORY: &str = "parts";
+const PART_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct BackupFile {
+    /// Relative to the data directory.
+    pub path: String,
+    pub size_bytes: u64,
+    parts: Vec<Digest>,
+}
+
+fn get_part_name(digest: Digest) -> String {
+    format!("{PART_DIRECTORY}/{digest}")
+}
+
+pub(super) fn read_backup(store: &RemoteStore, backup: &BackupRef) -> Result<Vec<BackupFile>> {
+    store.read_duplicated(BACKUP_DIRECTORY, backup.digest)
+}
+
+/// Returns the files of those `backups` that are not lost.
+fn list_files(store: &RemoteStore, backups: &[BackupRef]) -> Result<Vec<BackupFile>> {
+    let mut files = Vec::new();
+    for backup in backups {
+        match read_backup(store, backup) {
+            Err(error) if error.is_corruption() => {}
+            result => files.extend(result?),
+        }
+    }
+    Ok(files)
+}
+
+impl BackupFile {
+    pub fn is_index_run(&self) -> bool {
+        self.path.ends_with(".run")
+    }
+
+    /// Atomically writes the file below `data_directory`.
+    pub fn download_file(&self, store: &RemoteStore, data_directory: &DiskPath) -> Result<()> {
+        if !Path::new(&self.path)
+            .components()
+            .all(|part| matches!(part, Component::Normal(_)))
+        {
+            return Err(store.create_corrupt(
+                BACKUP_DIRECTORY,
+                &format!("{} is outside the data directory", self.path),
+            ));
+        }
+        let path = data_directory.join(&self.path);
+        create_directory(path.get_parent())?;
+        replace_file(&path, |path| {
+            let file = path
+                .open_file(OpenMode::Truncate)
+                .with_path("create", path)?;
+            for (index, &digest) in (0..).zip(&self.parts) {
+                let part = store.read_by_digest(&get_part_name(digest), digest)?;
+                file.write_all_at(&part, index * PART_BYTES)
+                    .with_path("write", path)?;
+            }
+            file.sync_data().with_path("sync", path)
+        })
+    }
+}
+
+/// A backup in progress. It keeps its files open, since a merge or a new snapshot may delete them.
+pub(super) struct BackupJob {
+    snapshot_height: Height,
+    pub last_height: Height,
+    uploaded: Vec<BackupFile>,
+    pending: VecDeque<(BackupFile, Box<dyn DiskFile>)>,
+}
+
+impl BackupJob {
+    /// `get_last_height` returns a height that no existing file exceeds.
+    pub fn start_backup(
+        store: &RemoteStore,
+        data_directory: &DiskPath,
+        earlier_backups: &[BackupRef],
+        get_last_height: impl Fn() -> Height,
+    ) -> Result<Self> {
+        let stored_runs = list_stored_runs(
+            store,
+            earlier_backups,
+            data_directory.get_disk().generate_random(),
+        )?;
+        let snapshot_height =
+            snapshot_store::read_current_height(&data_directory.join(SNAPSHOT_DIRECTORY));
+        let (mut uploaded, mut pending) = (Vec::new(), VecDeque::new());
+        for path in list_paths(data_directory)? {
+            let local_path = data_directory.join(&path);
+            let handle = match local_path.open_file(OpenMode::Read) {
+                Err(error) if error.kind() == ErrorKind::NotFound && path == CHANGES_FILE => {
+                    continue;
+                }
+                result => result.with_path("open", &local_path)?,
+            };
+            let size_bytes = handle
+                .read_metadata()
+                .with_path("inspect", &local_path)?
+                .size_bytes;
+            match stored_runs
+                .iter()
+                .find(|run| run.path == path && run.size_bytes == size_bytes)
+            {
+                Some(run) => uploaded.push(run.clone()),
+                None => pending.push_back((
+                    BackupFile {
+                        path,
+                        size_bytes,
+                        parts: Vec::new(),
+                    },
+                    handle,
+                )),
+            }
+        }
+        Ok(Self {
+            snapshot_height,
+            last_height: get_last_height().max(snapshot_height),
+            uploaded,
+            pending,
+        })
+    }
+
+    pub fn is_uploaded(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn upload_next_part(&mut self, store: &RemoteStore) -> Result<()> {
+        let Some((file, handle)) = self.pending.front_mut() else {
+            return Ok(());
+        };
+        let offset = file.parts.len() as u64 * PART_BYTES;
+        let mut part = vec![0; PART_BYTES.min(file.size_bytes - offset) as usize];
+        handle
+            .read_exact_at(&mut part, offset)
+            .with_path("read", file.path.as_ref())?;
+        let digest = hash_object(&part);
+        store.check_identity()?;
+        store.upload_object(&get_part_name(digest), &part.into(), PutMode::Overwrite)?;
+        file.parts.push(digest);
+        if offset + PART_BYTES >= file.size_bytes {
+            self.uploaded
+                .extend(self.pending.pop_front().map(|(file, _)| file));
+        }
+        Ok(())
+    }
+
+    pub fn upload_list(&self, store: &RemoteStore) -> Result<BackupRef> {
+        store.check_identity()?;
+        Ok(BackupRef {
+            snapshot_height: self.snapshot_height,
+            last_height: self.last_height,
+            digest: store.upload_duplicated(BACKUP_DIRECTORY, &self.uploaded)?,
+        })
+    }
+}
+
+/// The runs precede the snapshot, whose ids a later merge may drop. The changes are last, and so verify both.
+fn list_paths(data_directory: &DiskPath) -> Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for name in [SEQUENCE_INDEX_DIRECTORY, FEED_INDEX_DIRECTORY] {
+        let directory = data_directory.join(name);
+        let entries = match directory.list_directory() {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => result.with_path("list", &directory)?,
+        };
+        let file_names = entries.iter().filter_map(|path| path.file_name()?.to_str());
+        paths.extend(
+            file_names
+                .filter(|file_name| file_name.ends_with(".run"))
+                .map(|file_name| format!("{name}/{file_name}")),
+        );
+    }
+    paths.extend([
+        format!("{SNAPSHOT_DIRECTORY}/{}", snapshot_store::CURRENT_FILE),
+        CHANGES_FILE.to_owned(),
+    ]);
+    Ok(paths)
+}
+
+/// Returns the runs of `backups` whose parts exist. It verifies the part that `random` selects.
+fn list_stored_runs(
+    store: &RemoteStore,
+    backups: &[BackupRef],
+    random: u64,
+) -> Result<Vec<BackupFile>> {
+    let mut runs = list_files(store, backups)?;
+    runs.retain(BackupFile::is_index_run);
+    let mut names = BTreeSet::from_iter(store.list_objects(PART_DIRECTORY)?);
+    let parts = Vec::from_iter(runs.iter().flat_map(|run| &run.parts));
+    if let Some(&&digest) = parts.get(random as usize % parts.len().max(1))
+        && let Err(error) = store.read_by_digest(&get_part_name(digest), digest)
+    {
+        tracing::warn!(%error, "uploading an index run again");
+        names.remove(&get_part_name(digest));
+    }
+    runs.retain(|run| {
+        run.parts
+            .iter()
+            .all(|&digest| names.contains(&get_part_name(digest)))
+    });
+    Ok(runs)
+}
+
+/// Deletes the lists and the parts that are not those of `backups`. No backup may be in progress.
+pub(super) fn discard_unused_objects(store: &RemoteStore, backups: &[BackupRef]) -> Result<()> {
+    let parts = list_files(store, backups)?
+        .into_iter()
+        .flat_map(|file| file.parts);
+    let lists = backups
+        .iter()
+        .flat_map(|backup| list_copy_names(BACKUP_DIRECTORY, backup.digest));
+    let used_names = BTreeSet::from_iter(parts.map(get_part_name).chain(lists));
+    for directory in [BACKUP_DIRECTORY, PART_DIRECTORY] {
+        let names = store.list_objects(directory)?;
+        names
+            .iter()
+            .filter(|name| !used_names.contains(*name))
+            .for_each(|name| store.discard_object(name));
+    }
+    Ok(())
+}

@@ -1,0 +1,33 @@
+//! Tiering: the certified log moves to an object store, so that a node runs for years on a fixed disk.
+//!
+//! | Object | Content |
+//! |---|---|
+//! | `identity` | Shows that the store is mounted, and whose it is |
+//! | `log/` | [Sealed segments](sealed_segment): consecutive blocks, with their batches and results |
+//! | `catalogs/` | The inner nodes of the [tree](catalog) that lists the sealed segments |
+//! | `backups/`, `parts/` | [Backups](backup) of a snapshot, the changes and the index runs |
+//! | `checkpoints/` | The [root](checkpoint) of all of these |
+//!
+//! An object is uploaded, read back and named by a checkpoint before the manifest refers to it. Only then may
+//! [eviction] delete the local copies. The [policy] makes the decisions, and the [`TierWorker`] performs them.
+
+mod backup;
+mod catalog;
+mod checkpoint;
+mod eviction;
+mod policy;
+mod remote_store;
+mod restore;
+mod sealed_log;
+mod sealed_segment;
+mod sealer;
+mod summary;
+mod worker;
+
+pub(crate) use self::checkpoint::TierState;
+pub use self::policy::TierConfig;
+pub use self::remote_store::{ObjectClient, PutMode};
+pub use self::restore::{RestoreSummary, initialize_store, restore_node};
+pub use self::sealed_log::SealedLog;
+pub(crate) use self::summary::FileSummary;
+pub use self::worker::{TierReport, TierWorker};

@@ -1,0 +1,293 @@
+//! Reads of the sealed segments, through a bounded cache in memory.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crc_fast::crc32_iscsi;
+use hashlink::LruCache;
+use parking_lot::{Mutex, RwLock};
+use vatrena_types::{Digest, Height};
+
+use super::catalog::{CATALOG_DIRECTORY, CatalogStore, Entry, SegmentRef, Target};
+use super::remote_store::{ObjectClient, RemoteStore};
+use super::sealed_segment::{SegmentIndex, verify_segment};
+use crate::disk::DiskPath;
+use crate::{Manifest, RecordKey, Result, StorageError};
+
+/// The unit of reads from a segment, and of the cache.
+const CHUNK_BYTES: u64 = 256 << 10;
+const CACHED_CHUNK_COUNT: usize = 256;
+/// A read fetches as many chunks as are cached before it, up to this many.
+const MAX_READ_AHEAD_COUNT: usize = 32;
+const CACHED_INDEX_COUNT: usize = 16;
+const CACHED_CATALOG_COUNT: usize = 128;
+/// For this long, a damaged object is not requested again for each of its records.
+const DAMAGE_CACHE_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+struct Cache {
+    chunks: LruCache<(Digest, u64), Bytes>,
+    indexes: LruCache<Digest, Arc<SegmentIndex>>,
+    catalogs: LruCache<Digest, Arc<Vec<Entry>>>,
+    damaged_objects: LruCache<Digest, (Instant, StorageError)>,
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self {
+            chunks: LruCache::new(CACHED_CHUNK_COUNT),
+            indexes: LruCache::new(CACHED_INDEX_COUNT),
+            catalogs: LruCache::new(CACHED_CATALOG_COUNT),
+            damaged_objects: LruCache::new(CACHED_INDEX_COUNT),
+        }
+    }
+}
+
+/// The deepest entry of the tree that is known to cover a record.
+pub(super) struct Leaf {
+    pub heights: RangeInclusive<Height>,
+    /// An error if the entry is a catalog that cannot be read.
+    pub segment: Result<SegmentRef>,
+    catalog_digests: Vec<Digest>,
+}
+
+/// The part of a node's log that its object store has. The staging logs fall back on it, once it is attached to them.
+#[derive(Debug)]
+pub struct SealedLog {
+    pub(super) store: RemoteStore,
+    root: RwLock<Arc<Vec<Entry>>>,
+    cache: Mutex<Cache>,
+    /// The first height of the lowest entry in which a read has failed.
+    failed_height: Mutex<Option<Height>>,
+}
+
+impl SealedLog {
+    /// Reads only the manifest. The store counts as unavailable until [`Self::check_store`] succeeds.
+    pub fn open(
+        data_directory: impl Into<DiskPath>,
+        client: Arc<dyn ObjectClient>,
+        chain_id: Digest,
+    ) -> Result<Arc<Self>> {
+        let state = Manifest::open(data_directory)?.get_state().tier.clone();
+        Ok(Arc::new(Self {
+            store: RemoteStore::new(client, chain_id, state.store_id),
+            root: RwLock::new(Arc::new(state.contents.root)),
+            cache: Mutex::default(),
+            failed_height: Mutex::default(),
+        }))
+    }
+
+    /// Fails unless the store answers, and is this node's.
+    pub fn check_store(&self) -> Result<()> {
+        self.store.check_identity().map(drop)
+    }
+
+    pub(crate) fn contains_record(&self, key: RecordKey) -> bool {
+        self.root
+            .read()
+            .last()
+            .is_some_and(|entry| entry.last.covers_record(key))
+    }
+
+    /// Returns the payload of a batch, or the value of a header or of results.
+    pub(crate) fn read_record(&self, key: RecordKey) -> Result<Bytes> {
+        let leaf = self.find_leaf(key).ok_or_else(|| {
+            self.store
+                .create_unavailable(format!("it does not have {key:?}"))
+        })?;
+        let result = leaf
+            .segment
+            .and_then(|segment| self.read_from_segment(&segment, key));
+        if result.is_err() && self.store.get_failure().is_none() {
+            let mut failed_height = self.failed_height.lock();
+            *failed_height = Some(
+                failed_height
+                    .unwrap_or(Height::MAX)
+                    .min(*leaf.heights.start()),
+            );
+        }
+        result
+    }
+
+    /// Returns heights that include the block of the record, if that is sealed.
+    pub(crate) fn find_heights(&self, key: RecordKey) -> Option<RangeInclusive<Height>> {
+        self.find_leaf(key).map(|leaf| leaf.heights)
+    }
+
+    pub(super) fn set_root(&self, root: Vec<Entry>) {
+        *self.root.write() = Arc::new(root);
+    }
+
+    pub(super) fn take_failed_height(&self) -> Option<Height> {
+        self.failed_height.lock().take()
+    }
+
+    pub(super) fn clear_cache(&self) {
+        let _previous = std::mem::take(&mut *self.cache.lock());
+    }
+
+    pub(super) fn find_leaf(&self, key: RecordKey) -> Option<Leaf> {
+        let mut entries = self.root.read().clone();
+        let (mut first_height, mut last_height) = (Height(1), Height::MAX);
+        let mut catalog_digests = Vec::new();
+        let segment = loop {
+            let index = entries.partition_point(|entry| !entry.last.covers_record(key));
+            let entry = entries.get(index)?;
+            last_height = last_height.min(entry.last.height);
+            if let Some(previous) = entries[..index].last() {
+                first_height = first_height.max(previous.last.height + 1);
+            }
+            match entry.target {
+                Target::Segment(segment) => break Ok(segment),
+                Target::Catalog { digest, .. } => {
+                    catalog_digests.push(digest);
+                    match self.load_catalog(digest) {
+                        Ok(children) => entries = children,
+                        Err(error) => break Err(error),
+                    }
+                }
+            }
+        };
+        Some(Leaf {
+            heights: first_height..=last_height,
+            segment,
+            catalog_digests,
+        })
+    }
+
+    /// Reads the whole segment of `leaf`, and restores a damaged copy of each catalog above it.
+    pub(super) fn verify_leaf(&self, leaf: &Leaf) -> Result<()> {
+        for &digest in &leaf.catalog_digests {
+            if self.store.repair_duplicated(CATALOG_DIRECTORY, digest)? {
+                tracing::warn!(%digest, "wrote a damaged copy of a catalog again");
+            }
+        }
+        let segment = leaf.segment.clone()?;
+        let name = segment.get_name();
+        match verify_segment(&segment, &self.store.read_object(&name, None)?) {
+            true => Ok(()),
+            false => Err(self
+                .store
+                .create_corrupt(&name, "a record or an index fails its checksum")),
+        }
+    }
+
+    fn read_from_segment(&self, segment: &SegmentRef, key: RecordKey) -> Result<Bytes> {
+        let create_error = |reason| {
+            self.store
+                .create_corrupt(&segment.get_name(), &format!("{key:?} {reason}"))
+        };
+        let (range, checksum) = self
+            .load_index(segment)?
+            .get_record(key)
+            .ok_or_else(|| create_error("is absent"))?;
+        let mut payload = Vec::with_capacity((range.end - range.start) as usize);
+        let chunk_indexes = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
+        for index in chunk_indexes.clone() {
+            let chunk = self.load_chunk(segment, index..chunk_indexes.end)?;
+            let [start, end] = [range.start, range.end].map(|offset| {
+                chunk
+                    .len()
+                    .min(offset.saturating_sub(index * CHUNK_BYTES) as usize)
+            });
+            payload.extend_from_slice(&chunk[start..end]);
+        }
+        match payload.len() as u64 == range.end - range.start && crc32_iscsi(&payload) == checksum {
+            true => Ok(payload.into()),
+            false => Err(create_error("fails its checksum")),
+        }
+    }
+
+    /// Returns the first chunk of `indexes`. If that is not cached, it fetches the others too.
+    fn load_chunk(&self, segment: &SegmentRef, indexes: Range<u64>) -> Result<Bytes> {
+        let (digest, mut cache) = (segment.index_digest, self.cache.lock());
+        if let Some(chunk) = cache.chunks.get(&(digest, indexes.start)) {
+            return Ok(chunk.clone());
+        }
+        let earlier_indexes = (0..indexes.start).rev().take(MAX_READ_AHEAD_COUNT);
+        let cached_count = earlier_indexes
+            .take_while(|&index| cache.chunks.contains_key(&(digest, index)))
+            .count();
+        drop(cache);
+        let end_index = indexes.end.max(indexes.start + cached_count as u64);
+        let range = indexes.start * CHUNK_BYTES..segment.size_bytes.min(end_index * CHUNK_BYTES);
+        let bytes = self.store.read_object(&segment.get_name(), Some(range))?;
+        // A slice would keep the whole response in memory.
+        let chunks = Vec::from_iter(
+            bytes
+                .chunks(CHUNK_BYTES as usize)
+                .map(Bytes::copy_from_slice),
+        );
+        let mut cache = self.cache.lock();
+        for (index, chunk) in (indexes.start..).zip(&chunks) {
+            cache.chunks.insert((digest, index), chunk.clone());
+        }
+        Ok(chunks.first().cloned().unwrap_or_default())
+    }
+
+    fn load_index(&self, segment: &SegmentRef) -> Result<Arc<SegmentIndex>> {
+        self.load_object(
+            |cache| &mut cache.indexes,
+            segment.index_digest,
+            || {
+                let name = segment.get_name();
+                for range in segment.list_index_ranges() {
+                    let bytes = self.store.read_object(&name, Some(range))?;
+                    if let Some(index) = SegmentIndex::decode(&bytes, segment.index_digest) {
+                        return Ok(index);
+                    }
+                }
+                Err(self.store.create_corrupt(&name, "both indexes are damaged"))
+            },
+        )
+    }
+
+    fn load_catalog(&self, digest: Digest) -> Result<Arc<Vec<Entry>>> {
+        self.load_object(
+            |cache| &mut cache.catalogs,
+            digest,
+            || self.store.read_duplicated(CATALOG_DIRECTORY, digest),
+        )
+    }
+
+    fn load_object<T>(
+        &self,
+        select_cache: impl Fn(&mut Cache) -> &mut LruCache<Digest, Arc<T>>,
+        digest: Digest,
+        read_object: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        let mut cache = self.cache.lock();
+        if let Some(value) = select_cache(&mut cache).get(&digest) {
+            return Ok(value.clone());
+        } else if let Some((failed_at, error)) = cache.damaged_objects.get(&digest)
+            && failed_at.elapsed() < DAMAGE_CACHE_DURATION
+        {
+            return Err(error.clone());
+        }
+        drop(cache);
+        let result = read_object().map(Arc::new);
+        let mut cache = self.cache.lock();
+        match &result {
+            Ok(value) => _ = select_cache(&mut cache).insert(digest, value.clone()),
+            Err(error) if error.is_corruption() => {
+                _ = cache
+                    .damaged_objects
+                    .insert(digest, (Instant::now(), error.clone()))
+            }
+            Err(_) => {}
+        }
+        result
+    }
+}
+
+impl CatalogStore for SealedLog {
+    fn read_catalog(&self, digest: Digest) -> Result<Vec<Entry>> {
+        Ok(self.load_catalog(digest)?.to_vec())
+    }
+
+    fn write_catalog(&self, entries: &[Entry]) -> Result<Digest> {
+        self.store.upload_duplicated(CATALOG_DIRECTORY, &entries)
+    }
+}

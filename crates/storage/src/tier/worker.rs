@@ -1,0 +1,498 @@
+//! Performs the steps that the [policy](super::policy) selects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vatrena_types::Height;
+
+use super::backup::{BackupJob, discard_unused_objects};
+use super::catalog::insert_entry;
+use super::checkpoint::{self, Checkpoint, TierState};
+use super::eviction::Eviction;
+use super::policy::{EvictionBounds, Observation, Step, TierConfig, TierPolicy};
+use super::sealed_segment::SegmentBuilder;
+use super::sealer::{UploadQueue, append_blocks, upload_segment};
+use crate::disk::DiskPath;
+use crate::manifest::Edit;
+use crate::{DiskSpace, FinalizedLog, HeightStore, Manifest, RecordKey, Result, SealedLog};
+
+/// The older one replaces a damaged newest one.
+const RETAINED_BACKUP_COUNT: usize = 2;
+
+/// The state of a node's object store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierReport {
+    pub location: String,
+    /// Whether the store answers reads, and is this node's.
+    pub is_readable: bool,
+    /// Why the last attempt to use the store has failed, until one succeeds.
+    pub failure: Option<String>,
+    /// The store has the blocks up to this height.
+    pub sealed_height: Height,
+    /// Only the store has the blocks up to this height.
+    pub evicted_height: Height,
+    /// The height of the snapshot in the newest backup.
+    pub backup_height: Height,
+    /// For how long full segments have waited for the uploads before them.
+    pub backlog_ms: u64,
+    /// A damaged object that is being written again, or a record for which sealing waits.
+    pub damage: Option<String>,
+    /// The sealed segments that were written again since the start.
+    pub repaired_count: u64,
+}
+
+/// The replacement of a damaged segment.
+struct Repair {
+    builder: SegmentBuilder,
+    last_height: Height,
+    cause: String,
+}
+
+/// The only writer of a node's object store.
+pub struct TierWorker {
+    log: Arc<FinalizedLog>,
+    sealed_log: Arc<SealedLog>,
+    data_directory: DiskPath,
+    config: TierConfig,
+    policy: TierPolicy,
+    /// A copy of the manifest's.
+    state: TierState,
+    writer_id: u64,
+    has_connected: bool,
+    is_connected: bool,
+    builder: SegmentBuilder,
+    unreadable_record: Option<RecordKey>,
+    uploads: UploadQueue,
+    backlog_since: Option<Duration>,
+    /// A segment that a read has found damaged, or the next sample.
+    sampled_height: Option<Height>,
+    repair: Option<Repair>,
+    repaired_count: u64,
+    snapshot_height: Height,
+    backup: Option<BackupJob>,
+    failure: Option<String>,
+}
+
+impl TierWorker {
+    /// Returns `None` if no sealed log is attached to `log`.
+    pub fn new(log: Arc<FinalizedLog>, config: TierConfig) -> Option<Self> {
+        let manifest = log.get_batch_reader().get_manifest();
+        let (state, data_directory) = (
+            manifest.get_state().tier.clone(),
+            manifest.get_data_directory(),
+        );
+        Some(Self {
+            sealed_log: log.get_sealed_log()?.clone(),
+            config,
+            policy: TierPolicy::new(config),
+            writer_id: data_directory.get_disk().generate_random(),
+            has_connected: false,
+            is_connected: false,
+            builder: SegmentBuilder::new(state.contents.get_sealed_height() + 1),
+            unreadable_record: None,
+            uploads: UploadQueue::default(),
+            backlog_since: None,
+            sampled_height: None,
+            repair: None,
+            repaired_count: 0,
+            snapshot_height: Height(0),
+            backup: None,
+            failure: None,
+            data_directory,
+            state,
+            log,
+        })
+    }
+
+    /// Performs one round of steps, and returns whether the next one has work at once. `results` is `None` until the
+    /// node executes. A failure only delays the work, and is in the report.
+    pub fn run_round(
+        &mut self,
+        now: Duration,
+        results: Option<&HeightStore>,
+        space: DiskSpace,
+    ) -> bool {
+        let observation = self.observe_state(results);
+        // An empty segment says nothing: it follows a full one.
+        if observation.is_segment_full {
+            self.backlog_since.get_or_insert(now);
+        } else if !self.builder.is_empty() || observation.upload_count == 0 {
+            self.backlog_since = None;
+        }
+        let steps = self.policy.plan_steps(now, &observation);
+        for &step in &steps {
+            if let Err(error) = self.run_step(step, now, results, space) {
+                let failure = error.to_string();
+                if self.failure.replace(failure).is_none() {
+                    tracing::warn!(%error, ?step, "tiering has failed, and is retried");
+                }
+                // A file that cannot be evicted must not stop the uploads.
+                if step != Step::Evict {
+                    self.is_connected = false;
+                    self.policy.handle_failure(now);
+                    return false;
+                }
+            }
+        }
+        self.builder.is_full(self.config.segment_bytes) && steps.contains(&Step::AppendBlocks)
+            || steps.iter().any(|step| {
+                matches!(
+                    step,
+                    Step::Connect | Step::SealSegment | Step::UploadBackupPart
+                )
+            })
+    }
+
+    /// Reports the height of the newest snapshot on the disk.
+    pub fn set_snapshot_height(&mut self, height: Height) {
+        self.snapshot_height = height;
+    }
+
+    pub fn create_report(&self, now: Duration) -> TierReport {
+        let (store, contents) = (&self.sealed_log.store, &self.state.contents);
+        let repair_cause = self.repair.as_ref().map(|repair| repair.cause.clone());
+        let describe_suspect =
+            |height| format!("the segments from block {height} on are being verified");
+        TierReport {
+            location: store.get_location().to_owned(),
+            is_readable: store.get_failure().is_none(),
+            failure: self.failure.clone(),
+            sealed_height: contents.get_sealed_height(),
+            evicted_height: self.log.get_evicted_cursor().height,
+            backup_height: self.get_backup_height(),
+            backlog_ms: self
+                .backlog_since
+                .map_or(0, |time| now.saturating_sub(time).as_millis() as u64),
+            damage: repair_cause
+                .or_else(|| self.state.suspect_height.map(describe_suspect))
+                .or_else(|| {
+                    self.unreadable_record
+                        .map(|key| format!("sealing waits for the repair of {key:?}"))
+                }),
+            repaired_count: self.repaired_count,
+        }
+    }
+
+    fn get_manifest(&self) -> &Manifest {
+        self.log.get_batch_reader().get_manifest()
+    }
+
+    fn get_backup_height(&self) -> Height {
+        self.state
+            .contents
+            .backups
+            .first()
+            .map_or(Height(0), |backup| backup.snapshot_height)
+    }
+
+    fn find_sealable_height(&self, results: &HeightStore) -> Height {
+        let appended_height = self.builder.get_next_height() - 1;
+        let stores = [self.log.get_block_store().get_height_store(), results];
+        let heights = stores.map(|store| {
+            store
+                .get_heights()
+                .get_contiguous_height_above(appended_height)
+        });
+        let missing_heights = self
+            .log
+            .get_missing_heights()
+            .filter(|heights| *heights.end() > appended_height);
+        let assembled_height = missing_heights.map_or(self.log.get_assembled_height(), |heights| {
+            *heights.start() - 1
+        });
+        heights.into_iter().fold(assembled_height, Height::min)
+    }
+
+    fn observe_state(&mut self, results: Option<&HeightStore>) -> Observation {
+        self.is_connected &= self.sealed_log.store.get_failure().is_none();
+        self.sampled_height = self
+            .sampled_height
+            .or_else(|| self.sealed_log.take_failed_height());
+        Observation {
+            is_connected: self.is_connected,
+            is_executing: results.is_some(),
+            sealable_height: results
+                .map_or(Height(0), |results| self.find_sealable_height(results)),
+            sealed_height: self.state.contents.get_sealed_height(),
+            open_heights: (self.builder.first_height, self.builder.get_next_height()),
+            is_segment_full: self.builder.is_full(self.config.segment_bytes),
+            upload_count: self.uploads.get_length(),
+            has_suspect_segment: self.state.suspect_height.or(self.sampled_height).is_some(),
+            has_new_snapshot: self.snapshot_height > self.get_backup_height(),
+            backup: self
+                .backup
+                .as_ref()
+                .map(|job| (job.last_height, job.is_uploaded())),
+        }
+    }
+
+    fn run_step(
+        &mut self,
+        step: Step,
+        now: Duration,
+        results: Option<&HeightStore>,
+        space: DiskSpace,
+    ) -> Result<()> {
+        let get_results =
+            || results.expect("the policy selects this step only while the node executes");
+        match step {
+            Step::Evict => self.evict_blocks(get_results(), space)?,
+            Step::Connect | Step::Probe => self.connect_store()?,
+            Step::AppendBlocks => {
+                let last_height = self.find_sealable_height(get_results());
+                self.unreadable_record = append_blocks(
+                    &mut self.builder,
+                    &self.log,
+                    get_results(),
+                    last_height,
+                    self.config.segment_bytes,
+                )
+                .err();
+            }
+            Step::SealSegment => self
+                .builder
+                .finish_segment()
+                .into_iter()
+                .for_each(|segment| self.uploads.push_segment(segment)),
+            Step::AdvanceUploads => self.advance_uploads()?,
+            Step::SelectSample => {
+                let height_count = self.state.contents.get_sealed_height().0.max(1);
+                self.sampled_height = Some(Height(
+                    1 + self.data_directory.get_disk().generate_random() % height_count,
+                ));
+            }
+            Step::AdvanceRepair => self.advance_repair(get_results())?,
+            Step::StartBackup | Step::UploadBackupPart => match self.advance_backup() {
+                Err(error) if !error.is_archive_unavailable() => {
+                    tracing::info!(%error, "starting the backup again");
+                    self.backup = None;
+                    self.policy.handle_aborted_backup(now);
+                }
+                result => result?,
+            },
+            Step::PublishBackup => self.publish_backup()?,
+        }
+        Ok(())
+    }
+
+    fn evict_blocks(&self, results: &HeightStore, space: DiskSpace) -> Result<()> {
+        let eviction = Eviction::list_files(&self.log, results, &self.sealed_log)?;
+        let get_last_height = |first_height| {
+            self.repair
+                .as_ref()
+                .map_or(first_height, |repair| repair.last_height)
+        };
+        let bounds = EvictionBounds {
+            evicted_height: self.log.get_evicted_cursor().height,
+            absent_height: self.state.adopted_height,
+            sealed_height: self.state.contents.get_sealed_height(),
+            restart_height: eviction.read_restart_height(),
+            suspect_heights: self
+                .state
+                .suspect_height
+                .map(|height| (height, get_last_height(height))),
+        };
+        eviction.evict_blocks(bounds, space)
+    }
+
+    fn connect_store(&mut self) -> Result<()> {
+        let store = &self.sealed_log.clone().store;
+        let store_id = store.check_identity()?;
+        let (number, newest) = checkpoint::read_newest(store)?;
+        let is_ahead = number > self.state.checkpoint_number;
+        if let Some(newest) = newest.as_ref().filter(|_| is_ahead) {
+            if self.has_connected && newest.writer_id != self.writer_id {
+                return Err(store.create_unavailable("another node writes to it; give each node a store of its own, and restart this one"));
+            } else if let Some(member) = newest.member.filter(|&member| {
+                Some(member) != self.config.member && self.state.store_id.is_none()
+            }) {
+                return Err(store.create_unavailable(format!("it belongs to validator {member}")));
+            }
+        }
+        if number != self.state.checkpoint_number || self.state.store_id.is_none() {
+            let recoveries = self.get_manifest().list_recovery_plans();
+            let state = self.state.reconcile_with_store(
+                store_id,
+                number,
+                newest,
+                &recoveries,
+                &self.log.get_evicted_cursor(),
+            );
+            tracing::info!(
+                sealed_height = state.contents.get_sealed_height().0,
+                checkpoint = number,
+                "continuing from the store's newest checkpoint"
+            );
+            self.commit_locally(state)?;
+            *store.store_id.lock() = Some(store_id);
+            self.sealed_log.clear_cache();
+            self.builder = SegmentBuilder::new(self.state.contents.get_sealed_height() + 1);
+            (self.uploads, self.repair, self.backup) = (UploadQueue::default(), None, None);
+        }
+        (self.has_connected, self.is_connected) = (true, true);
+        // A store that is full answers these reads, so only a write shows that it works again.
+        if self.uploads.get_length() == 0 && self.backup.as_ref().is_none_or(BackupJob::is_uploaded)
+        {
+            self.failure = None;
+        }
+        Ok(())
+    }
+
+    /// Writes a checkpoint with the contents of `state`, and then commits it to the manifest.
+    fn commit_state(&mut self, mut state: TierState) -> Result<()> {
+        let checkpoint = Checkpoint {
+            writer_id: self.writer_id,
+            member: self.config.member,
+            recoveries: self.get_manifest().list_recovery_plans(),
+            contents: state.contents.clone(),
+        };
+        checkpoint::write_next(&self.sealed_log.store, state.checkpoint_number, &checkpoint)?;
+        state.checkpoint_number += 1;
+        self.commit_locally(state)?;
+        self.policy.handle_commit();
+        self.failure = None;
+        Ok(())
+    }
+
+    fn commit_locally(&mut self, state: TierState) -> Result<()> {
+        self.get_manifest()
+            .commit_edits(&[Edit::SetTierState(state.clone())])?;
+        self.sealed_log.set_root(state.contents.root.clone());
+        self.state = state;
+        Ok(())
+    }
+
+    fn advance_uploads(&mut self) -> Result<()> {
+        self.uploads.poll_uploads(
+            &self.sealed_log,
+            self.data_directory.get_disk().allows_threads(),
+        )?;
+        if self.uploads.iter_finished().next().is_none() {
+            return Ok(());
+        }
+        self.sealed_log.check_store()?;
+        let mut state = self.state.clone();
+        for segment in self.uploads.iter_finished() {
+            insert_entry(
+                &*self.sealed_log,
+                &mut state.contents.root,
+                segment.first_height,
+                segment.entry.clone(),
+            )?;
+        }
+        self.commit_state(state)?;
+        self.uploads.remove_finished();
+        Ok(())
+    }
+
+    /// Verifies the suspect segment, or continues its replacement from the staging files, its intact records and peers.
+    fn advance_repair(&mut self, results: &HeightStore) -> Result<()> {
+        let Some(repair) = &mut self.repair else {
+            return self.verify_suspect_segment();
+        };
+        if append_blocks(
+            &mut repair.builder,
+            &self.log,
+            results,
+            repair.last_height,
+            self.config.segment_bytes,
+        )
+        .is_err()
+        {
+            return Ok(());
+        }
+        let Some(segment) = self
+            .repair
+            .take()
+            .and_then(|mut repair| repair.builder.finish_segment())
+        else {
+            return Ok(());
+        };
+        upload_segment(&self.sealed_log, &segment)?;
+        let (mut state, last_height) = (self.state.clone(), segment.entry.last.height);
+        insert_entry(
+            &*self.sealed_log,
+            &mut state.contents.root,
+            segment.first_height,
+            segment.entry,
+        )?;
+        // Damage rarely ends at one object.
+        state.suspect_height = Some(last_height + 1);
+        self.commit_state(state)?;
+        self.sealed_log.clear_cache();
+        self.repaired_count += 1;
+        tracing::info!(
+            first_height = segment.first_height.0,
+            last_height = last_height.0,
+            "wrote a sealed segment again"
+        );
+        Ok(())
+    }
+
+    fn verify_suspect_segment(&mut self) -> Result<()> {
+        let height = self
+            .state
+            .suspect_height
+            .or_else(|| self.sampled_height.take());
+        let leaf = height.and_then(|height| self.sealed_log.find_leaf(RecordKey::Header(height)));
+        // Replacing an object loses nothing, so any failure counts while the store itself answers.
+        if let Some(leaf) = leaf
+            && let Err(error) = self.sealed_log.verify_leaf(&leaf)
+        {
+            self.sealed_log.store.get_failure().map_or(Ok(()), Err)?;
+            tracing::warn!(%error, "repairing a sealed segment");
+            let (first_height, last_height) = leaf.heights.into_inner();
+            self.set_suspect_height(Some(first_height))?;
+            self.repair = Some(Repair {
+                builder: SegmentBuilder::new(first_height),
+                last_height,
+                cause: error.to_string(),
+            });
+            return Ok(());
+        }
+        // The cache may have what a faulty transfer has returned.
+        self.sealed_log.clear_cache();
+        self.set_suspect_height(None)
+    }
+
+    fn set_suspect_height(&mut self, suspect_height: Option<Height>) -> Result<()> {
+        match suspect_height == self.state.suspect_height {
+            true => Ok(()),
+            false => self.commit_locally(TierState {
+                suspect_height,
+                ..self.state.clone()
+            }),
+        }
+    }
+
+    fn advance_backup(&mut self) -> Result<()> {
+        let store = &self.sealed_log.store;
+        if let Some(job) = &mut self.backup {
+            return job.upload_next_part(store);
+        }
+        let get_last_height = || self.log.get_assembled_height();
+        self.backup = Some(BackupJob::start_backup(
+            store,
+            &self.data_directory,
+            &self.state.contents.backups,
+            get_last_height,
+        )?);
+        Ok(())
+    }
+
+    fn publish_backup(&mut self) -> Result<()> {
+        let Some(job) = &self.backup else {
+            return Ok(());
+        };
+        let mut state = self.state.clone();
+        state
+            .contents
+            .backups
+            .insert(0, job.upload_list(&self.sealed_log.store)?);
+        state.contents.backups.truncate(RETAINED_BACKUP_COUNT);
+        self.commit_state(state)?;
+        self.backup = None;
+        discard_unused_objects(&self.sealed_log.store, &self.state.contents.backups)
+    }
+}

@@ -1,0 +1,236 @@
+//! Sealing and eviction, with crashes at every write and with a store that fails.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use vatrena_storage::{
+    DiskSpace, ObjectClient, PutMode, Result, SealedLog, TierConfig, TierReport, TierWorker,
+    create_directory, initialize_store, restore_node, write_atomically,
+};
+use vatrena_testkit::MemoryDisk;
+use vatrena_types::{Batch, Digest, Height};
+
+use crate::memory_node::{
+    BLOCK_COUNT, Block, NETWORK, Node, archive_segments, crash_at_every_write, create_chain,
+    create_disk,
+};
+
+const FIRST_SEGMENT: &str = "/data/batches/segments/0000000000.segment";
+
+#[derive(Debug, Default)]
+struct MemoryStore {
+    objects: Mutex<BTreeMap<String, Bytes>>,
+    truncates_segments: bool,
+}
+
+impl ObjectClient for MemoryStore {
+    fn get_location(&self) -> &str {
+        "memory"
+    }
+
+    fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> io::Result<()> {
+        if mode == PutMode::Create && self.objects.lock().contains_key(name) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        let length =
+            contents.len() - usize::from(self.truncates_segments && name.starts_with("log/"));
+        self.objects
+            .lock()
+            .insert(name.to_owned(), contents.slice(..length));
+        Ok(())
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        let contents = self
+            .objects
+            .lock()
+            .get(name)
+            .cloned()
+            .ok_or(ErrorKind::NotFound)?;
+        let range = range.unwrap_or(0..u64::MAX);
+        Ok(contents.slice(
+            contents.len().min(range.start as usize)..contents.len().min(range.end as usize),
+        ))
+    }
+
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        Ok(self
+            .objects
+            .lock()
+            .keys()
+            .filter(|name| name.starts_with(directory))
+            .cloned()
+            .collect())
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.objects.lock().remove(name);
+        Ok(())
+    }
+}
+
+fn open_sealed_log(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Arc<SealedLog>> {
+    let sealed_log = SealedLog::open(disk.get_path("/data"), store.clone(), Digest::ZERO)?;
+    initialize_store(&sealed_log).map(|_| sealed_log)
+}
+
+fn open_node(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Node> {
+    let (node, sealed_log) = (Node::open(disk)?, open_sealed_log(disk, store)?);
+    node.log.attach_sealed_log(Some(&sealed_log));
+    node.results.attach_sealed_log(Some(&sealed_log));
+    Ok(node)
+}
+
+/// Makes a restart begin at the last block. Eviction reads only the heights of these files.
+fn cover_blocks(disk: &MemoryDisk, blocks: &[Block]) {
+    let header = vatrena_ledger::create_state_header(&blocks.last().unwrap().0, Digest::ZERO);
+    let snapshot = vatrena_types::encode(&(0_u8, NETWORK.certify_statement(header)));
+    for name in [
+        "snapshots/current".to_owned(),
+        format!("sequence-index/1-{BLOCK_COUNT}.run"),
+    ] {
+        let path = disk.get_path("/data").join(name);
+        create_directory(path.get_parent()).unwrap();
+        write_atomically(path, &snapshot).unwrap();
+    }
+}
+
+/// The node has no free space, so it evicts all that it may.
+fn run_worker(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<TierReport> {
+    let Node {
+        log,
+        results,
+        writer: _writer,
+        ..
+    } = open_node(disk, store)?;
+    let interval = Duration::from_secs(1);
+    let config = TierConfig {
+        member: None,
+        segment_bytes: 3_000,
+        seal_interval: interval,
+        backup_interval: interval,
+        verify_interval: interval,
+    };
+    let mut worker = TierWorker::new(Arc::new(log), config).unwrap();
+    worker.set_snapshot_height(Height(BLOCK_COUNT));
+    for round in 0..20 {
+        worker.run_round(round * interval, Some(&results), DiskSpace::default());
+    }
+    Ok(worker.create_report(20 * interval))
+}
+
+fn assert_evicts_blocks(disk: &MemoryDisk, store: &Arc<MemoryStore>, blocks: &[Block]) {
+    let report = run_worker(disk, store).unwrap();
+    // Evicting the last allowed block frees no further file.
+    assert!(
+        (BLOCK_COUNT - 2..BLOCK_COUNT).contains(&report.evicted_height.0),
+        "{report:?}"
+    );
+    assert_eq!((report.failure, report.damage), (None, None));
+    assert!(open_node(disk, store).unwrap().has_blocks(blocks));
+}
+
+#[test]
+fn a_crash_at_any_write_of_tiering_loses_no_block_of_the_disk_or_of_an_archive() {
+    let blocks = create_chain(0);
+    for is_archived in [false, true] {
+        let disk = create_disk(&blocks);
+        cover_blocks(&disk, &blocks);
+        if is_archived {
+            archive_segments(&disk).unwrap();
+        }
+        let run = |disk: &MemoryDisk| {
+            let store = Arc::default();
+            _ = run_worker(disk, &store);
+            store
+        };
+        crash_at_every_write(&disk, run, |disk, store| {
+            assert!(open_node(disk, store).unwrap().has_blocks(&blocks));
+            assert_evicts_blocks(disk, store, &blocks);
+            assert!(!disk.get_path(FIRST_SEGMENT).try_exists().unwrap());
+            _ = disk.remove_tree("/mount");
+            assert!(open_node(disk, store).unwrap().has_blocks(&blocks));
+        });
+    }
+}
+
+#[test]
+fn the_store_replaces_a_lost_index_manifest_or_disk() {
+    let (blocks, store) = (create_chain(0), Arc::default());
+    let disk = create_disk(&blocks);
+    cover_blocks(&disk, &blocks);
+    assert_evicts_blocks(&disk, &store, &blocks);
+    for name in [
+        "batches/checkpoint",
+        "batches/0000000000.index",
+        "blocks/checkpoint",
+        "manifest",
+    ] {
+        disk.remove_tree(format!("/data/{name}")).unwrap();
+        assert_evicts_blocks(&disk, &store, &blocks);
+    }
+    let restore =
+        |disk: &MemoryDisk| restore_node(disk.get_path("/data"), &*open_sealed_log(disk, &store)?);
+    crash_at_every_write(&MemoryDisk::new(1), restore, |disk, _| {
+        _ = restore(disk);
+        assert!(open_node(disk, &store).unwrap().has_blocks(&blocks));
+        assert!(
+            disk.get_path("/data/snapshots/current")
+                .try_exists()
+                .unwrap()
+        );
+    });
+}
+
+#[test]
+fn a_store_that_corrupts_uploads_causes_no_eviction() {
+    let blocks = create_chain(0);
+    let disk = create_disk(&blocks);
+    cover_blocks(&disk, &blocks);
+    let store = Arc::new(MemoryStore {
+        truncates_segments: true,
+        ..MemoryStore::default()
+    });
+    let report = run_worker(&disk, &store).unwrap();
+    assert!(
+        report
+            .failure
+            .unwrap()
+            .contains("differs from what was written")
+    );
+    assert!(Node::open(&disk).unwrap().has_blocks(&blocks));
+}
+
+#[test]
+fn an_unordered_batch_outlives_the_eviction_of_its_segment() {
+    let (blocks, disk, store) = (create_chain(0), MemoryDisk::new(0), Arc::default());
+    let unordered = Batch::seal_transactions(&NETWORK.signers[1], 1, Digest::ZERO, Vec::new());
+    let (mut writer, ..) =
+        vatrena_storage::BatchStore::open(disk.get_path("/data/batches"), 2).unwrap();
+    let location = writer.append_batch(&unordered).unwrap();
+    for batch in blocks[..4].iter().flat_map(|(_, batches)| batches) {
+        writer.append_batch(batch).unwrap();
+    }
+    drop(writer);
+    Node::open(&disk).unwrap().store_blocks(&blocks).unwrap();
+    cover_blocks(&disk, &blocks);
+    assert_evicts_blocks(&disk, &store, &blocks);
+    assert!(
+        disk.get_path(FIRST_SEGMENT)
+            .read_metadata()
+            .unwrap()
+            .size_bytes
+            < 2 * u64::from(location.length)
+    );
+    disk.remove_tree("/data/batches/checkpoint").unwrap();
+    let node = open_node(&disk, &store).unwrap();
+    assert_eq!(
+        Vec::from_iter(node.recovered.pending.iter().map(|batch| batch.1)),
+        [location]
+    );
+}
