@@ -55,7 +55,7 @@ def _print_lookup(directory: Path, request: dict[str, str]) -> None:
     except vatrena.VatrenaError as error:
         print(repr(error), file=sys.stderr)
     else:
-        outcome = receipt and receipt.proof.outcome
+        outcome = receipt.proof.outcome if receipt else None
         status = {None: "unknown", vatrena.Outcome.SETTLED: "settled"}.get(outcome, "rejected")
         transaction_id = receipt and receipt.transaction.id.hex()
         print(json.dumps({"status": status, "reason": repr(outcome), "id": transaction_id}))
