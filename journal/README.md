@@ -100,6 +100,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Independent fault tests of the redesigns](fault-tests-of-0.6.0.md)
 - [Independent check of the promises](promise-check.md)
 - [An independent attempt to get a double payment or a false status](payment-check.md)
+- [A second attempt, and the first test of instant payments](payment-check-2.md)
 - [Review of the protocol against the code](protocol-review.md)
 - [Second review of the protocol](protocol-review-2.md)
 - [A model's review of the send budget, the lottery and the budget of lateness](protocol-review-4.md)
