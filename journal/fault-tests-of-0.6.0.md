@@ -65,3 +65,8 @@ At 56bc3f79, 92 of the 107 scripts of 0.4.0 passed unchanged.
 
 Of the 24 Python scripts of 0.5.0, 17 passed unchanged, and `archive-supplementary-groups` with `--init`. Four use `member confirm-log`.
 `customer-data-at-other-banks` and `suspended-member-pays` still fail.
+
+## After signatures moved before execution
+
+At 7998ff84, three further runs of the random faults, of 60 s each, passed with 3,324 confirmed payments and 1,788 reads. Their links had no rate limit, and no validator was Byzantine.
+At the earlier 4833247f, the node simulator passed 300 new seeds from 710000.
