@@ -31,7 +31,7 @@ pub(super) struct EncodedBlock {
     /// The header with its commit certificate.
     pub finalized_block: Bytes,
     pub results: Bytes,
-    /// In the order of [`BlockHeader::iter_batches`].
+    /// In the order of the log.
     pub batches: Vec<Bytes>,
 }
 
