@@ -12,4 +12,4 @@ It is not [the back-off in uncertified runs](bug-uncertified-run-backs-off-hones
 
 **Why it stays.** The hedge delay must include the transfer time. That delay is also what each silent peer costs, so it needs an estimate that Byzantine peers and the node's own pauses cannot inflate. None has been tried.
 
-**Test.** `suspended_validator_catches_up_within_the_recovery_timeout_on_narrow_links`, expected to fail.
+**Test.** `suspended_validator_catches_up_within_the_recovery_timeout_on_narrow_links`, expected to fail. It scripts the suspension, because seed 4072265 stopped drawing it when the lanes changed.

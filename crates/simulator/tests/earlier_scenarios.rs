@@ -173,9 +173,23 @@ fn lanes_settle_under_a_byzantine_leader_after_forced_view_changes() {
     assert_seeds_pass(seeds, &[Mark::ViewChanged], build_forced_view_changes);
 }
 
-/// A known issue: validator 0 misses 2,200 blocks in a suspension of 57 s, and settles about 200 a second.
+/// A known issue: the validator misses about 2,000 small blocks, and fetches many of them more than once.
 #[test]
-#[should_panic(expected = "validator 0 has not settled a new batch")]
+#[should_panic(expected = "catch-up took")]
 fn suspended_validator_catches_up_within_the_recovery_timeout_on_narrow_links() {
-    run_passing_scenario(&build_narrow_links_with_all_faults(4_072_265));
+    for seed in 0..SEED_COUNT {
+        let report = run_passing_scenario(&Scenario {
+            fault_kinds: Vec::new(),
+            reactive_stall_percent: 0,
+            has_final_load: true,
+            transactions_per_batch: 1,
+            final_suspension: Some(Duration::from_secs(57)),
+            ..build_narrow_links_with_all_faults(seed)
+        });
+        let recovery_time = report.outcome.unwrap();
+        assert!(
+            recovery_time <= Duration::from_secs(10),
+            "catch-up took {recovery_time:?} in seed {seed}"
+        );
+    }
 }

@@ -216,6 +216,7 @@ impl World {
     pub fn inject_fault(&mut self) {
         self.check_durability();
         if self.now >= self.scenario.fault_period {
+            self.start_final_suspension();
             return self.start_quorum_outage();
         }
         let time = self.now + self.random.draw_duration(2 * self.scenario.fault_interval);
@@ -542,6 +543,15 @@ impl World {
             }
             self.hosts[host].disk.lose_power(&mut self.random);
             self.restart_host(host, delay);
+        }
+    }
+
+    fn start_final_suspension(&mut self) {
+        let leader = self.committee.get_leader(self.checker.highest_view);
+        if let Some(duration) = self.scenario.final_suspension
+            && let Some(validator) = self.honest.iter().find(|&validator| validator != leader)
+        {
+            self.pause_host(validator.into(), duration, true);
         }
     }
 

@@ -65,6 +65,7 @@ impl Scenario {
             outage_start: None,
             change_time: None,
             quorum_outage: None,
+            final_suspension: None,
             behaviors: Vec::new(),
             leader_strategies: vec![LeaderStrategy::Genuine],
             attack: AttackSettings {

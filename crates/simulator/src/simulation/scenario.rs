@@ -227,6 +227,8 @@ pub struct Scenario {
     pub change_time: Option<Duration>,
     /// After `fault_period`, more than f validators are down for this long.
     pub quorum_outage: Option<Duration>,
+    /// At the end of `fault_period`, the host of an honest validator that does not lead is suspended for this long.
+    pub final_suspension: Option<Duration>,
     pub behaviors: Vec<Behavior>,
     /// They take turns in the views that a Byzantine validator leads.
     pub leader_strategies: Vec<LeaderStrategy>,
