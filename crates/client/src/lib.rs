@@ -32,6 +32,7 @@ mod demotions;
 mod epochs;
 mod error;
 mod feed;
+mod follow_ups;
 mod group;
 mod log_reader;
 mod payer_confirmation;

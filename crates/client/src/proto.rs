@@ -6,7 +6,7 @@ use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
 use vatrena_types::{
-    Certificate, Claim, FeedCursor, FeedSubject, Height, PaymentId, ValidatorIndex,
+    Certificate, Claim, FeedCursor, FeedSubject, Height, PaymentId, ValidatorIndex, decode,
 };
 
 tonic::include_proto!("vatrena.v1");
@@ -93,7 +93,17 @@ impl GetSettlementRequest {
             Claim::Sequence { payer, sequence } => {
                 (request.payer, request.sequence) = (payer.to_string(), *sequence)
             }
-            Claim::Payment { member, id } => {
+            Claim::FollowUp {
+                kind,
+                transaction_id,
+            } => {
+                request.follow_up = Some(*kind as u32);
+                request.transaction_id = transaction_id.0.to_vec().into();
+            }
+            Claim::Payment { member, id } | Claim::Namespaced { member, id, .. } => {
+                if let Claim::Namespaced { namespace, .. } = claim {
+                    request.namespace = *namespace as u32;
+                }
                 request.member = (*member).into();
                 match id {
                     PaymentId::Uetr(uetr) => request.uetr = uetr.to_string(),
@@ -109,7 +119,15 @@ impl GetSettlementRequest {
         let member = u16::try_from(self.member)
             .map(ValidatorIndex)
             .map_err(|_| format!("member {} is out of range", self.member))?;
-        let create_claim = |id| Claim::Payment { member, id };
+        if let Some(tag) = self.follow_up {
+            return Ok(Claim::FollowUp {
+                kind: parse_tag("follow_up", tag)?,
+                transaction_id: decode(&self.transaction_id)
+                    .map_err(|error| format!("transaction_id: {error}"))?,
+            });
+        }
+        let namespace = parse_tag("namespace", self.namespace)?;
+        let create_claim = |id| Claim::from_id(namespace, member, id);
         match (&*self.payer, &*self.uetr, &*self.reference) {
             (payer, "", "") => payer.parse().map(|payer| Claim::Sequence {
                 payer,
@@ -124,6 +142,12 @@ impl GetSettlementRequest {
         }
         .map_err(|error| error.to_string())
     }
+}
+
+/// Returns the variant with `tag` of an enum without fields.
+fn parse_tag<T: borsh::BorshDeserialize>(field_name: &str, tag: u32) -> Result<T, String> {
+    let variant = u8::try_from(tag).ok().and_then(|tag| decode(&[tag]).ok());
+    variant.ok_or_else(|| format!("{field_name} {tag} is out of range"))
 }
 
 impl GetFeedRequest {

@@ -143,13 +143,13 @@ pub(crate) fn check_settlement(
     transaction: &Transaction,
     mut expected_claims: impl Iterator<Item = Claim>,
 ) -> Result<SettlementProof, NodeError> {
-    if !expected_claims.any(|claim| transaction.has_claim(&claim)) {
+    let proof: SettlementProof = decode(encoded_proof)?;
+    if !expected_claims.any(|claim| claim.is_consumed_by(transaction, proof.outcome)) {
         return Err(NodeError::create_invalid_answer(format!(
             "settlement of {}, which was not requested",
             transaction.get_claim()
         )));
     }
-    let proof: SettlementProof = decode(encoded_proof)?;
     proof.check_outcome(&transaction.get_id())?;
     Ok(proof)
 }

@@ -16,14 +16,16 @@ use crate::{
     witnesses::Witnesses,
 };
 
-struct Query<'a> {
-    claim: &'a Claim,
-    business_date: Option<Day>,
-    freshness: Freshness<'a>,
+pub(crate) struct Query<'a> {
+    pub claim: &'a Claim,
+    pub business_date: Option<Day>,
+    pub freshness: Freshness<'a>,
     /// A transaction with `claim`, as proof of the payer's key.
-    transaction: Option<&'a Transaction>,
+    pub transaction: Option<&'a Transaction>,
     /// Whether the result must be the answer to `transaction`.
-    answers_transaction: bool,
+    pub answers_transaction: bool,
+    /// Whether the node waits briefly for a settlement.
+    pub waits: bool,
 }
 
 /// The answers that lack a holder or an own receipt. No proof shows that nothing was omitted, so such an
@@ -48,6 +50,7 @@ impl Client {
 
     /// Like [`Self::get_settlement`], also for a payment id. That has the receipt of the executed transaction
     /// whose claim is in force. If only duplicates claim the id, it has the first of those, with its holders.
+    /// An instant payment has its resolution, and the outcome `reserved` only if it is proven to have none yet.
     pub async fn get_settlement_by_claim(
         &self,
         claim: Claim,
@@ -99,15 +102,20 @@ impl Client {
             freshness: self.get_freshness(self.get_high_water_mark()),
             transaction,
             answers_transaction: false,
+            waits: false,
         };
         let purpose = transaction.map_or(Purpose::Query, |_| Purpose::Submission {
             late_validator: None,
         });
-        Ok(self
+        match self
             .run_query(&query, purpose)
             .await?
             .into_option()
-            .flatten())
+            .flatten()
+        {
+            Some(settled) => Box::pin(self.resolve_reservation(settled)).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// Returns the answer to `transaction`, or the absence of `claim`, which it has. `Proven(None)` means
@@ -125,12 +133,13 @@ impl Client {
             freshness,
             transaction: Some(transaction),
             answers_transaction: true,
+            waits: false,
         };
         self.run_query(&query, Purpose::Submission { late_validator })
             .await
     }
 
-    async fn run_query(
+    pub(crate) async fn run_query(
         &self,
         query: &Query<'_>,
         purpose: Purpose,
@@ -217,7 +226,7 @@ impl Client {
         let submitted = query.transaction.filter(|_| query.answers_transaction);
         let mut settled =
             Settled::verify_answer(context, node_index, submitted, receipt, &settlement.holders)?;
-        if submitted.is_none() {
+        if submitted.is_none() && !matches!(query.claim, Claim::FollowUp { .. }) {
             // The node has answered with a duplicate, although an executed transaction has the id.
             if let Some(index) = settled
                 .holders
@@ -247,6 +256,7 @@ impl Client {
                 .map_or_else(Default::default, |own| own.get_id().0.to_vec().into()),
             transaction: attached.map_or_else(Default::default, |own| own.get_bytes().clone()),
             answers_transaction: query.answers_transaction,
+            waits: query.waits,
             business_date: query.business_date.map_or(0, |date| date.0.into()),
             known_certificates: group.context.result_certificates.list_known_certificates(),
             ..GetSettlementRequest::from_claim(query.claim, query.freshness.get_minimum_height())

@@ -1,14 +1,17 @@
 //! The relation between the ledger's claims and the entries of the index. Execution, rebuilds and audits
 //! all use it, so they agree.
 
-use vatrena_ledger::{AccountIndex, IdClaim, UsedIds};
+use vatrena_ledger::{AccountIndex, BatchResults, IdClaim, UsedIds};
 use vatrena_storage::sequence_index::{Entry, IdSearch, Key, Position};
-use vatrena_types::{BlockHeader, Day, Genesis, Height, Outcome, Rules, Transaction};
+use vatrena_types::{
+    BlockHeader, Day, FollowUp, Genesis, Height, IdDigest, Outcome, Resolution, ResultHeader,
+    Rules, Transaction,
+};
 
 /// The rules for the ids of one block.
 #[derive(Clone, Copy)]
 pub(crate) struct BlockClaims {
-    rules: Rules,
+    pub rules: Rules,
     height: Height,
     timestamp_ms: u64,
 }
@@ -38,6 +41,9 @@ impl BlockClaims {
         let mut digests = Vec::new();
         for transaction in transactions {
             digests.extend_from_slice(transaction.get_id_digests());
+            if let Some(original) = transaction.get_original() {
+                digests.extend(original.list_probed_digests());
+            }
             if self.rules.activation_height.is_some() {
                 digests.extend(
                     transaction
@@ -81,12 +87,60 @@ impl BlockClaims {
         let identity_key = outcome
             .is_duplicate()
             .then(|| Key::from_id(transaction.compute_identity_digest()));
+        let follow_up_key = transaction
+            .get_followed_payment()
+            .filter(|_| outcome == Outcome::Settled)
+            .map(|(kind, original_id)| Key::from_id(kind.compute_digest(original_id)));
         Key::iter_consumed(transaction, payer)
-            .chain(identity_key)
+            .chain(identity_key.or(follow_up_key))
             .map(move |key| Entry {
                 key,
                 position,
                 last_day,
             })
     }
+}
+
+/// Iterates over the entries of a block that belong to no transaction: one for each resolution in `results`,
+/// and one that authenticates `header` for returns and recalls. `rules` are those of the block.
+pub(crate) fn iter_block_entries(
+    rules: Rules,
+    header: &ResultHeader,
+    results: &[BatchResults],
+) -> impl Iterator<Item = Entry> {
+    let height = header.height;
+    let create_entry = move |digest: IdDigest, ordinal, last_day| Entry {
+        key: Key::from_id(digest),
+        position: Position { height, ordinal },
+        last_day,
+    };
+    let batches = results
+        .iter()
+        .filter(|results| results.get_resolutions().is_none());
+    let transaction_count: u32 = batches.map(|batch| batch.outcomes.len() as u32).sum();
+    let resolutions = results
+        .iter()
+        .filter_map(BatchResults::get_resolutions)
+        .flatten();
+    let resolution_entries =
+        resolutions
+            .zip(transaction_count..)
+            .map(move |(Resolution { origin, .. }, ordinal)| {
+                create_entry(
+                    FollowUp::Resolution.compute_digest(origin.transaction_id),
+                    ordinal,
+                    origin.claim_date,
+                )
+            });
+    let has_settlement = results
+        .iter()
+        .any(|results| results.outcomes.contains(&Outcome::Settled));
+    let block_entry = (rules.has_payment_ids() && has_settlement).then(|| {
+        create_entry(
+            header.compute_index_digest(),
+            0,
+            rules.compute_block_date(header.timestamp_ms),
+        )
+    });
+    resolution_entries.chain(block_entry)
 }

@@ -10,19 +10,22 @@ use anyhow::Result;
 use vatrena_ledger::SettledBlock;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex, FeedKey, is_run_complete};
-use vatrena_types::{Batch, FeedCursor, FeedSubject, Height, SettlementProof};
+use vatrena_types::{FeedCursor, FeedSubject, Height, SettlementProof, Transaction};
 
-use crate::{ExecutionContext, LookupError, Settlements};
+use crate::{ExecutionContext, LookupError, ReserveReader, Settlements};
 
 /// A page ends after this many runs of the index, with or without an entry.
 pub(crate) const MAX_PAGE_RUN_COUNT: usize = 32;
 
-/// The entries of a feed that are in one batch.
+/// One call proves resolutions until the batches of their transactions reach this size.
+const MAX_RESERVE_READ_BYTES: usize = 4 << 20;
+
+/// The entries of a feed that are in one batch, or in one group of resolutions.
 pub struct BatchEntries {
     pub block: Arc<SettledBlock>,
-    pub batch: Arc<Batch>,
-    /// `result_path.index` is the index of the transaction in `batch`.
-    pub proofs: Vec<SettlementProof>,
+    pub entries: Vec<(Transaction, SettlementProof)>,
+    /// The size of the batches that were read.
+    pub read_bytes: usize,
 }
 
 impl Settlements {
@@ -52,8 +55,8 @@ impl Settlements {
             .ok_or(LookupError::Unavailable("feed index"))
     }
 
-    /// Proves the entries at `positions`, which are in one batch. `recent_block` saves a read if it has
-    /// their height. Blocks.
+    /// Proves the entries at `positions`, which are in one batch. Of resolutions, it may prove only the first
+    /// ones. `recent_block` saves a read if it has their height. Blocks.
     pub fn prove_entries(
         &self,
         positions: &[FeedCursor],
@@ -69,25 +72,49 @@ impl Settlements {
             Some(block) => block,
             None => self.get_block(first.height)?.ok_or_else(report_mismatch)?,
         };
-        let results =
-            (block.get_batches().get(first.batch_index as usize)).ok_or_else(report_mismatch)?;
-        let batch = self.read_batch((results.lane, results.lane_height))?;
-        let prover = block.create_prover(&batch).ok_or_else(report_mismatch)?;
-        let proofs = (positions.iter())
-            .map(|position| prover.prove_outcome(position.transaction_index as usize))
-            .collect::<Option<_>>()
+        let batch_index = first.batch_index as usize;
+        let results = block
+            .get_batches_and_groups()
+            .get(batch_index)
             .ok_or_else(report_mismatch)?;
+        let indexes = positions
+            .iter()
+            .map(|position| position.transaction_index as usize);
+        let mut entries = Vec::with_capacity(positions.len());
+        let read_bytes = if let Some(group) = results.get_resolutions() {
+            let prover = block
+                .create_group_prover(batch_index)
+                .ok_or_else(report_mismatch)?;
+            let mut reader = ReserveReader::new(self);
+            for index in indexes {
+                let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
+                entries.push((reader.read_transaction(&group[index].origin)?, proof));
+                if reader.read_bytes >= MAX_RESERVE_READ_BYTES {
+                    break;
+                }
+            }
+            reader.read_bytes
+        } else {
+            let batch = self.read_batch((results.lane, results.lane_height))?;
+            let prover = block.create_prover(&batch).ok_or_else(report_mismatch)?;
+            for index in indexes {
+                let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
+                entries.push((batch.get_transactions()[index].clone(), proof));
+            }
+            batch.get_bytes().len()
+        };
         Ok(BatchEntries {
             block,
-            batch,
-            proofs,
+            entries,
+            read_bytes,
         })
     }
 
     /// Returns `None` if this node lacks the block's results or one of its batches.
     pub(crate) fn read_postings(&self, height: Height) -> Option<BlockPostings> {
         let mut postings = BlockPostings::default();
-        for results in self.get_block(height).ok()??.get_batches() {
+        let block = self.get_block(height).ok()??;
+        for results in block.get_batches() {
             let batch = (self
                 .log
                 .read_batch_for_index(results.lane, results.lane_height))
@@ -95,6 +122,9 @@ impl Settlements {
             self.read_ledger(|ledger| {
                 postings.add_batch(ledger, batch.get_transactions(), &results.outcomes)
             });
+        }
+        for group in block.iter_resolution_groups() {
+            self.read_ledger(|ledger| postings.add_resolutions(ledger, group));
         }
         Some(postings)
     }

@@ -60,6 +60,11 @@ impl AccountState {
         i128::from(self.balance) - i128::from(self.status.get_reserved_amount())
     }
 
+    /// Returns the heap memory of a page of reservations, or 0 for an account.
+    pub fn get_page_bytes(&self) -> usize {
+        size_of_val(crate::reservation_table::get_slots(self))
+    }
+
     /// Returns the form that clients see.
     pub fn summarize_account(&self) -> Account {
         self.attach_digest(self.sequences.compute_digest())

@@ -3,27 +3,58 @@
 //! A record holds one byte per transaction and one root per batch, so an old receipt is rebuilt by
 //! reading and hashing one batch.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    Batch, CertificateError, Committee, Digest, Height, Outcome, ResultCertificate, ResultHeader,
-    SettlementProof, StateCertificate, ValidatorIndex, hash_batch_results,
+    Batch, CertificateError, Committee, Digest, Height, Outcome, Resolution, ResultCertificate,
+    ResultHeader, SettlementProof, StateCertificate, ValidatorIndex, hash_batch_results,
     merkle::{MerklePath, MerkleTree},
 };
 
 use crate::{build_batch_result_tree, build_block_result_tree};
 
-/// The outcomes of one batch.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+/// In an encoding, this lane marks a group of resolutions.
+const RESOLUTION_LANE: ValidatorIndex = ValidatorIndex(u16::MAX);
+
+/// The outcomes of one batch, or one group of the resolutions that follow a block's batches.
+#[derive(Debug, Clone)]
 pub struct BatchResults {
     pub lane: ValidatorIndex,
     pub lane_height: u64,
     pub outcomes: Vec<Outcome>,
     root: Digest,
     /// With the digest of its batch, since a forked lane has several batches at one height.
-    #[borsh(skip)]
     tree: Option<(Digest, Arc<MerkleTree>)>,
+    /// Present for a group.
+    resolutions: Option<Arc<[Resolution]>>,
+}
+
+impl BorshSerialize for BatchResults {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match &self.resolutions {
+            Some(resolutions) => (RESOLUTION_LANE, &resolutions[..]).serialize(writer),
+            None => (self.lane, self.lane_height, &self.outcomes, self.root).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for BatchResults {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let lane = ValidatorIndex::deserialize_reader(reader)?;
+        if lane == RESOLUTION_LANE {
+            return Ok(Self::from_group(&Vec::deserialize_reader(reader)?));
+        }
+        let (lane_height, outcomes, root) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            lane,
+            lane_height,
+            outcomes,
+            root,
+            tree: None,
+            resolutions: None,
+        })
+    }
 }
 
 impl BatchResults {
@@ -35,7 +66,45 @@ impl BatchResults {
             outcomes,
             root: tree.get_root(),
             tree: keeps_tree.then(|| (batch.get_id().digest, Arc::new(tree))),
+            resolutions: None,
         }
+    }
+
+    /// Splits the result of [`Ledger::finish_block`](crate::Ledger::finish_block) into its groups.
+    pub fn iter_groups(resolutions: &[Resolution]) -> impl Iterator<Item = Self> {
+        resolutions
+            .chunks(vatrena_types::RESOLUTION_GROUP_SIZE)
+            .map(Self::from_group)
+    }
+
+    fn from_group(resolutions: &[Resolution]) -> Self {
+        let tree = Resolution::build_tree(resolutions);
+        Self {
+            lane: RESOLUTION_LANE,
+            lane_height: 0,
+            outcomes: resolutions
+                .iter()
+                .map(|resolution| resolution.outcome)
+                .collect(),
+            root: tree.get_root(),
+            tree: Some((Digest::ZERO, Arc::new(tree))),
+            resolutions: Some(resolutions.into()),
+        }
+    }
+
+    pub fn get_root(&self) -> Digest {
+        self.root
+    }
+
+    /// Returns `None` for the outcomes of a batch.
+    pub fn get_resolutions(&self) -> Option<&[Resolution]> {
+        self.resolutions.as_deref()
+    }
+
+    /// Returns whether this is the group of resolutions at the index of `path` under `results_root`.
+    pub fn is_group_at(&self, path: &MerklePath, results_root: Digest) -> bool {
+        self.resolutions.is_some()
+            && path.compute_root(hash_batch_results(&self.root)) == Some(results_root)
     }
 
     /// Returns whether these are the results of `batch`, at the index of `path`, under `results_root`.
@@ -53,7 +122,9 @@ impl BatchResults {
         } else {
             0
         };
-        size_of::<Self>() + self.outcomes.len() * (1 + tree_bytes_per_outcome)
+        size_of::<Self>()
+            + self.outcomes.len() * (1 + tree_bytes_per_outcome)
+            + self.get_resolutions().map_or(0, size_of_val)
     }
 }
 
@@ -74,6 +145,7 @@ impl BlockResults {
         self.tree.get_root()
     }
 
+    /// Returns the outcomes of the batches, followed by the groups of resolutions.
     pub fn get_batches(&self) -> &[BatchResults] {
         &self.batches
     }
@@ -115,7 +187,31 @@ impl SettledBlock {
 
     /// Returns the outcomes of the block's batches in execution order.
     pub fn get_batches(&self) -> &[BatchResults] {
+        let all = self.get_batches_and_groups();
+        &all[..all.partition_point(|results| results.resolutions.is_none())]
+    }
+
+    /// Returns [`Self::get_batches`], followed by the groups of resolutions.
+    pub fn get_batches_and_groups(&self) -> &[BatchResults] {
         self.results.get_batches()
+    }
+
+    pub fn iter_resolution_groups(&self) -> impl Iterator<Item = &[Resolution]> {
+        self.get_batches_and_groups()
+            .iter()
+            .filter_map(BatchResults::get_resolutions)
+    }
+
+    /// Returns a prover for the group at `index` of [`Self::get_batches_and_groups`], if that is a group.
+    pub fn create_group_prover(&self, index: usize) -> Option<BatchProver> {
+        let group = self.get_batches_and_groups().get(index)?;
+        Some(BatchProver {
+            resolutions: Some(group.resolutions.clone()?),
+            header: self.certificate.statement,
+            outcomes: group.outcomes.clone(),
+            batch_path: self.results.tree.get_path(index),
+            tree: group.tree.as_ref()?.1.clone(),
+        })
     }
 
     /// Iterates over the outcomes of all transactions in execution order.
@@ -142,6 +238,7 @@ impl SettledBlock {
                 outcomes: results.outcomes.clone(),
                 batch_path: self.results.tree.get_path(batch_index),
                 tree,
+                resolutions: None,
             },
         )
     }
@@ -151,12 +248,12 @@ impl SettledBlock {
         self.results.get_root() == self.certificate.statement.results_root
     }
 
-    /// Returns the batch, and the index in it, of the block's transaction at `ordinal`.
-    pub fn locate_transaction(&self, ordinal: u32) -> Option<(&BatchResults, usize)> {
+    /// Returns the index in [`Self::get_batches_and_groups`], and the index in that, of the result at `ordinal`.
+    pub fn locate_result(&self, ordinal: u32) -> Option<(usize, usize)> {
         let mut index = ordinal as usize;
-        for batch in self.get_batches() {
+        for (batch_index, batch) in self.get_batches_and_groups().iter().enumerate() {
             if index < batch.outcomes.len() {
-                return Some((batch, index));
+                return Some((batch_index, index));
             }
             index -= batch.outcomes.len();
         }
@@ -171,6 +268,7 @@ pub struct BatchProver {
     outcomes: Vec<Outcome>,
     batch_path: MerklePath,
     tree: Arc<MerkleTree>,
+    resolutions: Option<Arc<[Resolution]>>,
 }
 
 impl BatchProver {
@@ -183,7 +281,10 @@ impl BatchProver {
         let outcome = *self.outcomes.get(index)?;
         outcome.consumes_sequence().then(|| SettlementProof {
             outcome,
-            reason: None,
+            reason: self
+                .resolutions
+                .as_ref()
+                .and_then(|group| group[index].reason),
             result_path: self.tree.get_path(index),
             batch_path: self.batch_path.clone(),
             header: self.header,

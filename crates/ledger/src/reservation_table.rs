@@ -95,7 +95,7 @@ impl ReservationTable {
 }
 
 /// An account has no slots.
-fn get_slots(leaf: &AccountState) -> &[Option<Reservation>] {
+pub(crate) fn get_slots(leaf: &AccountState) -> &[Option<Reservation>] {
     match &leaf.status {
         AccountStatus::Reservations(slots) => slots,
         _ => &[],

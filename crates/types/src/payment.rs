@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Digest, NameError, Original, RoutingId, ValidatorIndex,
-    account::define_validated_text, crypto::implement_serde_as_text,
+    AccountId, Digest, FollowUp, NameError, Original, Outcome, RoutingId, Transaction,
+    ValidatorIndex, account::define_validated_text, crypto::implement_serde_as_text,
 };
 
 /// The unique end-to-end transaction reference of ISO 20022: a UUID.
@@ -208,6 +208,65 @@ pub enum Claim {
         member: ValidatorIndex,
         id: PaymentId,
     },
+    /// An id in another namespace than that of payments. Use [`Self::from_id`].
+    Namespaced {
+        namespace: IdNamespace,
+        member: ValidatorIndex,
+        id: PaymentId,
+    },
+    /// The first event of that kind of the payment with `transaction_id`. Only a lookup names it.
+    FollowUp {
+        kind: FollowUp,
+        transaction_id: Digest,
+    },
+}
+
+impl Claim {
+    pub fn from_id(namespace: IdNamespace, member: ValidatorIndex, id: PaymentId) -> Self {
+        match namespace {
+            IdNamespace::Payment => Self::Payment { member, id },
+            _ => Self::Namespaced {
+                namespace,
+                member,
+                id,
+            },
+        }
+    }
+
+    /// Iterates over the digests under which a node's index can have this claim. A sequence has none.
+    pub fn iter_digests(&self) -> impl Iterator<Item = IdDigest> + use<> {
+        let (payment_digests, other_digest) = match self {
+            Self::Sequence { .. } => (None, None),
+            Self::Payment { member, id } => (Some(id.iter_probed_digests(*member)), None),
+            Self::Namespaced {
+                namespace,
+                member,
+                id,
+            } => {
+                let digest = id.to_canonical().compute_digest(*member);
+                (None, Some(namespace.derive_digest(digest)))
+            }
+            Self::FollowUp {
+                kind,
+                transaction_id,
+            } => (None, Some(kind.compute_digest(*transaction_id))),
+        };
+        payment_digests.into_iter().flatten().chain(other_digest)
+    }
+
+    /// Returns whether a receipt of `transaction` with `outcome` answers a lookup of this claim.
+    pub fn is_consumed_by(&self, transaction: &Transaction, outcome: Outcome) -> bool {
+        let is_resolution = transaction.is_instant_payment() && outcome.can_end_reservation();
+        transaction.has_claim(self)
+            && match self {
+                Self::FollowUp {
+                    kind: FollowUp::Resolution,
+                    ..
+                } => is_resolution,
+                Self::FollowUp { .. } => outcome == Outcome::Settled,
+                _ => !is_resolution,
+            }
+    }
 }
 
 impl fmt::Display for Claim {
@@ -216,7 +275,13 @@ impl fmt::Display for Claim {
             Self::Sequence { payer, sequence } => {
                 write!(formatter, "sequence {sequence} of {payer}")
             }
-            Self::Payment { id, .. } => id.fmt(formatter),
+            Self::Payment { id, .. } | Self::Namespaced { id, .. } => id.fmt(formatter),
+            Self::FollowUp {
+                kind,
+                transaction_id,
+            } => {
+                write!(formatter, "the {kind} of transaction {transaction_id}")
+            }
         }
     }
 }

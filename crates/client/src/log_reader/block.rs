@@ -1,8 +1,8 @@
 //! The assembly of a block from its stripes, and the checks that span them.
 
 use vatrena_types::{
-    Batch, BlockHeader, Height, Outcome, ResultHeader, SettlementReceipt, Transaction, decode,
-    hash_batch_results, hash_result, merkle,
+    Batch, BlockHeader, Height, Outcome, Resolution, ResultHeader, SettlementReceipt, Transaction,
+    decode, hash_batch_results, hash_result, merkle,
 };
 
 use super::source::Delivery;
@@ -20,6 +20,8 @@ pub struct VerifiedBlock {
     pub batches: Vec<Batch>,
     /// One per transaction, in execution order.
     pub outcomes: Vec<Outcome>,
+    /// With the outcomes: the final states that instant payments have reached in this block.
+    pub resolutions: Vec<Resolution>,
     /// Instead of the batches and outcomes, with [`crate::LogContent::Settlements`]. In execution order.
     pub settlements: Vec<SettlementReceipt>,
     /// The validator that delivered the block, or its first stripe.
@@ -63,7 +65,8 @@ pub(super) fn verify_deliveries(
     }
     match &first_part.outcomes {
         Some(message) => {
-            verify_outcomes(context, header, &batches, message).map_err(|error| (0, error))
+            verify_outcomes(context, header, &batches, &first_part.resolutions, message)
+                .map_err(|error| (0, error))
         }
         None => Ok(Vec::new()),
     }
@@ -83,6 +86,7 @@ pub(super) fn assemble_block(
         batches: interleave_stripes(request, first.part.height, stripes),
         header: first.part.header.expect("stripe 0 has the header"),
         outcomes,
+        resolutions: first.part.resolutions.concat(),
         settlements: first.part.settlements,
         validator_index: first.validator_index,
     }
@@ -121,6 +125,7 @@ fn verify_outcomes(
     context: &GroupContext,
     header: &BlockHeader,
     batches: &[&Batch],
+    resolutions: &[Vec<Resolution>],
     message: &BlockOutcomes,
 ) -> Result<Vec<Outcome>, NodeError> {
     let outcomes = message
@@ -137,12 +142,16 @@ fn verify_outcomes(
         )));
     }
     let mut remaining_outcomes = outcomes.iter();
-    let results_root = merkle::compute_root(batches.iter().map(|batch| {
+    let batch_leaves = batches.iter().map(|batch| {
         let results = batch.get_transactions().iter().zip(&mut remaining_outcomes);
         hash_batch_results(&merkle::compute_root(results.map(
             |(transaction, outcome)| hash_result(&transaction.get_id(), *outcome),
         )))
-    }));
+    });
+    let group_leaves = resolutions
+        .iter()
+        .map(|group| hash_batch_results(&Resolution::build_tree(group).get_root()));
+    let results_root = merkle::compute_root(batch_leaves.chain(group_leaves));
     let statement = ResultHeader {
         height: header.height,
         block_hash: header.get_hash(),

@@ -8,7 +8,8 @@ use std::{collections::VecDeque, time::Duration};
 use tokio::time::timeout;
 use tonic::Streaming;
 use vatrena_types::{
-    Batch, BlockHeader, CommitVote, FinalizedBlock, Height, ProofError, SettlementReceipt, decode,
+    Batch, BlockHeader, CommitVote, FinalizedBlock, Height, ProofError, Resolution,
+    SettlementReceipt, decode,
 };
 
 use crate::{
@@ -21,6 +22,9 @@ use crate::{
 /// The most consecutive headers without a certificate: 50 MB at 64 validators.
 const MAX_UNCERTIFIED_HEADERS: usize = 16_384;
 
+/// Bounds the resolutions of one block, which are unverified until its outcomes arrive: about 9 million.
+const MAX_RESOLUTION_BYTES: usize = 512 << 20;
+
 /// What one stripe has of a block. The header and the settlements are verified. Each batch matches
 /// its own header; whether the block orders it depends on the other stripes.
 pub(super) struct BlockPart {
@@ -32,6 +36,8 @@ pub(super) struct BlockPart {
     pub header: Option<BlockHeader>,
     pub batches: Vec<Batch>,
     pub outcomes: Option<BlockOutcomes>,
+    /// In their groups.
+    pub resolutions: Vec<Vec<Resolution>>,
     pub settlements: Vec<SettlementReceipt>,
 }
 
@@ -77,15 +83,30 @@ impl LogStream {
             _ => part.batches = self.read_batches(part.height, part.batch_count).await?,
         }
         if content == LogContent::Outcomes && self.request.stripe_index == 0 {
-            let Item::Outcomes(outcomes) = self.read_item().await? else {
-                return Err(NodeError::create_invalid_answer(format!(
-                    "expected the outcomes of block {height}"
-                )));
-            };
-            part.outcomes = Some(outcomes);
+            self.read_outcomes(&mut part).await?;
         }
         self.next_height += 1;
         Ok(part)
+    }
+
+    async fn read_outcomes(&mut self, part: &mut BlockPart) -> Result<(), NodeError> {
+        let mut size_bytes = 0;
+        while part.outcomes.is_none() {
+            match self.read_item().await? {
+                Item::Resolutions(encoded) if size_bytes < MAX_RESOLUTION_BYTES => {
+                    size_bytes += encoded.len().max(1 << 10);
+                    part.resolutions.push(decode(&encoded)?);
+                }
+                Item::Outcomes(outcomes) => part.outcomes = Some(outcomes),
+                _ => {
+                    return Err(NodeError::create_invalid_answer(format!(
+                        "expected the outcomes of block {}",
+                        part.height
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Reads headers from `first_height` up to one with a certificate, which proves them all.
@@ -127,6 +148,7 @@ impl LogStream {
                 header: (self.request.stripe_index == 0).then(|| header.clone()),
                 batches: Vec::new(),
                 outcomes: None,
+                resolutions: Vec::new(),
                 settlements: Vec::new(),
             });
             parent = Some(header);

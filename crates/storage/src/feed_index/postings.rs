@@ -1,7 +1,9 @@
 //! The feeds to which the transactions of one block belong.
 
 use vatrena_ledger::{AccountIndex, Ledger};
-use vatrena_types::{FeedCursor, FeedSubject, Height, Outcome, Role, Transaction, ValidatorIndex};
+use vatrena_types::{
+    FeedCursor, FeedSubject, Height, Outcome, Resolution, Role, Transaction, ValidatorIndex,
+};
 
 use super::run::Posting;
 
@@ -36,6 +38,24 @@ impl FeedKey {
 /// The keys of the signer, its member, the target and its member, without repetitions.
 type TransactionKeys = [FeedKey; 4];
 
+/// `accounts` are the signer and the target, as far as the transaction is in their feeds.
+#[inline]
+fn list_keys(ledger: &Ledger, accounts: [Option<AccountIndex>; 2]) -> TransactionKeys {
+    let get_keys = |index: AccountIndex| {
+        let member_key = match ledger.get_accounts()[index as usize].role {
+            Role::Customer { member, .. } | Role::Member { member } => FeedKey::from_member(member),
+            Role::Issuer { .. } => FeedKey::NONE,
+        };
+        [FeedKey::from_account(index), member_key]
+    };
+    let [signer, target] = accounts.map(|index| index.map_or([FeedKey::NONE; 2], get_keys));
+    let [account, member] = [0, 1].map(|index| match target[index] == signer[index] {
+        true => FeedKey::NONE,
+        false => target[index],
+    });
+    [signer[0], signer[1], account, member]
+}
+
 /// Takes 16 bytes per transaction.
 #[derive(Debug, Default)]
 pub struct BlockPostings {
@@ -51,35 +71,27 @@ impl BlockPostings {
         transactions: &[Transaction],
         outcomes: &[Outcome],
     ) {
-        let find_keys = |name| {
-            let (index, account) = ledger.find_account(name)?;
-            let member_key = match account.role {
-                Role::Customer { member, .. } | Role::Member { member } => {
-                    FeedKey::from_member(member)
-                }
-                Role::Issuer { .. } => FeedKey::NONE,
-            };
-            Some([FeedKey::from_account(index), member_key])
-        };
+        let find_index = |name| Some(ledger.find_account(name)?.0);
         let keys = transactions
             .iter()
             .zip(outcomes)
             .map(|(transaction, &outcome)| {
                 let body = transaction.get_body();
                 let signer = outcome.consumes_sequence().then_some(&body.payer);
-                let target = (body.operation.get_target()).filter(|_| outcome == Outcome::Settled);
-                let [signer, target] = [signer, target]
-                    .map(|name| name.and_then(find_keys).unwrap_or([FeedKey::NONE; 2]));
-                let [account, member] = [0, 1].map(|index| {
-                    let is_repeated = target[index] == signer[index];
-                    if is_repeated {
-                        FeedKey::NONE
-                    } else {
-                        target[index]
-                    }
-                });
-                [signer[0], signer[1], account, member]
+                let target = (body.operation.get_target()).filter(|_| outcome.concerns_target());
+                list_keys(
+                    ledger,
+                    [signer, target].map(|name| name.and_then(find_index)),
+                )
             });
+        self.batches.push(keys.collect());
+    }
+
+    /// Adds the block's next group of resolutions, after all of its batches.
+    pub fn add_resolutions(&mut self, ledger: &Ledger, group: &[Resolution]) {
+        let keys = group.iter().map(|Resolution { origin, .. }| {
+            list_keys(ledger, [origin.payer_index, origin.payee_index].map(Some))
+        });
         self.batches.push(keys.collect());
     }
 

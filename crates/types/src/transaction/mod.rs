@@ -18,9 +18,10 @@ use bytes::Bytes;
 
 pub use self::operation::{Movement, Operation, ReasonCode, VoidReason};
 use crate::{
-    AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, IdNamespace, MessageSigner,
-    PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature, SignatureCheck,
-    decode, encode, encoding::to_io_error, merkle, payment_ids::ClaimedIds, verify_signatures,
+    AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, FollowUp, IdNamespace,
+    MessageSigner, PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature,
+    SignatureCheck, decode, encode, encoding::to_io_error, merkle, payment_ids::ClaimedIds,
+    verify_signatures,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
@@ -468,14 +469,14 @@ impl Transaction {
     /// Returns what the transaction consumes: its ids or, if it has none, its sequence.
     pub fn get_claims(&self) -> impl Iterator<Item = Claim> {
         let ids = self.get_payment_header().into_iter().flat_map(|header| {
-            let member = header.member;
+            let (namespace, member) = (header.namespace, header.member);
             header
                 .iter_ids()
                 .map(|id| match self.is_version_6() {
                     true => PaymentId::to_canonical(&id),
                     false => id,
                 })
-                .map(move |id| Claim::Payment { member, id })
+                .map(move |id| Claim::from_id(namespace, member, id))
         });
         ids.chain(self.get_id_digests().is_empty().then_some(Claim::Sequence {
             payer: self.body.payer,
@@ -488,11 +489,20 @@ impl Transaction {
         (self.get_claims().next()).expect("a transaction has an id or a sequence")
     }
 
+    /// For a [`Claim::FollowUp`], the outcome matters too; see [`Claim::is_consumed_by`].
     pub fn has_claim(&self, claim: &Claim) -> bool {
         match claim {
-            Claim::Payment { member, id } => id
-                .iter_probed_digests(*member)
+            Claim::Payment { .. } | Claim::Namespaced { .. } => claim
+                .iter_digests()
                 .any(|digest| self.get_id_digests().contains(&digest)),
+            Claim::FollowUp {
+                kind: FollowUp::Resolution,
+                transaction_id,
+            } => self.is_instant_payment() && self.id == *transaction_id,
+            Claim::FollowUp {
+                kind,
+                transaction_id,
+            } => self.get_followed_payment() == Some((*kind, *transaction_id)),
             Claim::Sequence { payer, sequence } => {
                 !self.has_ids() && (self.body.payer, self.body.sequence) == (*payer, *sequence)
             }
