@@ -121,7 +121,14 @@ impl Principal {
     pub fn owns_claim(&self, ledger: &Ledger, claim: &Claim) -> bool {
         match claim {
             Claim::Sequence { payer, .. } => self.owns_account(ledger, payer),
-            Claim::Payment { member, .. } => *member == self.member.index,
+            Claim::Namespaced {
+                namespace: vatrena_types::IdNamespace::Issuer,
+                ..
+            }
+            | Claim::FollowUp { .. } => false,
+            Claim::Payment { member, .. } | Claim::Namespaced { member, .. } => {
+                *member == self.member.index
+            }
         }
     }
 
@@ -151,11 +158,11 @@ impl Principal {
         &self,
         ledger: &Ledger,
         transaction: &Transaction,
-        is_settled: bool,
+        concerns_target: bool,
     ) -> bool {
         let body = transaction.get_body();
         let target = body.operation.get_target();
-        let mut names = std::iter::once(&body.payer).chain(target.filter(|_| is_settled));
+        let mut names = std::iter::once(&body.payer).chain(target.filter(|_| concerns_target));
         names.any(|name| self.can_read_own(ledger, name))
     }
 

@@ -68,7 +68,7 @@ impl PageBuilder {
                 .expect("a position has no entry yet");
             let proven = (api.settlements.prove_entries(positions, self.block.clone()))
                 .map_err(to_unavailable)?;
-            batch_bytes += proven.batch.get_bytes().len();
+            batch_bytes += proven.read_bytes;
             let previous_block = self.block.replace(proven.block.clone());
             let mut certificate = previous_block
                 .is_none_or(|block| block.get_height() != proven.block.get_height())
@@ -76,9 +76,7 @@ impl PageBuilder {
             if certificate.is_some() {
                 self.results.push(proven.block.get_certificate().statement);
             }
-            for proof in proven.proofs {
-                let transaction =
-                    &proven.batch.get_transactions()[proof.result_path.index as usize];
+            for (transaction, proof) in proven.entries {
                 let entry = Settlement {
                     holders: Vec::new(),
                     proof: encode(&proof).into(),

@@ -19,7 +19,7 @@ use vatrena_client::proto::{
 };
 use vatrena_ledger::SettledBlock;
 use vatrena_storage::LogError;
-use vatrena_types::{Batch, FinalizedBlock, Height, Outcome, encode};
+use vatrena_types::{Batch, FinalizedBlock, Height, encode};
 
 use crate::{
     ApiState,
@@ -232,6 +232,23 @@ impl Cursor {
             }
             self.sent_batch_count += 1;
         }
+        if let Some(results) = &results {
+            for group in &results.get_batches_and_groups()[self.sent_batch_count..] {
+                let resolutions = group.get_resolutions().unwrap_or_default();
+                if chunk.is_full() {
+                    return Ok(false);
+                } else if filtered_results.is_some() {
+                    let start = (self.sent_batch_count, &mut self.next_transaction_index);
+                    add_resolutions(api, principal, results, resolutions, start, chunk)?;
+                } else {
+                    chunk.add_item(Item::Resolutions(encode(resolutions).into()));
+                }
+                if self.next_transaction_index > 0 {
+                    return Ok(false);
+                }
+                self.sent_batch_count += 1;
+            }
+        }
         if filtered_results.is_some() {
             chunk.add_item(Item::EndOfSettlements(EndOfSettlements {}));
         } else if let Some(results) = results {
@@ -251,6 +268,55 @@ fn encode_outcomes(results: &SettledBlock, outcomes: Bytes) -> Item {
     })
 }
 
+fn add_settlement(chunk: &mut Chunk, transaction: Bytes, proof: &vatrena_types::SettlementProof) {
+    let proof = encode(proof);
+    chunk.proof_bytes += proof.capacity() + size_of::<Item>();
+    chunk.add_item(Item::Settlement(Settlement {
+        proof: proof.into(),
+        transaction,
+        ..Settlement::default()
+    }));
+}
+
+/// Like [`add_settlements`], for the group of `resolutions` at `group_index` of the block's results.
+fn add_resolutions(
+    api: &ApiState,
+    principal: &Principal,
+    results: &SettledBlock,
+    resolutions: &[vatrena_types::Resolution],
+    (group_index, next_index): (usize, &mut usize),
+    chunk: &mut Chunk,
+) -> Result<(), Status> {
+    let prover = results
+        .create_group_prover(group_index)
+        .expect("groups follow the batches");
+    let indexes = std::mem::take(next_index)..resolutions.len();
+    let indexes: Vec<_> = api.settlements.read_ledger(|ledger| {
+        let can_read = |account: u32| {
+            principal.can_read_own(ledger, &ledger.get_accounts()[account as usize].id)
+        };
+        let is_visible = |&index: &usize| {
+            let origin = &resolutions[index].origin;
+            can_read(origin.payer_index) || can_read(origin.payee_index)
+        };
+        indexes.filter(is_visible).collect()
+    });
+    let mut reader = vatrena_execution::ReserveReader::new(&api.settlements);
+    for index in indexes {
+        if chunk.is_full() {
+            *next_index = index;
+            break;
+        }
+        let transaction = reader
+            .read_transaction(&resolutions[index].origin)
+            .map_err(to_unavailable)?;
+        let proof = prover.prove_outcome(index).expect("a resolution is final");
+        add_settlement(chunk, transaction.get_bytes().clone(), &proof);
+        chunk.size_bytes += std::mem::take(&mut reader.read_bytes);
+    }
+    Ok(())
+}
+
 /// Adds the settlements of `batch` that the principal may read, starting at `next_index`. Sets
 /// `next_index` to the first one that did not fit, or to 0 if the batch is complete. `chunk` must not be full.
 fn add_settlements(
@@ -268,8 +334,8 @@ fn add_settlements(
     let first_index = std::mem::take(next_index);
     let indexes: Vec<_> = api.settlements.read_ledger(|ledger| {
         let is_visible = |&index: &usize| {
-            let is_settled = prover.get_outcomes()[index] == Outcome::Settled;
-            principal.can_read_transaction(ledger, &transactions[index], is_settled)
+            let concerns_target = prover.get_outcomes()[index].concerns_target();
+            principal.can_read_transaction(ledger, &transactions[index], concerns_target)
         };
         (first_index..transactions.len())
             .filter(is_visible)
@@ -282,14 +348,7 @@ fn add_settlements(
             break;
         }
         if let Some(proof) = prover.prove_outcome(index) {
-            let proof = encode(&proof);
-            chunk.proof_bytes += proof.capacity() + size_of::<Item>();
-            chunk.add_item(Item::Settlement(Settlement {
-                holders: Vec::new(),
-                proof: proof.into(),
-                certificate: Default::default(),
-                transaction: transactions[index].get_bytes().clone(),
-            }));
+            add_settlement(chunk, transactions[index].get_bytes().clone(), &proof);
         }
     }
     // The chunk holds slices of the batch, and the scan must end even if it finds nothing.

@@ -18,7 +18,7 @@ use vatrena_client::{
 use vatrena_execution::LookupError;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
-    AccountId, Claim, Day, Height, NameError, Outcome, SettlementReceipt, Transaction, encode,
+    AccountId, Claim, Day, Height, NameError, SettlementReceipt, Transaction, encode,
 };
 
 use crate::{
@@ -29,6 +29,9 @@ use crate::{
 
 /// How long a read waits for heights in all.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a lookup that asks for it waits for a settlement.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Far longer than a lookup of a receipt takes.
 const DENIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -98,12 +101,24 @@ impl<'a> Read<'a> {
                     }
                 })
         };
-        if let Some(result) = look_up(false).await? {
-            return Ok(result);
+        let mut heights = self.api.settlements.subscribe_height();
+        let wait_deadline = Instant::now() + SETTLEMENT_TIMEOUT;
+        loop {
+            if let Some(result) = look_up(false).await? {
+                return Ok(result);
+            }
+            if !request.waits
+                || !matches!(
+                    timeout_at(wait_deadline, heights.changed()).await,
+                    Ok(Ok(()))
+                )
+                || Instant::now() >= wait_deadline
+            {
+                break;
+            }
         }
         self.wait_for_certification(Height(request.minimum_height))
             .await?;
-        let mut heights = self.api.settlements.subscribe_height();
         loop {
             let result = look_up(true).await;
             if (result.as_ref()).is_err_and(|status| status.code() == Code::PermissionDenied) {
@@ -227,6 +242,10 @@ fn find_visible_settlement(
     claim: &Claim,
     business_date: Option<Day>,
 ) -> Option<Result<Finding, LookupError>> {
+    if let Claim::FollowUp { transaction_id, .. } = *claim {
+        return can_read_follow_ups(api, principal, request, transaction_id)
+            .then(|| find_follow_up(api, request, claim));
+    }
     let submitted = verify_submission(api, principal, request.transaction.clone(), claim);
     let answered = submitted
         .as_ref()
@@ -240,12 +259,12 @@ fn find_visible_settlement(
             .is_ok()
     });
     let can_read_receipt = |receipt: &SettlementReceipt| {
-        let (transaction, is_settled) = (
+        let (transaction, concerns_target) = (
             &receipt.transaction,
-            receipt.proof.outcome == Outcome::Settled,
+            receipt.proof.outcome.concerns_target(),
         );
         api.settlements.read_ledger(|ledger| {
-            principal.can_read_transaction(ledger, transaction, is_settled)
+            principal.can_read_transaction(ledger, transaction, concerns_target)
                 || (principal.has_scope(Scope::Submit)
                     && request.transaction_id == transaction.get_id().0[..])
                 || authorization.is_some_and(|submitted| {
@@ -283,6 +302,41 @@ fn find_visible_settlement(
                         .is_some_and(|submitted| is_payers_claim(ledger, claim, submitted))
             })
     })
+}
+
+/// The follow-ups of a payment concern both of its accounts. The scope `submit` reads only
+/// the resolution, which has no other transaction than the one in `request`.
+fn can_read_follow_ups(
+    api: &ApiState,
+    principal: &Principal,
+    request: &proto::GetSettlementRequest,
+    transaction_id: vatrena_types::Digest,
+) -> bool {
+    let is_resolution = request.follow_up == Some(vatrena_types::FollowUp::Resolution as u32);
+    let can_read_payment = |payment: Transaction| {
+        payment.get_id() == transaction_id
+            && (is_resolution && principal.has_scope(Scope::Submit)
+                || api
+                    .settlements
+                    .read_ledger(|ledger| principal.can_read_transaction(ledger, &payment, true)))
+    };
+    principal.has_scope(Scope::ReadAll)
+        || Transaction::decode(request.transaction.clone()).is_ok_and(can_read_payment)
+}
+
+fn find_follow_up(
+    api: &ApiState,
+    request: &proto::GetSettlementRequest,
+    claim: &Claim,
+) -> Result<Finding, LookupError> {
+    let Some(mut receipt) = api.settlements.find_settlement(claim)? else {
+        return Ok(Finding::Unused);
+    };
+    let known_certificates = request.known_certificates.unwrap_or_default();
+    known_certificates.omit_signatures(receipt.proof.header.height, &mut receipt.certificate);
+    Ok(Finding::Settlement(crate::settlements::encode_settlement(
+        &receipt,
+    )))
 }
 
 /// Returns the transaction in `bytes` if the principal may submit it, and it is validly signed and has `claim`.
@@ -327,12 +381,10 @@ fn is_payers_claim(
     let body = submitted.get_body();
     ledger.find_account(&body.payer).is_some_and(|(_, payer)| {
         payer.key == body.key
-            && match *claim {
-                Claim::Sequence { .. } => true,
-                Claim::Payment { member: owner, .. } => {
-                    matches!(payer.role, vatrena_types::Role::Customer { member, .. } if member == owner)
-                }
-            }
+            && (matches!(claim, Claim::Sequence { .. })
+                || submitted
+                    .get_payment_header()
+                    .is_some_and(|header| ledger.owns_ids(payer, header)))
     })
 }
 

@@ -296,8 +296,10 @@ fn forecast_outcome(
 /// Recognizes the usual rejections. Any other is charged once it has happened.
 fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Transaction) -> bool {
     match transaction.get_body().operation {
-        Operation::Pay { payee, amount, .. } => {
-            let funds = i128::from(payer.balance) + i128::from(payer.credit_limit);
+        Operation::Pay { payee, amount, .. }
+        | Operation::Reserve { payee, amount, .. }
+        | Operation::Return { payee, amount, .. } => {
+            let funds = payer.get_available_balance() + i128::from(payer.credit_limit);
             (1..=funds).contains(&amount.into())
                 && !payer.status.is_frozen()
                 && ledger.find_account(&payee).is_some()

@@ -213,8 +213,10 @@ fn charge_outcome(
         }
     }
     let charge = match (outcome, ticket.is_failure_charged) {
-        (Outcome::Settled | Outcome::Voided, true) => Charge::FailureRefund(size_bytes),
-        (Outcome::Settled, false) => Charge::SettledCredit(size_bytes),
+        (Outcome::Settled | Outcome::Reserved | Outcome::Voided, true) => {
+            Charge::FailureRefund(size_bytes)
+        }
+        (Outcome::Settled | Outcome::Reserved, false) => Charge::SettledCredit(size_bytes),
         (_, true) | (Outcome::Voided, _) => return,
         (_, false) => Charge::Failure(size_bytes),
     };

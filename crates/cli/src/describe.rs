@@ -278,6 +278,7 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
 pub fn classify_outcome(outcome: Outcome) -> (&'static str, Exit) {
     match outcome {
         Outcome::Settled => ("settled", Exit::Success),
+        Outcome::Reserved => ("pending", Exit::Unknown),
         _ => ("rejected", Exit::Rejected),
     }
 }
@@ -286,7 +287,7 @@ pub fn classify_outcome(outcome: Outcome) -> (&'static str, Exit) {
 pub fn describe_claims(transaction: &Transaction) -> String {
     let claims = transaction.get_claims().map(|claim| match claim {
         Claim::Sequence { sequence, .. } => format!("sequence {sequence}"),
-        Claim::Payment { id, .. } => id.to_string(),
+        claim => claim.to_string(),
     });
     claims.collect::<Vec<_>>().join(", ")
 }
@@ -330,6 +331,7 @@ pub fn describe_details(transaction: &Transaction, indentation: &str) -> String 
 pub fn describe_outcome(outcome: Outcome) -> String {
     match outcome {
         Outcome::Settled => "settled".to_owned(),
+        Outcome::Reserved => "pending (reserved)".to_owned(),
         reason => format!("rejected ({reason})"),
     }
 }
@@ -344,7 +346,10 @@ fn get_claim_outcome(receipt: &SettlementReceipt) -> Outcome {
 
 /// Describes a verified settlement receipt in one line.
 pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
-    let status = describe_outcome(get_claim_outcome(receipt));
+    let status = match receipt.proof.reason {
+        Some(code) => format!("rejected ({}, {code})", receipt.proof.outcome),
+        None => describe_outcome(get_claim_outcome(receipt)),
+    };
     format!(
         "{status}: {} ({}, height {}, {})",
         describe_transaction(genesis, &receipt.transaction),
@@ -360,6 +365,9 @@ pub fn convert_settlement_to_json(genesis: &Genesis, receipt: &SettlementReceipt
     let mut object = convert_transaction_to_json(genesis, &receipt.transaction);
     object["status"] = json!(classify_outcome(outcome).0);
     object["reason"] = json!((outcome != Outcome::Settled).then_some(outcome));
+    if let Some(code) = receipt.proof.reason {
+        object["reason_code"] = json!(code.as_str());
+    }
     object["height"] = json!(header.height);
     object["time"] = json!(format_timestamp(header.timestamp_ms));
     object

@@ -23,6 +23,7 @@ mod supervisor;
 mod survey;
 mod table;
 mod transact;
+mod transact_with_ids;
 mod unreadable_payer;
 
 use std::io::Write;
@@ -56,6 +57,9 @@ enum Command {
     Pay(commands::pay::Arguments),
     /// Pay every row of a CSV file or an ISO 20022 pacs.008 message
     PayFile(commands::pay_file::Arguments),
+    /// Send and answer instant payments, returns and recalls
+    #[command(subcommand)]
+    Payment(commands::payment::Command),
     /// Print the verified balance of an account
     Balance(commands::balance::Arguments),
     /// Print the verified outcome of a payment, by its UETR, reference or sequence
@@ -72,9 +76,9 @@ enum Command {
     #[command(subcommand)]
     Account(commands::account::Command),
     /// Create funds in an account; signed by the currency's issuer
-    Issue(commands::account::AmountArguments),
+    Issue(commands::account::FundingArguments),
     /// Destroy funds in an account; signed by the currency's issuer
-    Redeem(commands::account::AmountArguments),
+    Redeem(commands::account::FundingArguments),
     /// Issue and revoke the credentials of a member's systems
     #[command(subcommand)]
     Credential(commands::credential::Command),
@@ -192,6 +196,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Log(arguments) => run_async(commands::log::run_command(arguments)),
         Command::Verify(arguments) => commands::verify::run_command(arguments),
         Command::Account(command) => run_async(commands::account::run_command(command)),
+        Command::Payment(command) => run_async(commands::payment::run_command(command)),
         Command::Issue(arguments) => run_async(commands::account::issue_funds(arguments)),
         Command::Redeem(arguments) => run_async(commands::account::redeem_funds(arguments)),
         Command::Credential(command) => run_async(commands::credential::run_command(command)),

@@ -53,7 +53,7 @@ impl FeedPage {
             entry.proof.outcome == Outcome::Settled
                 && matches!(
                     entry.transaction.get_body().operation,
-                    Operation::Pay { .. }
+                    Operation::Pay { .. } | Operation::Reserve { .. } | Operation::Return { .. }
                 )
         })
     }

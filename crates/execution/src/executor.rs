@@ -102,6 +102,11 @@ pub fn start_thread(
                 Some(IdCheck::Certified(outcomes)) => &outcomes[..],
                 _ => &[],
             };
+            executor
+                .shared
+                .ledger
+                .write()
+                .begin_block(chunk.block.height, chunk.block.timestamp_ms);
             for check in &chunk.signature_checks {
                 let Some(batches) = receive_item(context, check) else {
                     return Ok(());
@@ -210,7 +215,30 @@ impl Executor {
             .push(BatchResults::new(batch, outcomes, is_own_lane));
     }
 
+    /// Adds the block's resolutions to its results, its postings and its index entries.
+    fn complete_results(&mut self, block: &BlockHeader) -> BlockResults {
+        let resolutions = self.shared.ledger.write().finish_block();
+        self.batches.extend(BatchResults::iter_groups(&resolutions));
+        let ledger = self.shared.ledger.read();
+        for group in self
+            .batches
+            .iter()
+            .filter_map(BatchResults::get_resolutions)
+        {
+            self.postings.add_resolutions(&ledger, group);
+        }
+        let results = BlockResults::new(std::mem::take(&mut self.batches));
+        let header = vatrena_ledger::create_result_header(block, results.get_root());
+        self.index_entries.extend(crate::claims::iter_block_entries(
+            ledger.get_rules(),
+            &header,
+            results.get_batches(),
+        ));
+        results
+    }
+
     fn finish_block(&mut self, block: BlockHeader) -> Result<()> {
+        let results = self.complete_results(&block);
         self.shared
             .index
             .insert_block(block.height, &self.index_entries);
@@ -230,7 +258,6 @@ impl Executor {
             .record_block_age(Stage::Execution, block.timestamp_ms);
         metrics.executed_transaction_count.add(transaction_count);
 
-        let results = BlockResults::new(std::mem::take(&mut self.batches));
         let is_checkpoint = self.schedule.record_block(&block, transaction_count);
         self.shared
             .backlog
@@ -251,7 +278,10 @@ impl Executor {
             let changes = self.shared.ledger.read().copy_accounts(&indexes);
             // The block cannot be complete before its state is hashed, so it is still the newest entry.
             if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
-                *size_bytes += changes.len() * BYTES_PER_CHANGE;
+                *size_bytes += changes
+                    .iter()
+                    .map(|(_, leaf)| BYTES_PER_CHANGE + leaf.get_page_bytes())
+                    .sum::<usize>();
             }
             self.state_hasher.try_push(
                 StateInput::Checkpoint {

@@ -158,5 +158,11 @@ fn read_entries(
             ordinal += 1;
         }
     }
+    let header = &block.get_certificate().statement;
+    entries.extend(crate::claims::iter_block_entries(
+        claims.rules,
+        header,
+        block.get_batches_and_groups(),
+    ));
     Ok(Some(entries))
 }

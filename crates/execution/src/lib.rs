@@ -28,6 +28,7 @@ pub mod fuzzing;
 mod id_lookups;
 mod indexer;
 mod reader;
+mod resolutions;
 mod settlements;
 mod signatures;
 mod snapshot;
@@ -57,6 +58,7 @@ pub use self::{
     certification::{StoredLog, StoredRecords, is_divergence},
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
     feeds::BatchEntries,
+    resolutions::ReserveReader,
     settlements::{LookupError, Settlements},
 };
 use self::{executor::Backlog, state::CertifiedState};

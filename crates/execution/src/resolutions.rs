@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use vatrena_ledger::SettledBlock;
 use vatrena_storage::LanePosition;
-use vatrena_types::{Batch, FeedCursor, Height, SettlementReceipt, Outcome, ReservationOrigin, Transaction};
+use vatrena_types::{
+    Batch, FeedCursor, Height, Outcome, ReservationOrigin, SettlementReceipt, Transaction,
+};
 
 use crate::{LookupError, Settlements};
 
@@ -21,21 +23,38 @@ pub struct ReserveReader<'a> {
 
 impl<'a> ReserveReader<'a> {
     pub fn new(settlements: &'a Settlements) -> Self {
-        Self { settlements, height: Height(0), locations: Vec::new(), batch: None, read_bytes: 0 }
+        Self {
+            settlements,
+            height: Height(0),
+            locations: Vec::new(),
+            batch: None,
+            read_bytes: 0,
+        }
     }
 
     /// Blocks.
-    pub fn read_transaction(&mut self, origin: &ReservationOrigin) -> Result<Transaction, LookupError> {
+    pub fn read_transaction(
+        &mut self,
+        origin: &ReservationOrigin,
+    ) -> Result<Transaction, LookupError> {
         let report_mismatch = || {
             LookupError::Internal(anyhow::anyhow!(
-                "the results and the log disagree on reservation {} at height {}", origin.ordinal, origin.height
+                "the results and the log disagree on reservation {} at height {}",
+                origin.ordinal,
+                origin.height
             ))
         };
         if self.height != origin.height {
-            let block = self.settlements.get_block(origin.height)?.ok_or_else(report_mismatch)?;
+            let block = self
+                .settlements
+                .get_block(origin.height)?
+                .ok_or_else(report_mismatch)?;
             (self.height, self.locations) = (origin.height, list_reservations(&block));
         }
-        let &(position, index) = self.locations.get(origin.ordinal as usize).ok_or_else(report_mismatch)?;
+        let &(position, index) = self
+            .locations
+            .get(origin.ordinal as usize)
+            .ok_or_else(report_mismatch)?;
         let batch = match self.batch.take() {
             Some((cached_position, batch)) if cached_position == position => batch,
             _ => {
@@ -46,17 +65,36 @@ impl<'a> ReserveReader<'a> {
         };
         let (_, batch) = self.batch.insert((position, batch));
         let transaction = batch.get_transactions().get(index);
-        transaction.filter(|transaction| transaction.get_id() == origin.transaction_id).cloned().ok_or_else(report_mismatch)
+        transaction
+            .filter(|transaction| transaction.get_id() == origin.transaction_id)
+            .cloned()
+            .ok_or_else(report_mismatch)
     }
 }
 
 impl Settlements {
     /// Returns the receipt of the resolution at `index` of the group at `group_index`. Blocks.
-    pub(crate) fn read_resolution(&self, block: Arc<SettledBlock>, group_index: usize, index: usize) -> Result<SettlementReceipt, LookupError> {
-        let position = FeedCursor { height: block.get_height(), batch_index: group_index as u32, transaction_index: index as u32 };
+    pub(crate) fn read_resolution(
+        &self,
+        block: Arc<SettledBlock>,
+        group_index: usize,
+        index: usize,
+    ) -> Result<SettlementReceipt, LookupError> {
+        let position = FeedCursor {
+            height: block.get_height(),
+            batch_index: group_index as u32,
+            transaction_index: index as u32,
+        };
         let certificate = block.get_certificate().clone();
-        let (transaction, proof) = self.prove_entries(&[position], Some(block))?.entries.swap_remove(0);
-        Ok(SettlementReceipt { transaction, proof, certificate })
+        let (transaction, proof) = self
+            .prove_entries(&[position], Some(block))?
+            .entries
+            .swap_remove(0);
+        Ok(SettlementReceipt {
+            transaction,
+            proof,
+            certificate,
+        })
     }
 }
 

@@ -128,9 +128,10 @@ impl Settlements {
                 "the index, the results and the log disagree on transaction {ordinal} at height {height}"
             ))
         };
-        let (results, index) = block
-            .locate_transaction(ordinal)
-            .ok_or_else(report_mismatch)?;
+        let (batch_index, index) = block.locate_result(ordinal).ok_or_else(report_mismatch)?;
+        let Some(results) = block.get_batches().get(batch_index) else {
+            return self.read_resolution(block.clone(), batch_index, index);
+        };
         let cached = self.get_prover(&block, (results.lane, results.lane_height))?;
         let (batch, prover) = cached.as_deref().ok_or_else(report_mismatch)?;
         Ok(SettlementReceipt {
@@ -238,13 +239,11 @@ impl Settlements {
         horizon: Day,
     ) -> Result<ClaimPositions, LookupError> {
         let (payer, sequence) = match *claim {
-            Claim::Payment { member, ref id } => {
-                return self.list_indexed_positions(
-                    id.iter_probed_digests(member).map(Key::from_id),
-                    horizon,
-                );
-            }
             Claim::Sequence { payer, sequence } => (payer, sequence),
+            _ => {
+                return self
+                    .list_indexed_positions(claim.iter_digests().map(Key::from_id), horizon);
+            }
         };
         // The ledger filters out unused sequences, so a miss does not have to read every run.
         let index = match self.shared.ledger.read().find_account(&payer) {

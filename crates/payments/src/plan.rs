@@ -135,7 +135,7 @@ impl Plan {
                         member: *member,
                         id: id.to_canonical(),
                     },
-                    Claim::Sequence { .. } => claim.clone(),
+                    _ => claim.clone(),
                 };
                 let first_index = *first_indexes.entry(canonical_claim).or_insert(index);
                 if first_index != index {

@@ -29,6 +29,15 @@ impl FromStr for Uetr {
 }
 
 impl Uetr {
+    /// Returns a UUID of version 4.
+    pub fn from_random_bytes(bytes: [u8; 16]) -> Self {
+        Self(
+            uuid::Builder::from_random_bytes(bytes)
+                .into_uuid()
+                .into_bytes(),
+        )
+    }
+
     /// Returns the digests of the UUID as a text with and without hyphens, in lower and in upper case.
     pub(crate) fn list_text_digests(&self, member: ValidatorIndex) -> [IdDigest; 4] {
         let (uuid, buffer) = (

@@ -4,9 +4,12 @@
 
 use anyhow::{Context, Result, bail};
 use vatrena_keys::read_public_key;
-use vatrena_types::{Account, AccountId, CurrencyCode, Operation, PublicKey, Role, SecretKey};
+use vatrena_types::{
+    Account, AccountId, Blocks, Currency, CurrencyCode, Day, Operation, PaymentDetails, PublicKey,
+    Reference, Role, SecretKey,
+};
 
-use super::approval::{ApprovalArguments, send_or_approve};
+use super::approval::{ApprovalArguments, send_or_approve, send_or_approve_with_id};
 use super::credential::print_revocation_delay;
 use crate::output::{Exit, UsageError, print_diagnostic, warn_on_error};
 use crate::pending_keys::GeneratedKey;
@@ -27,6 +30,58 @@ pub enum Command {
     SetLimit(AmountArguments),
     /// Make every transaction of an issuer need the approval of a second key; signed by the issuer
     SetSecondKey(SecondKeyArguments),
+    /// Stop the debits, the credits or both of an account; signed by the currency's issuer
+    Block(BlockArguments),
+    /// Undo `block`
+    Unblock(IssuerArguments),
+    /// Set or remove the largest payment in an issuer's currency; signed by the issuer
+    SetMaxPayment(MaxPaymentArguments),
+    /// Return funds of a settlement account to the issuer; signed by the account
+    Defund(FundingArguments),
+}
+
+#[derive(clap::Args)]
+pub struct IssuerArguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    #[command(flatten)]
+    approval: ApprovalArguments,
+}
+
+#[derive(clap::Args)]
+pub struct BlockArguments {
+    #[command(flatten)]
+    issuer: IssuerArguments,
+    /// Block the debits, and allow the credits
+    #[arg(long, conflicts_with = "only_credits")]
+    only_debits: bool,
+    /// Block the credits, and allow the debits
+    #[arg(long)]
+    only_credits: bool,
+}
+
+#[derive(clap::Args)]
+pub struct MaxPaymentArguments {
+    #[command(flatten)]
+    issuer: IssuerArguments,
+    /// The largest amount of one payment, such as 100000.00
+    #[arg(long, value_parser = check_amount_syntax, required_unless_present = "remove")]
+    amount: Option<String>,
+    /// Allow any amount again
+    #[arg(long, conflicts_with = "amount")]
+    remove: bool,
+}
+
+#[derive(clap::Args)]
+pub struct FundingArguments {
+    #[command(flatten)]
+    amount: AmountArguments,
+    /// An id instead of a sequence: each reference takes effect at most once
+    #[arg(long, value_name = "TEXT", value_parser = Reference::parse_input, conflicts_with_all = ["sequence", "deadline"])]
+    reference: Option<Reference>,
+    /// The day to which the reference belongs. A rerun must keep it. Required on a network that forgets ids
+    #[arg(long, value_name = "YYYY-MM-DD", requires = "reference")]
+    business_date: Option<Day>,
 }
 
 #[derive(clap::Args)]
@@ -108,8 +163,30 @@ pub async fn run_command(command: Command) -> Result<Exit> {
         Command::Unfreeze(target) => set_frozen(target, false).await,
         Command::RotateKey(arguments) => rotate_key(arguments).await,
         Command::SetSecondKey(arguments) => set_second_key(arguments).await,
-        Command::SetLimit(arguments) => {
-            send_as_issuer(arguments, |account, credit_limit| {
+        Command::Block(arguments) => {
+            let blocks = Blocks {
+                debits: !arguments.only_credits,
+                credits: !arguments.only_debits,
+            };
+            set_blocks(arguments.issuer, blocks).await
+        }
+        Command::Unblock(arguments) => set_blocks(arguments, Blocks::default()).await,
+        Command::SetMaxPayment(arguments) => set_max_payment(arguments).await,
+        Command::Defund(arguments) => {
+            send_amount(arguments, |_, currency, amount| Operation::Defund {
+                issuer: currency.issuer,
+                currency: currency.code,
+                amount,
+            })
+            .await
+        }
+        Command::SetLimit(amount) => {
+            let arguments = FundingArguments {
+                amount,
+                reference: None,
+                business_date: None,
+            };
+            send_amount(arguments, |account, _, credit_limit| {
                 Operation::SetCreditLimit {
                     account,
                     credit_limit,
@@ -120,16 +197,16 @@ pub async fn run_command(command: Command) -> Result<Exit> {
     }
 }
 
-pub async fn issue_funds(arguments: AmountArguments) -> Result<Exit> {
-    send_as_issuer(arguments, |account, amount| Operation::Issue {
+pub async fn issue_funds(arguments: FundingArguments) -> Result<Exit> {
+    send_amount(arguments, |account, _, amount| Operation::Issue {
         account,
         amount,
     })
     .await
 }
 
-pub async fn redeem_funds(arguments: AmountArguments) -> Result<Exit> {
-    send_as_issuer(arguments, |account, amount| Operation::Redeem {
+pub async fn redeem_funds(arguments: FundingArguments) -> Result<Exit> {
+    send_amount(arguments, |account, _, amount| Operation::Redeem {
         account,
         amount,
     })
@@ -338,21 +415,85 @@ async fn set_second_key(arguments: SecondKeyArguments) -> Result<Exit> {
     .map(|report| report.exit)
 }
 
-async fn send_as_issuer(
-    arguments: AmountArguments,
-    create_operation: fn(AccountId, u64) -> Operation,
+async fn send_amount(
+    arguments: FundingArguments,
+    create_operation: fn(AccountId, &Currency, u64) -> Operation,
 ) -> Result<Exit> {
-    let target = &arguments.target;
+    let AmountArguments {
+        target,
+        amount,
+        approval,
+    } = arguments.amount;
+    let details = arguments.reference.map(|reference| PaymentDetails {
+        reference: Some(reference),
+        business_date: arguments.business_date,
+        ..PaymentDetails::default()
+    });
+    send_in_currency(
+        IssuerArguments { target, approval },
+        details,
+        |account, currency| {
+            Ok(create_operation(
+                account,
+                currency,
+                parse_amount_argument(&amount, currency)?,
+            ))
+        },
+    )
+    .await
+}
+
+async fn set_blocks(arguments: IssuerArguments, blocks: Blocks) -> Result<Exit> {
+    send_in_currency(arguments, None, |account, _| {
+        Ok(Operation::SetBlocks { account, blocks })
+    })
+    .await
+}
+
+async fn set_max_payment(
+    MaxPaymentArguments { issuer, amount, .. }: MaxPaymentArguments,
+) -> Result<Exit> {
+    send_in_currency(issuer, None, |account, currency| {
+        if account != currency.issuer {
+            bail!("{account} is not an issuer, expected {}", currency.issuer);
+        }
+        let amount = amount
+            .map(|text| parse_amount_argument(&text, currency))
+            .transpose()?;
+        Ok(Operation::SetMaxPayment { amount })
+    })
+    .await
+}
+
+/// Sends an operation in the currency of the target account. The issuer signs it, unless it is a `Defund`.
+/// `details` are completed with the signer's namespace.
+async fn send_in_currency(
+    IssuerArguments { target, approval }: IssuerArguments,
+    details: Option<PaymentDetails>,
+    create_operation: impl FnOnce(AccountId, &Currency) -> Result<Operation>,
+) -> Result<Exit> {
     let session = Session::open_config(&target.transaction.connection)?;
     let account = session.read_account(target.account).await?.account;
     let currency = session.get_currency(&account)?;
-    let operation = create_operation(
-        account.id,
-        parse_amount_argument(&arguments.amount, currency)?,
-    );
-    let arguments = (&target.transaction, &arguments.approval);
+    let operation = create_operation(account.id, currency)?;
+    let (signer, id_owner) = match (operation, account.role) {
+        (Operation::Defund { .. }, Role::Customer { member, .. }) => (account.id, Some(member)),
+        (Operation::Defund { .. }, _) => bail!("{} is not a settlement account", account.id),
+        _ => (
+            currency.issuer,
+            session.genesis.find_currency_index(currency.code),
+        ),
+    };
+    let details = details
+        .zip(id_owner)
+        .map(|(details, member)| PaymentDetails {
+            member,
+            namespace: operation.get_namespace().unwrap_or_default(),
+            ..details
+        });
+    let arguments = (&target.transaction, &approval);
     Ok(
-        send_or_approve(&session, arguments, currency.issuer, operation)
+        send_or_approve_with_id(&session, arguments, signer, operation, details.as_ref())
             .await?
             .exit,
     )

@@ -5,12 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vatrena_keys::SigningKey;
-use vatrena_types::{AccountId, Approval, Operation, PublicKey, Role, TransactionBody};
+use vatrena_types::{
+    AccountId, Approval, Claim, Operation, PaymentDetails, PublicKey, Role, TransactionBody,
+};
 
 use crate::describe::describe_operation;
 use crate::output::{Exit, UsageError, format_timestamp, print_line};
 use crate::session::{Instruction, Session};
 use crate::transact::{Deadline, Report, TransactionArguments, send_and_report};
+use crate::transact_with_ids::{report_attempt, send_with_id};
 
 const DEFAULT_VALIDITY_MS: u64 = 86_400_000;
 
@@ -20,7 +23,7 @@ pub struct ApprovalArguments {
     #[arg(long, value_name = "FILE", conflicts_with = "approval")]
     pub approve_with: Option<PathBuf>,
     /// The approval that the holder of the issuer's second key printed for this command
-    #[arg(long, value_name = "TEXT", requires = "sequence")]
+    #[arg(long, value_name = "TEXT")]
     pub approval: Option<Approval>,
 }
 
@@ -32,10 +35,32 @@ pub async fn send_or_approve(
     signer: AccountId,
     operation: Operation,
 ) -> Result<Report> {
+    send_or_approve_with_id(
+        session,
+        (arguments, approval_arguments),
+        signer,
+        operation,
+        None,
+    )
+    .await
+}
+
+/// Like [`send_or_approve`]. With `details`, the transaction claims their id instead of a sequence.
+pub async fn send_or_approve_with_id(
+    session: &Session,
+    (arguments, approval_arguments): (&TransactionArguments, &ApprovalArguments),
+    signer: AccountId,
+    operation: Operation,
+    details: Option<&PaymentDetails>,
+) -> Result<Report> {
     let ApprovalArguments {
         approve_with,
         approval,
     } = approval_arguments;
+    ensure!(
+        approval.is_none() || arguments.sequence.is_some() || details.is_some(),
+        UsageError("--approval needs the approved --sequence or --reference".into())
+    );
     let (mut account, key) = match approve_with {
         Some(path) => (
             session.read_account(signer).await?.account,
@@ -57,7 +82,7 @@ pub async fn send_or_approve(
         operation,
     };
     let mut instruction = Instruction {
-        details: None,
+        details,
         payer: signer,
         operation,
         remittance: &[],
@@ -69,12 +94,12 @@ pub async fn send_or_approve(
                 "--approve-with has the key {}, expected {second_key}",
                 key.get_public_key()
             );
-            if arguments.sequence.is_none() {
+            if arguments.sequence.is_none() && details.is_none() {
                 body.sequence = session.generate_sequence(signer)?.sequence;
             }
             body.expires_at_ms = deadline_ms
                 .unwrap_or(session.get_reader().get_ledger_time_ms() + DEFAULT_VALIDITY_MS);
-            let exit = print_approval(session, &body, &key, arguments.json)?;
+            let exit = print_approval(session, &body, details, &key, arguments.json)?;
             return Ok(Report {
                 exit,
                 receipt: None,
@@ -83,14 +108,9 @@ pub async fn send_or_approve(
         None if approve_with.is_some() => bail!(create_needless_approval_error(signer)),
         second_key => {
             // The first attempt may have replaced the second key, and its approval may have expired.
-            // With a consumed sequence, the transaction only fetches the outcome of that attempt.
-            if let Err(error) = check_approval(session, &body, second_key, *approval)
-                && (arguments.sequence.is_none()
-                    || (session
-                        .get_reader()
-                        .get_settlement(signer, body.sequence)
-                        .await?)
-                        .is_none())
+            // With a consumed claim, the transaction only fetches the outcome of that attempt.
+            if let Err(error) = check_approval(session, &body, details, second_key, *approval)
+                && !is_consumed(session, signer, arguments.sequence, details).await?
             {
                 return Err(error);
             }
@@ -100,7 +120,43 @@ pub async fn send_or_approve(
         .map(|approval| approval.to_string())
         .unwrap_or_default();
     instruction.remittance = remittance.as_bytes();
-    send_and_report(session, arguments, instruction, &key).await
+    if details.is_none() {
+        return send_and_report(session, arguments, instruction, &key).await;
+    }
+    let receipt_path = arguments.receipt.as_deref();
+    receipt_path
+        .into_iter()
+        .try_for_each(crate::output_file::check_writable)?;
+    let attempt = send_with_id(session, instruction, &key).await?;
+    let exit = report_attempt(session, attempt, receipt_path, arguments.json);
+    Ok(Report {
+        exit,
+        receipt: None,
+    })
+}
+
+/// Returns whether a transaction has consumed the id of `details`, or else `sequence` of `payer`.
+async fn is_consumed(
+    session: &Session,
+    payer: AccountId,
+    sequence: Option<u64>,
+    details: Option<&PaymentDetails>,
+) -> Result<bool> {
+    let id_claim = details.and_then(|details| {
+        Some(Claim::from_id(
+            details.namespace,
+            details.member,
+            details.iter_ids().next()?,
+        ))
+    });
+    match id_claim.or(sequence.map(|sequence| Claim::Sequence { payer, sequence })) {
+        Some(claim) => Ok(session
+            .get_reader()
+            .get_settlement_by_claim(claim)
+            .await?
+            .is_some()),
+        None => Ok(false),
+    }
 }
 
 fn create_needless_approval_error(signer: AccountId) -> UsageError {
@@ -113,6 +169,7 @@ fn create_needless_approval_error(signer: AccountId) -> UsageError {
 fn check_approval(
     session: &Session,
     body: &TransactionBody,
+    details: Option<&PaymentDetails>,
     second_key: Option<PublicKey>,
     approval: Option<Approval>,
 ) -> Result<()> {
@@ -130,10 +187,12 @@ fn check_approval(
         format_timestamp(approval.expires_at_ms)
     );
     ensure!(
-        approval.verify_body(body, second_key),
-        "the approval is not a signature by {second_key} of: {} (sequence {})",
+        approval.verify_with_ids(body, details, second_key),
+        "the approval is not a signature by {second_key} of: {} ({})",
         describe_operation(&session.genesis, body),
-        body.sequence
+        details.map_or(format!("sequence {}", body.sequence), |_| {
+            "with this reference and business date".to_owned()
+        })
     );
     Ok(())
 }
@@ -141,10 +200,14 @@ fn check_approval(
 fn print_approval(
     session: &Session,
     body: &TransactionBody,
+    details: Option<&PaymentDetails>,
     key: &SigningKey,
     is_json: bool,
 ) -> Result<Exit> {
-    let (approval, sequence) = (Approval::sign_body(body, key)?, body.sequence);
+    let approval = Approval::sign_with_ids(body, details, key)?;
+    let sequence = details.is_none().then_some(body.sequence);
+    let sequence_option =
+        sequence.map_or(String::new(), |sequence| format!("--sequence {sequence} "));
     let description = describe_operation(&session.genesis, body);
     if is_json {
         print_line(
@@ -152,7 +215,7 @@ fn print_approval(
         )?;
     } else {
         print_line(format_args!(
-            "approved until {}: {description}\nthe holder of the issuer key runs the same command with\n--sequence {sequence} --approval {approval}",
+            "approved until {}: {description}\nthe holder of the issuer key runs the same command with\n{sequence_option}--approval {approval}",
             format_timestamp(body.expires_at_ms)
         ))?;
     }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use vatrena_types::{AccountId, Role, format_amount};
+use vatrena_types::{AccountId, Blocks, Role, format_amount};
 
 use crate::output::{Exit, format_timestamp, print_line};
 use crate::session::{ConnectionArguments, Session};
@@ -37,10 +37,32 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let currency = session.get_currency(account)?;
     let balance = format_amount(account.balance, currency.decimals);
     let credit_limit = format_amount(account.credit_limit, currency.decimals);
+    let available = format_amount(account.get_available_balance(), currency.decimals);
+    let reserved = format_amount(account.status.get_reserved_amount(), currency.decimals);
+    let max_payment = account
+        .status
+        .get_max_payment()
+        .map(|amount| format_amount(amount, currency.decimals));
+    let blocks = match session
+        .genesis
+        .find_epoch(state.height)
+        .is_suspended_account(&account.id, account.role)
+    {
+        true => Blocks {
+            debits: true,
+            credits: true,
+        },
+        false => account.status.get_blocks(),
+    };
     if arguments.json {
         print_line(json!({
             "account": account.id,
             "balance": balance,
+            "available": available,
+            "reserved": reserved,
+            "blocks_debits": blocks.debits,
+            "blocks_credits": blocks.credits,
+            "max_payment": max_payment,
             "currency": currency.code,
             "credit_limit": credit_limit,
             "is_frozen": account.status.is_frozen(),
@@ -50,6 +72,15 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         }))?;
     } else {
         let mut line = format!("{}: {balance} {}", account.id, currency.code);
+        if account.status.get_reserved_amount() > 0 {
+            line += &format!(", of which {available} available and {reserved} reserved");
+        }
+        if let Some(directions) = crate::describe::describe_blocks(blocks) {
+            line += &format!(", {directions} blocked");
+        }
+        if let Some(amount) = max_payment {
+            line += &format!(", largest payment {amount}");
+        }
         if account.credit_limit > 0 {
             line += &format!(", credit limit {credit_limit}");
         }

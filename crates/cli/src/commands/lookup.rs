@@ -8,10 +8,13 @@ use futures_util::future::join_all;
 use tokio::sync::SetOnce;
 use vatrena_client::{ClientGroup, ReadError, Settled};
 use vatrena_payments::Status;
-use vatrena_types::{AccountId, Claim, Outcome, PaymentId, Reference, Role, Uetr, ValidatorIndex};
+use vatrena_types::{
+    AccountId, Claim, FollowUp, Operation, Outcome, PaymentId, Reference, Role, SettlementReceipt,
+    Uetr, ValidatorIndex,
+};
 
 use crate::commands::pay::ReferenceArgument;
-use crate::describe::describe_details;
+use crate::describe::{convert_settlement_to_json, describe_details, describe_settlement};
 use crate::output::{Exit, print_diagnostic};
 use crate::payment_status::{StatusOutput, describe_decision, print_status};
 use crate::session::{ConnectionArguments, Session};
@@ -19,6 +22,7 @@ use crate::transact::write_receipt;
 
 /// How long the lookups outside the credential's scope continue once another has returned a receipt.
 const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const FOLLOW_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("identity").required(true))]
@@ -77,6 +81,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         _ => &settled.receipt,
     };
     output.1 += &describe_details(&receipt.transaction, "  ");
+    add_follow_ups(&session, receipt, &mut output).await;
     if let Some(path) = arguments
         .receipt
         .as_ref()
@@ -85,6 +90,48 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         write_receipt(path, receipt, &session.genesis)?;
     }
     Ok(print_status(output, arguments.json))
+}
+
+/// Adds the recall, its refusal and the return of a settled payment. A receipt needs one node and an absence
+/// a quorum, so an unproven absence is reported as unknown and does not withhold the payment's status.
+async fn add_follow_ups(
+    session: &Session,
+    receipt: &SettlementReceipt,
+    (_, text, object): &mut StatusOutput,
+) {
+    let (genesis, payment) = (&session.genesis, &receipt.transaction);
+    if receipt.proof.outcome != Outcome::Settled
+        || !matches!(
+            payment.get_body().operation,
+            Operation::Pay { .. } | Operation::Reserve { .. }
+        )
+        || !genesis
+            .find_epoch(receipt.proof.header.height)
+            .get_rules()
+            .has_payment_ids()
+    {
+        return;
+    }
+    let kinds = [FollowUp::Recall, FollowUp::RecallRefusal, FollowUp::Return];
+    let look_up = |kind| {
+        tokio::time::timeout(
+            FOLLOW_UP_TIMEOUT,
+            session.get_reader().get_follow_up(payment, kind),
+        )
+    };
+    for (kind, result) in kinds.into_iter().zip(join_all(kinds.map(look_up)).await) {
+        object[kind.to_string()] = match result {
+            Ok(Ok(Some(follow_up))) => {
+                *text += &format!("\n  {kind} {}", describe_settlement(genesis, &follow_up));
+                convert_settlement_to_json(genesis, &follow_up)
+            }
+            Ok(Ok(None)) => continue,
+            _ => {
+                *text += &format!("\n  {kind} unknown: too few nodes answer");
+                serde_json::json!({ "status": "unknown" })
+            }
+        };
+    }
 }
 
 /// With `is_partial`, some of `claims` are denied rather than unused.

@@ -22,6 +22,7 @@ pub mod member;
 pub mod node;
 pub mod pay;
 pub mod pay_file;
+pub mod payment;
 pub mod probe;
 pub mod recovery;
 pub mod statement;

@@ -325,12 +325,14 @@ async fn read_entries(
 /// Returns the kind, the debited account, the credited account and the amount of a movement.
 fn get_transfer(transaction: &Transaction) -> Option<(&'static str, AccountId, AccountId, u64)> {
     let body = transaction.get_body();
-    match body.operation {
-        Operation::Pay { payee, amount, .. } => Some(("payment", body.payer, payee, amount)),
-        Operation::Issue { account, amount } => Some(("issue", body.payer, account, amount)),
-        Operation::Redeem { account, amount } => Some(("redemption", account, body.payer, amount)),
-        _ => None,
-    }
+    let kind = match body.operation {
+        Operation::Issue { .. } => "issue",
+        Operation::Redeem { .. } | Operation::Defund { .. } => "redemption",
+        Operation::Return { .. } => "return",
+        _ => "payment",
+    };
+    let movement = body.get_movement()?;
+    Some((kind, movement.source, movement.destination, movement.amount))
 }
 
 fn write_booked_entries(

@@ -66,7 +66,21 @@ impl IdStore {
             .collect())
     }
 
-    pub fn finish_block(&mut self, height: Height) -> Result<()> {
+    pub fn finish_block(
+        &mut self,
+        block: &BlockHeader,
+        results: &vatrena_ledger::BlockResults,
+    ) -> Result<()> {
+        let (height, header) = (
+            block.height,
+            vatrena_ledger::create_result_header(block, results.get_root()),
+        );
+        let rules = self.genesis.find_epoch(height).get_rules();
+        self.entries.extend(crate::claims::iter_block_entries(
+            rules,
+            &header,
+            results.get_batches(),
+        ));
         self.index
             .insert_block(height, &std::mem::take(&mut self.entries));
         self.used_ids.clear_ids();

@@ -63,7 +63,7 @@ impl Replay {
     pub fn finish_audit(mut self) -> Result<AuditSummary> {
         self.ledger.check_conservation()?;
         self.summary.state_root = self.compute_state_root();
-        self.summary.account_count = self.ledger.get_accounts().len() as u64;
+        self.summary.account_count = self.ledger.count_accounts() as u64;
         Ok(self.summary)
     }
 
@@ -98,6 +98,8 @@ impl Replay {
 
     fn execute_batch(&mut self, checked: &CheckedBatch) -> Result<()> {
         let batch = checked.get_batch();
+        self.ledger
+            .begin_block(self.block.height, self.block.timestamp_ms);
         let outcomes = self
             .id_store
             .execute_batch(&mut self.ledger, &self.block, checked)?;
@@ -118,8 +120,13 @@ impl Replay {
 
     fn finish_block(&mut self, record: Option<ResultRecord>) -> Result<()> {
         self.check_batch_chains()?;
-        self.id_store.finish_block(self.block.height)?;
+        // An empty block has not begun yet.
+        self.ledger
+            .begin_block(self.block.height, self.block.timestamp_ms);
+        self.batch_results
+            .extend(BatchResults::iter_groups(&self.ledger.finish_block()));
         let results = BlockResults::new(std::mem::take(&mut self.batch_results));
+        self.id_store.finish_block(&self.block, &results)?;
         let height = self.block.height;
         (self.summary.height, self.summary.block_hash) = (height, self.block.get_hash());
         let Some(ResultRecord {

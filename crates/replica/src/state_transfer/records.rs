@@ -161,7 +161,7 @@ impl RecordFetcher {
             let certificates = record.certificates.clone();
             match self.verify_record(record, log) {
                 Ok(block) => {
-                    store.write_record(&certificates, block.get_batches())?;
+                    store.write_record(&certificates, block.get_batches_and_groups())?;
                     outcome = Outcome::Answered;
                 }
                 Err(failure) => {
@@ -196,21 +196,32 @@ impl RecordFetcher {
         for (results, path) in batches {
             // A late answer repeats batches that another source has supplied.
             if path.index as usize == prefix.len() {
-                let (lane, lane_height) = positions.next().ok_or(Outcome::Invalid)?;
-                let batch = (log.read_batch(lane, lane_height)).ok_or(Outcome::Incomplete)?;
-                if !results.matches_root(&batch, &path, statement.results_root) {
+                let is_valid = match positions.next() {
+                    Some((lane, lane_height)) => {
+                        let batch = log
+                            .read_batch(lane, lane_height)
+                            .ok_or(Outcome::Incomplete)?;
+                        results.matches_root(&batch, &path, statement.results_root)
+                    }
+                    None => results.is_group_at(&path, statement.results_root),
+                };
+                if !is_valid {
                     return Err(Outcome::Invalid);
                 }
                 prefix.push(results);
             }
         }
-        match positions.next() {
-            None => Ok(Some(ResultRecord {
+        // Groups of resolutions may follow the last batch.
+        let root =
+            vatrena_ledger::build_block_result_tree(prefix.iter().map(BatchResults::get_root))
+                .get_root();
+        match root == statement.results_root {
+            true => Ok(Some(ResultRecord {
                 certificates,
                 batches: prefix.clone(),
             })),
-            Some(_) if prefix.len() > previous_count => Ok(None),
-            Some(_) => Err(Outcome::Incomplete),
+            false if prefix.len() > previous_count => Ok(None),
+            false => Err(Outcome::Incomplete),
         }
     }
 
