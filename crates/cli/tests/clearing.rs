@@ -113,7 +113,7 @@ fn instant_payments_end_once_and_are_returned_once() {
     assert_eq!(devnet.read_balance("alice"), "999994.00");
     for account in ["alice", PAYEE] {
         let feed = devnet
-            .run_command(&format!("feed --account {account}"))
+            .run_command(&format!("feed --account {account} --include-rejected"))
             .assert_exit(0);
         for (text, count) in [
             ("pending", 3),
@@ -121,7 +121,7 @@ fn instant_payments_end_once_and_are_returned_once() {
             ("AC04): alice", 1),
             ("timed_out", 1),
             ("recalls", 1),
-            ("returns 4", 1),
+            ("settled: member-0.EUR returns 4", 1),
         ] {
             assert_eq!(
                 feed.stdout.matches(text).count(),
@@ -238,7 +238,7 @@ fn reservations_survive_restarts_and_state_transfer() {
         .run_command("payment return --from alice --reference A --reason AC04 --id R")
         .assert_exit(0);
     cluster
-        .run_command("feed --account alice")
+        .run_command("feed --account alice --include-rejected")
         .assert_exit(0)
         .assert_contains("(timed_out): alice pays 20.00");
     assert_eq!(

@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Keep printing entries as they settle
     #[arg(long)]
     follow: bool,
-    /// Also print the subject's own rejected transactions
+    /// Also print the subject's own rejected transactions, and the instant payments that have not settled
     #[arg(long)]
     include_rejected: bool,
     #[command(flatten)]

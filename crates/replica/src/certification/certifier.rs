@@ -460,7 +460,7 @@ impl Certifier {
                 state,
             };
             if !pending.is_stored {
-                store.write_record(&certificates, pending.results.get_batches())?;
+                store.write_record(&certificates, pending.results.get_batches_and_groups())?;
             }
             self.actions.push_back(Action::Complete(certificates.state));
             self.certified_blocks.pop_front();
