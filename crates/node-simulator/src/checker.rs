@@ -7,7 +7,7 @@ use tracing::info;
 use vatrena_bench::identity::parse_account_index;
 use vatrena_payments::{Rejection, Status};
 use vatrena_types::{
-    AccountId, Digest, Height, Operation, Outcome, SettlementReceipt, Transaction, VoidReason,
+    AccountId, Digest, Height, Operation, Outcome, ReasonCode, SettlementReceipt, Transaction,
 };
 
 use crate::{
@@ -116,7 +116,7 @@ impl Log {
         for &(number, status) in &history.statuses {
             let expected = executions.get(&number).map(|&outcome| match outcome {
                 Outcome::Settled => Status::Settled,
-                Outcome::Voided => Status::Rejected(Rejection::Voided(VoidReason::CANCELLED)),
+                Outcome::Voided => Status::Rejected(Rejection::Voided(ReasonCode::CANCELLED)),
                 _ => Status::Rejected(Rejection::Ledger(outcome)),
             });
             ensure!(

@@ -2,8 +2,8 @@
 
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, ID_ATTRIBUTES, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Digest, MessageSigner, Operation, PaymentDetails, Transaction,
-    TransactionBody, TransactionError, VoidReason,
+    AccountId, Claim, CurrencyCode, Digest, MessageSigner, Operation, PaymentDetails, ReasonCode,
+    Transaction, TransactionBody, TransactionError,
 };
 
 /// The attribute that names the message, the batch or the file of a payment.
@@ -170,7 +170,7 @@ impl Payment {
     pub fn sign_void(
         &self,
         signer: AccountId,
-        (reason, text): (VoidReason, &str),
+        (reason, text): (ReasonCode, &str),
         attempt: Attempt,
         key: &impl MessageSigner,
     ) -> Result<Transaction, TransactionError> {

@@ -2,8 +2,7 @@
 
 use vatrena_payment_file::{ReasonCode, Refusal, TransferStatus, quote_cell};
 use vatrena_types::{
-    AccountId, Day, Genesis, Height, Operation, Outcome, SettlementReceipt, VoidReason,
-    format_amount,
+    AccountId, Day, Genesis, Height, Operation, Outcome, SettlementReceipt, format_amount,
 };
 
 use crate::{Decision, Payment, Rejection, Status, Transfer, Withholding};
@@ -109,9 +108,9 @@ impl PlannedRow {
 
     /// Returns the reason and the text of the row's `Void`, or `None` if the row is valid. The text enters
     /// the signer's feed, so it is empty unless the payer signs.
-    pub fn get_void_reason(&self) -> Option<(VoidReason, &str)> {
+    pub fn get_void_reason(&self) -> Option<(vatrena_types::ReasonCode, &str)> {
         let refusal = self.refusals.first()?;
-        let reason = VoidReason::from_bytes(refusal.code.as_str().as_bytes());
+        let reason = vatrena_types::ReasonCode::from_bytes(refusal.code.as_str().as_bytes());
         let is_signed_by_payer = self
             .payment
             .transfer
@@ -146,7 +145,7 @@ impl PlannedRow {
             Status::Rejected(Rejection::Ledger(outcome)) => {
                 get_reason_code(outcome).with_message(outcome)
             }
-            Status::Rejected(Rejection::Voided(VoidReason::CANCELLED)) => {
+            Status::Rejected(Rejection::Voided(vatrena_types::ReasonCode::CANCELLED)) => {
                 ReasonCode::Narrative.with_message(Outcome::Expired)
             }
             Status::Rejected(Rejection::Voided(reason)) => {

@@ -3,7 +3,7 @@
 //! An untrusted node selects the receipts. By omitting some it can cause no status or a withheld one, but
 //! never a false `Settled` or `Rejected`. `test-vectors/payment-status.json` pins the table for other clients.
 
-use vatrena_types::{Day, IdField, Operation, Outcome, PaymentId, SettlementReceipt, VoidReason};
+use vatrena_types::{Day, IdField, Operation, Outcome, PaymentId, ReasonCode, SettlementReceipt};
 
 use crate::{Payment, legacy};
 
@@ -23,7 +23,7 @@ pub enum Rejection {
     /// The ledger has executed it with this outcome.
     Ledger(Outcome),
     /// A client has found it invalid, or has cancelled it.
-    Voided(VoidReason),
+    Voided(ReasonCode),
     /// A different payment has one of its ids, or its sequence.
     Duplicate,
 }
@@ -260,13 +260,13 @@ impl Payment {
     }
 }
 
-fn find_void_reason(receipt: &SettlementReceipt) -> Option<VoidReason> {
+fn find_void_reason(receipt: &SettlementReceipt) -> Option<ReasonCode> {
     match receipt.transaction.get_body().operation {
         Operation::Void { reason } => Some(reason),
         _ => receipt
             .transaction
             .is_cancellation()
-            .then_some(VoidReason::CANCELLED),
+            .then_some(ReasonCode::CANCELLED),
     }
 }
 

@@ -8,7 +8,7 @@ use vatrena_payment_file::{PaymentFile, Problems};
 use vatrena_payments::{
     Accounts, Binding, BindingState, FileOptions, NamedRows, Plan, PlannedRow, legacy,
 };
-use vatrena_types::{AccountId, VoidReason};
+use vatrena_types::{AccountId, ReasonCode};
 
 use crate::accounts::AccountReader;
 use crate::sender::MAX_READS_IN_FLIGHT;
@@ -173,7 +173,7 @@ impl Sender {
             let sign_void = |signer, attempt| {
                 payment.sign_void(
                     signer,
-                    (VoidReason::NARRATIVE, &payment.remittance),
+                    (ReasonCode::NARRATIVE, &payment.remittance),
                     attempt,
                     &reader.keys[&signer],
                 )

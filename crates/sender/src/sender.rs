@@ -7,8 +7,8 @@ use tokio::sync::Semaphore;
 use vatrena_client::{Client, ReadError, Settled, SubmitError};
 use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding, legacy};
 use vatrena_types::{
-    AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, Transaction,
-    TransactionError, VoidReason,
+    AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, ReasonCode,
+    Transaction, TransactionError,
 };
 
 use crate::window::SubmissionWindow;
@@ -345,7 +345,7 @@ fn sign_cancellation(
     let transfer = payment.transfer.ok_or(TransactionError::Inconsistent(
         "the payment has no transfer",
     ))?;
-    payment.sign_void(transfer.payer, (VoidReason::CANCELLED, ""), attempt, key)
+    payment.sign_void(transfer.payer, (ReasonCode::CANCELLED, ""), attempt, key)
 }
 
 fn create_unreadable_decision() -> Decision {

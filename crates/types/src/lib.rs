@@ -122,6 +122,6 @@ pub use ticket::Ticket;
 pub use toml_text::{TomlError, parse_toml};
 pub use transaction::{
     MAX_TRANSACTION_BYTES, Movement, Operation, ReasonCode, Transaction, TransactionBody,
-    TransactionError, VoidReason,
+    TransactionError,
 };
 pub use validator_set::ValidatorSet;

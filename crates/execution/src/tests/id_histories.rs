@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_storage::sequence_index::SequenceIndex;
 use vatrena_types::{
-    Day, Height, IdRetention, Operation, Outcome, PaymentDetails, ProtocolVersion, Transaction,
-    VersionedAction, VoidReason,
+    Day, Height, IdRetention, Operation, Outcome, PaymentDetails, ProtocolVersion, ReasonCode,
+    Transaction, VersionedAction,
     testing::{TestNetwork, derive_key, sign_legacy_payment},
 };
 
@@ -132,7 +132,7 @@ impl History {
             Outcome::WrongKey => body.key = derive_key("bob").get_public_key(),
             Outcome::Voided => {
                 body.operation = Operation::Void {
-                    reason: VoidReason::CANCELLED,
+                    reason: ReasonCode::CANCELLED,
                 }
             }
             _ => {}

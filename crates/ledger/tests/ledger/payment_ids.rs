@@ -8,8 +8,8 @@ use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::parse_account;
 use vatrena_types::{
-    IdMask, Operation, Outcome, PaymentDetails, Transaction, TransactionBody, Uetr, ValidatorIndex,
-    VoidReason,
+    IdMask, Operation, Outcome, PaymentDetails, ReasonCode, Transaction, TransactionBody, Uetr,
+    ValidatorIndex,
 };
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 };
 
 const VOID: Operation = Operation::Void {
-    reason: VoidReason::NARRATIVE,
+    reason: ReasonCode::NARRATIVE,
 };
 const USED_UETR: Outcome = Duplicate(IdMask::from_bits(1).unwrap());
 const USED_REFERENCE: Outcome = Duplicate(IdMask::from_bits(2).unwrap());

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use vatrena_payments::{Payment, Rejection, Status, Withholding};
 use vatrena_types::testing::parse_account;
-use vatrena_types::{SettlementReceipt, VoidReason};
+use vatrena_types::{ReasonCode, SettlementReceipt};
 
 use crate::cases::replay_cases;
 use crate::network::get_key;
@@ -60,7 +60,7 @@ impl Vectors {
             (Some(transfer), _) => payment.sign_payment(attempt, get_key(transfer.payer)),
             (None, signer) => payment.sign_void(
                 signer,
-                (VoidReason::NARRATIVE, ""),
+                (ReasonCode::NARRATIVE, ""),
                 attempt,
                 get_key(signer),
             ),

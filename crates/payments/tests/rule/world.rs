@@ -8,7 +8,7 @@ use vatrena_payment_file::SETTLEMENT_DATE_ATTRIBUTE;
 use vatrena_payments::{Attempt, Payment, Rejection, Status};
 use vatrena_types::testing::{parse_account, sign_legacy_payment};
 use vatrena_types::{
-    Day, Operation, Outcome, ProtocolVersion, SettlementReceipt, VersionedAction, VoidReason,
+    Day, Operation, Outcome, ProtocolVersion, ReasonCode, SettlementReceipt, VersionedAction,
 };
 
 use crate::network::{Defect, Network, get_key};
@@ -224,7 +224,7 @@ impl World {
             .map_or(parse_account("alice"), |transfer| transfer.payer);
         let (attempt, key) = (self.network.create_attempt(), get_key(payer));
         let transaction = match condition {
-            Condition::Void => payment.sign_void(payer, (VoidReason::CANCELLED, ""), attempt, key),
+            Condition::Void => payment.sign_void(payer, (ReasonCode::CANCELLED, ""), attempt, key),
             Condition::Expired => payment.sign_payment(
                 Attempt {
                     expires_at_ms: 0,

@@ -16,7 +16,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-pub use self::operation::{Movement, Operation, ReasonCode, VoidReason};
+pub use self::operation::{Movement, Operation, ReasonCode};
 use crate::{
     AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, FollowUp, IdNamespace,
     MessageSigner, PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature,

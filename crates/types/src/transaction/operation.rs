@@ -106,9 +106,6 @@ pub enum Operation {
     },
 }
 
-/// The former name of [`ReasonCode`].
-pub type VoidReason = ReasonCode;
-
 /// Four uppercase ASCII letters or digits, such as the status reason `AC03` of ISO 20022.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct ReasonCode([u8; 4]);

@@ -4,9 +4,9 @@ use serde_json::{Value, json};
 use vatrena_types::merkle::MerkleTree;
 use vatrena_types::testing::{TestNetwork, derive_key, sign_legacy_payment};
 use vatrena_types::{
-    Day, Digest, Height, Operation, Outcome, PaymentAnswer, PaymentDetails, PaymentId, Reference,
-    ResultHeader, SettlementProof, SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
-    VoidReason, encode, hash_batch_results, hash_result,
+    Day, Digest, Height, Operation, Outcome, PaymentAnswer, PaymentDetails, PaymentId, ReasonCode,
+    Reference, ResultHeader, SettlementProof, SettlementReceipt, Transaction, TransactionBody,
+    ValidatorIndex, encode, hash_batch_results, hash_result,
 };
 
 use crate::{check_vectors, create_network, version_2};
@@ -55,7 +55,7 @@ fn create_transaction_vectors(body: TransactionBody) -> Vec<Value> {
     };
     let void = TransactionBody {
         operation: Operation::Void {
-            reason: VoidReason::from_bytes(b"AC03").unwrap(),
+            reason: ReasonCode::from_bytes(b"AC03").unwrap(),
         },
         ..body
     };
@@ -153,7 +153,7 @@ fn create_malformed_vectors(body: TransactionBody) -> Vec<Value> {
     Transaction::decode(encode_header(REFERENCE_HEADER).into()).unwrap();
     Transaction::decode(encode_skipping(b"\0\0\0\0").into()).unwrap();
     let void = Operation::Void {
-        reason: VoidReason::NARRATIVE,
+        reason: ReasonCode::NARRATIVE,
     };
     let cases = [
         ("no id", encode_header(b"\0\0\0\0")),
