@@ -497,6 +497,8 @@ impl<'a> Layout<'a> {
             sequence,
             details: (details != PaymentDetails::default()).then(|| Box::new(details)),
             agents: agents.into_option(),
+            instant: None,
+            document: Box::default(),
         })
     }
 }

@@ -1,4 +1,5 @@
 //! Reads payments from CSV and ISO 20022 pacs.008, and writes pacs.002 status reports and camt.053 statements.
+//! For the gateway, it also reads and writes the other messages between banks.
 //!
 //! Every column and every element is used, forwarded to the payee's bank, known to have no bearing
 //! on the payment, or refused by name. `docs/payment-files.md` lists which. The crate does no IO
@@ -16,11 +17,17 @@ mod csv_split_amount;
 mod csv_title;
 mod csv_words;
 mod dates;
+mod document;
+mod envelope;
+mod message_type;
 mod pacs002;
 mod pacs008;
 pub mod period;
 mod problems;
+mod references;
 mod row;
+mod synthesis;
+mod xml;
 
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::{DecoderResult, Encoding, UTF_8};
@@ -30,13 +37,19 @@ use vatrena_types::{CurrencyCode, Digest, IdField};
 
 pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
-pub use pacs002::{TransferStatus, write_status_report};
+pub use document::{Document, MAX_DOCUMENT_BYTES, StatedTransfer, validate_message};
+pub use message_type::MessageType;
+pub use pacs002::{TransferStatus, format_status_report, write_status_report};
 pub use pacs008::{
     ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
     get_sender_reference,
 };
 pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
-pub use row::{Row, Transfer};
+pub use references::{
+    Action, FollowUpFields, MAX_MESSAGE_TRANSACTIONS, Reference, ReferringMessage,
+};
+pub use row::{InstantTerms, Row, Transfer};
+pub use synthesis::{FollowUpSummary, MessageHeader, PaymentSummary, PaymentTexts};
 
 use problems::LineCounter;
 
@@ -69,6 +82,46 @@ pub struct ReadOptions {
     pub currencies: Vec<CurrencyCode>,
     /// The elements of `PmtId` that are ids. By default all are, and an `InstrId` beside another id refuses the file.
     pub id_fields: Option<Vec<IdField>>,
+    /// Whether the agents of a pacs.008 transaction select its accounts, and the customers' accounts are payload.
+    pub settles_between_agents: bool,
+    /// The zone of a time without an offset. Default: UTC.
+    pub time_zone: Option<jiff::tz::TimeZone>,
+}
+
+impl ReadOptions {
+    /// Fails if the other bank could not name a payment by its `TxId` or its UETR.
+    pub fn check_id_fields(&self) -> Result<()> {
+        let fields = self.id_fields.as_deref().unwrap_or(&IdField::ALL);
+        ensure!(
+            !self.settles_between_agents
+                || fields.contains(&IdField::Uetr) && fields.contains(&IdField::Reference),
+            "settlement between agents needs uetr and tx_id in id_fields, since the other bank names a payment by them"
+        );
+        Ok(())
+    }
+}
+
+/// The one message of a request to the gateway.
+pub enum Request {
+    Transfers(PaymentFile),
+    References(ReferringMessage),
+}
+
+impl Request {
+    pub fn parse(bytes: Vec<u8>, options: &ReadOptions) -> Result<Self> {
+        let mut content =
+            envelope::read_messages(&decode_text(bytes, options.encoding)?, options, true)?;
+        ensure!(content.count_messages() == 1, "there is no Document");
+        if let Some(message) = content.referring_messages.pop() {
+            return Ok(Self::References(message));
+        }
+        let count = content.rows.rows.len();
+        ensure!(
+            count <= MAX_MESSAGE_TRANSACTIONS,
+            "the message has {count} transactions, expected 1 to {MAX_MESSAGE_TRANSACTIONS}"
+        );
+        Ok(Self::Transfers(PaymentFile::from_content(content)))
+    }
 }
 
 pub struct PaymentFile {
@@ -87,19 +140,23 @@ impl PaymentFile {
     pub fn parse(bytes: Vec<u8>, options: &ReadOptions) -> Result<Self> {
         let text = decode_text(bytes, options.encoding)?;
         let file = if text.trim_start().starts_with('<') {
-            let (messages, rows) = pacs008::read_messages(&text, options)?;
-            Self {
-                rows,
-                messages,
-                title_digest: None,
-                ignored_cells_digest: None,
-            }
+            options.check_id_fields()?;
+            Self::from_content(envelope::read_messages(&text, options, false)?)
         } else {
             csv_reader::read_file(&text, options)?
         };
         ensure!(!file.rows.is_empty(), "the file has no payments");
         file.check_expectations(options)?;
         Ok(file)
+    }
+
+    fn from_content(content: envelope::Content) -> Self {
+        Self {
+            rows: content.rows.rows,
+            messages: content.messages,
+            title_digest: None,
+            ignored_cells_digest: None,
+        }
     }
 
     fn check_expectations(&self, options: &ReadOptions) -> Result<()> {
@@ -120,7 +177,8 @@ impl PaymentFile {
                 refusals[0]
             );
         }
-        let total = row::sum_amounts(&self.rows).context("the sum of the amounts is too large")?;
+        let total = row::sum_amounts(self.rows.iter().map(Row::get_amount))
+            .context("the sum of the amounts is too large")?;
         ensure!(
             expected.to_control_units() == Some(total),
             "--expected-total is {expected}, but the amounts sum to {}; nothing was sent",

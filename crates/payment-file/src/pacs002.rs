@@ -1,13 +1,15 @@
-//! Writes the ISO 20022 pacs.002.001.10 status report for the messages of a file.
+//! Writes the ISO 20022 pacs.002.001.10 status report, for the messages of a file or for single payments.
 
 use std::io::{self, BufWriter, Write};
 
 use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesText, Event};
-use vatrena_types::Uetr;
 
-use crate::pacs008::{Message, TransferIds};
+use crate::document::format_message;
 use crate::problems::Refusal;
+use crate::synthesis::{create_message_ids, split_text};
+use crate::xml::Element;
+use crate::{Message, MessageHeader, MessageType, PaymentSummary};
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 /// The length of `Max35Text`, the type of every identifier.
@@ -20,6 +22,8 @@ const MAX_INFORMATION_CHARS: usize = 105;
 pub enum TransferStatus {
     /// `ACSC`, with an explanation if this run did not move the money itself.
     Settled { remark: Option<String> },
+    /// `ACTC`: a recall or its refusal, which moves no money, is in the log.
+    Forwarded,
     /// `RJCT`.
     Rejected(Refusal),
     /// `PDNG`, with a reason if a rerun will not decide it.
@@ -27,9 +31,10 @@ pub enum TransferStatus {
 }
 
 impl TransferStatus {
-    fn get_code(&self) -> &'static str {
+    pub fn get_code(&self) -> &'static str {
         match self {
             Self::Settled { .. } => "ACSC",
+            Self::Forwarded => "ACTC",
             Self::Rejected(_) => "RJCT",
             Self::Pending(_) => "PDNG",
         }
@@ -50,32 +55,36 @@ pub fn write_status_report(
         .with_attribute(("xmlns", NAMESPACE));
     document.write_inner_content(|writer| {
         write_group(writer, "FIToFIPmtStsRpt", |writer| {
-            write_group(writer, "GrpHdr", |writer| {
-                write_field(writer, "MsgId", &format!("{:032x}", rand::random::<u128>()))?;
-                write_field(writer, "CreDtTm", &format!("{:.3}", jiff::Timestamp::now()))
-            })?;
+            let header = MessageHeader {
+                id: format!("{:032x}", rand::random::<u128>()),
+                created_at_ms: jiff::Timestamp::now().as_millisecond().cast_unsigned(),
+            };
+            write_element(writer, &header.create_group_header())?;
             let mut statuses = (0..).map(&get_status);
             for message in messages {
-                let row_count = message.transfers.len();
-                let group_status = get_group_status(statuses.by_ref().take(row_count));
-                write_group(writer, "OrgnlGrpInfAndSts", |writer| {
-                    write_message_ids(writer, message)?;
-                    write_field(writer, "OrgnlNbOfTxs", &row_count.to_string())?;
-                    write_field(writer, "GrpSts", group_status)
-                })?;
+                let codes = statuses
+                    .by_ref()
+                    .take(message.transfers.len())
+                    .map(|status| status.get_code());
+                write_element(
+                    writer,
+                    &create_group_status(&message.id, &message.name, codes),
+                )?;
             }
-            let transfers = (messages.iter())
+            let transfers = messages
+                .iter()
                 .flat_map(|message| message.transfers.iter().map(move |ids| (message, ids)));
             for (index, (message, ids)) in transfers.enumerate() {
-                write_group(writer, "TxInfAndSts", |writer| {
-                    if messages.len() > 1 {
-                        write_group(writer, "OrgnlGrpInf", |writer| {
-                            write_message_ids(writer, message)
-                        })?;
-                    }
-                    write_transfer_ids(writer, ids)?;
-                    write_transfer_status(writer, &get_status(index))
-                })?;
+                let payment = PaymentSummary {
+                    message: (messages.len() > 1)
+                        .then(|| (message.id.clone(), message.name.clone())),
+                    ids: ids.clone(),
+                    ..PaymentSummary::default()
+                };
+                write_element(
+                    writer,
+                    &create_transfer_status(&payment, &get_status(index)),
+                )?;
             }
             Ok(())
         })
@@ -84,62 +93,86 @@ pub fn write_status_report(
     writer.get_mut().flush()
 }
 
-fn get_group_status(statuses: impl Iterator<Item = TransferStatus>) -> &'static str {
-    let merge_codes = |group_code, code| match (group_code, code) {
-        ("PDNG", _) | (_, "PDNG") => "PDNG",
-        _ if group_code == code => code,
-        _ => "PART",
-    };
-    let codes = statuses.map(|status| status.get_code());
-    codes.reduce(merge_codes).unwrap_or("RJCT")
+/// Returns a report on `payments`. `message` is the id and the definition of the message that has exactly those.
+pub fn format_status_report(
+    header: &MessageHeader,
+    message: Option<(&str, &str)>,
+    payments: &[(PaymentSummary, TransferStatus)],
+) -> String {
+    let codes = payments.iter().map(|(_, status)| status.get_code());
+    let children = [header.create_group_header()]
+        .into_iter()
+        .chain(message.map(|(id, definition)| create_group_status(id, definition, codes)))
+        .chain(
+            payments
+                .iter()
+                .map(|(payment, status)| create_transfer_status(payment, status)),
+        );
+    let message_type = MessageType::StatusReport;
+    format_message(
+        message_type,
+        &Element::create_group(message_type.get_root_name(), children),
+    )
 }
 
-fn write_message_ids<W: Write>(writer: &mut Writer<W>, message: &Message) -> io::Result<()> {
-    write_id(writer, "OrgnlMsgId", &message.id)?;
-    write_id(writer, "OrgnlMsgNmId", &message.name)
+fn create_group_status(
+    id: &str,
+    definition: &str,
+    codes: impl Iterator<Item = &'static str>,
+) -> Element {
+    let (count, code) = codes.fold((0, "RJCT"), |(count, group_code), code| {
+        let merged_code = match (group_code, code) {
+            _ if count == 0 || group_code == code => code,
+            ("PDNG", _) | (_, "PDNG") => "PDNG",
+            _ => "PART",
+        };
+        (count + 1, merged_code)
+    });
+    let totals = [
+        Element::create_leaf("OrgnlNbOfTxs", count.to_string()),
+        Element::create_leaf("GrpSts", code),
+    ];
+    Element::create_group(
+        "OrgnlGrpInfAndSts",
+        create_message_ids(id, definition).chain(totals),
+    )
 }
 
-fn write_transfer_ids<W: Write>(writer: &mut Writer<W>, ids: &TransferIds) -> io::Result<()> {
-    for (name, id) in [
-        ("OrgnlInstrId", &ids.instruction_id),
-        ("OrgnlEndToEndId", &ids.end_to_end_id),
-        ("OrgnlTxId", &ids.transaction_id),
-    ] {
-        id.iter().try_for_each(|id| write_id(writer, name, id))?;
-    }
-    // The schema admits only a lowercase UUID of version 4 and of the RFC 4122 variant.
-    match ids
-        .uetr
-        .as_ref()
-        .and_then(|text| Uetr::parse_input(text).ok())
-    {
-        Some(uetr) => write_field(writer, "OrgnlUETR", &uetr.to_string()),
-        None => Ok(()),
-    }
+fn create_transfer_status(payment: &PaymentSummary, status: &TransferStatus) -> Element {
+    let children = payment
+        .create_original_ids()
+        .chain([Element::create_leaf("TxSts", status.get_code())])
+        .chain(create_reason(status))
+        .chain(payment.create_original_reference());
+    Element::create_group("TxInfAndSts", children)
 }
 
-fn write_transfer_status<W: Write>(
-    writer: &mut Writer<W>,
-    status: &TransferStatus,
-) -> io::Result<()> {
-    write_field(writer, "TxSts", status.get_code())?;
+fn create_reason(status: &TransferStatus) -> Option<Element> {
     let (code, text) = match status {
         TransferStatus::Rejected(refusal) | TransferStatus::Pending(Some(refusal)) => {
             (Some(refusal.code), &*refusal.message)
         }
-        TransferStatus::Settled {
-            remark: Some(remark),
-        } => (None, remark.as_str()),
-        _ => return Ok(()),
+        TransferStatus::Settled { remark } => (None, remark.as_deref()?),
+        _ => return None,
     };
-    write_group(writer, "StsRsnInf", |writer| {
-        if let Some(code) = code {
-            write_group(writer, "Rsn", |writer| {
-                write_field(writer, "Cd", code.as_str())
-            })?;
-        }
-        (Vec::from_iter(text.chars()).chunks(MAX_INFORMATION_CHARS))
-            .try_for_each(|chunk| write_field(writer, "AddtlInf", &String::from_iter(chunk)))
+    let code = code.map(|code| Element::create_leaf("Rsn/Cd", code.as_str()));
+    let lines = split_text("AddtlInf", text, MAX_INFORMATION_CHARS);
+    Some(Element::create_group(
+        "StsRsnInf",
+        code.into_iter().chain(lines),
+    ))
+}
+
+/// Writes a tree without attributes.
+fn write_element<W: Write>(writer: &mut Writer<W>, element: &Element) -> io::Result<()> {
+    if element.children.is_empty() {
+        return write_field(writer, &element.name, &element.text);
+    }
+    write_group(writer, &element.name, |writer| {
+        element
+            .children
+            .iter()
+            .try_for_each(|child| write_element(writer, child))
     })
 }
 
@@ -154,12 +187,13 @@ pub(crate) fn write_group<W: Write>(
         .map(drop)
 }
 
-fn write_id<W: Write>(writer: &mut Writer<W>, name: &str, id: &str) -> io::Result<()> {
-    write_field(
-        writer,
-        name,
-        &String::from_iter(id.chars().take(MAX_ID_CHARS)),
-    )
+pub(crate) fn replace_illegal_characters(text: String) -> String {
+    let is_illegal =
+        |character: char| character.is_control() || matches!(character, '\u{fffe}' | '\u{ffff}');
+    match text.contains(is_illegal) {
+        true => text.replace(is_illegal, "?"),
+        false => text,
+    }
 }
 
 /// Replaces the characters that XML cannot represent.
@@ -168,10 +202,8 @@ pub(crate) fn write_field<W: Write>(
     name: &str,
     text: &str,
 ) -> io::Result<()> {
-    let is_illegal =
-        |character: char| character.is_control() || "\u{fffe}\u{ffff}".contains(character);
     writer
         .create_element(name)
-        .write_text_content(BytesText::new(&text.replace(is_illegal, "?")))
+        .write_text_content(BytesText::new(&replace_illegal_characters(text.to_owned())))
         .map(drop)
 }

@@ -26,10 +26,24 @@ pub enum ReasonCode {
     InvalidFormat,
     IncorrectBankIdentifier,
     Narrative,
+    CreditorTimeout,
+    NotAllowedAmount,
+    WrongAmount,
+    AlreadyReturned,
+    NoOriginal,
+    InvalidCutOffTime,
+    /// Any other code, which a bank has stated.
+    Other(vatrena_types::ReasonCode),
+}
+
+impl From<vatrena_types::ReasonCode> for ReasonCode {
+    fn from(code: vatrena_types::ReasonCode) -> Self {
+        Self::from_code(code.as_str()).unwrap_or(Self::Other(code))
+    }
 }
 
 impl ReasonCode {
-    const CODES: [(Self, &str); 16] = [
+    const CODES: [(Self, &str); 22] = [
         (Self::InvalidDebtorAccount, "AC02"),
         (Self::InvalidCreditorAccount, "AC03"),
         (Self::BlockedAccount, "AC06"),
@@ -46,10 +60,19 @@ impl ReasonCode {
         (Self::InvalidFormat, "FF01"),
         (Self::IncorrectBankIdentifier, "RC01"),
         (Self::Narrative, "NARR"),
+        (Self::CreditorTimeout, "AB05"),
+        (Self::NotAllowedAmount, "AM02"),
+        (Self::WrongAmount, "AM09"),
+        (Self::AlreadyReturned, "ARDT"),
+        (Self::NoOriginal, "NOOR"),
+        (Self::InvalidCutOffTime, "TM01"),
     ];
 
-    pub fn as_str(self) -> &'static str {
-        let entry = Self::CODES.iter().find(|(reason, _)| *reason == self);
+    pub fn as_str(&self) -> &str {
+        if let Self::Other(code) = self {
+            return code.as_str();
+        }
+        let entry = Self::CODES.iter().find(|(reason, _)| reason == self);
         entry.expect("every reason has a code").1
     }
 

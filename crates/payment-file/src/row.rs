@@ -1,6 +1,6 @@
 //! One payment instruction, independent of the file format.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use unicode_normalization::UnicodeNormalization;
 use vatrena_types::{AccountId, CurrencyCode, NameError, PaymentDetails, Reference, Uetr};
 
@@ -42,6 +42,16 @@ pub struct Transfer {
     /// The ids, the names and the attributes. The member and the agents depend on the ledger.
     pub details: Option<Box<PaymentDetails>>,
     pub agents: Option<Box<Agents>>,
+    /// Present if the creditor's bank must accept the payment.
+    pub instant: Option<InstantTerms>,
+    /// For settlement between agents, the [message](crate::Document) that the creditor's bank gets.
+    pub document: Box<str>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct InstantTerms {
+    /// The Unix time of `AccptncDtTm`.
+    pub accepted_at_ms: Option<u64>,
 }
 
 impl Row {
@@ -59,7 +69,7 @@ impl Row {
         let Some(transfer) = &self.transfer else {
             return size_bytes;
         };
-        size_bytes += transfer.remittance.len();
+        size_bytes += transfer.remittance.len() + transfer.document.len();
         if let Some(details) = &transfer.details {
             size_bytes += size_of::<PaymentDetails>() + vatrena_types::encode(details).len();
             size_bytes += 2 * details.attributes.len() * STRING_OVERHEAD_BYTES;
@@ -82,25 +92,30 @@ pub(crate) struct RowList {
 impl RowList {
     pub fn push_row(&mut self, mut row: Row) -> Result<()> {
         row.refusals.shrink_to_fit();
-        self.memory_bytes += row.estimate_memory_bytes();
         ensure!(
             self.rows.len() < MAX_ROW_COUNT,
             "the file has more than {MAX_ROW_COUNT} rows"
         );
+        self.add_memory(row.estimate_memory_bytes())
+            .map_err(|error| anyhow!("the rows up to line {} {error}", row.line))?;
+        self.rows.push(row);
+        Ok(())
+    }
+
+    pub fn add_memory(&mut self, size_bytes: usize) -> Result<()> {
+        self.memory_bytes += size_bytes;
         ensure!(
             self.memory_bytes <= MAX_ROW_MEMORY_BYTES,
-            "the rows up to line {} need more than {MAX_ROW_MEMORY_BYTES} bytes of memory",
-            row.line
+            "need more than {MAX_ROW_MEMORY_BYTES} bytes of memory"
         );
-        self.rows.push(row);
         Ok(())
     }
 }
 
 /// Returns the sum of the amounts in units of 10^-18, or `None` if one is invalid.
-pub(crate) fn sum_amounts(rows: &[Row]) -> Option<u128> {
-    rows.iter().try_fold(0u128, |sum, row| {
-        sum.checked_add(row.get_amount()?.to_control_units()?)
+pub(crate) fn sum_amounts(mut amounts: impl Iterator<Item = Option<Decimal>>) -> Option<u128> {
+    amounts.try_fold(0u128, |sum, amount| {
+        sum.checked_add(amount?.to_control_units()?)
     })
 }
 

@@ -176,6 +176,8 @@ fn create_read_options(session: &Session, arguments: &Arguments) -> ReadOptions 
         ignores_title: arguments.ignore_title,
         expected_count: arguments.expected_count,
         expected_total: arguments.expected_total,
+        settles_between_agents: false,
+        time_zone: Some(session.time_zone.clone()),
         today: select_due_date(session, arguments),
         currencies: Vec::from_iter(
             session

@@ -1,15 +1,15 @@
 //! Which elements of `PmtId` identify a payment.
 
-use anyhow::{Result, bail};
-use vatrena_types::{IdField, PaymentDetails, Reference, Uetr};
+use anyhow::{Error, Result, bail};
+use vatrena_types::{IdField, PaymentDetails, PaymentId, Reference, Uetr};
 
-use super::xml::Leaves;
 use super::{INSTRUCTION_ID_ATTRIBUTE, TRANSACTION_ID_ATTRIBUTE};
 use crate::problems::{ReasonCode::InvalidFormat, Refusals, quote_cell};
 use crate::row::{normalize_text, parse_reference, parse_uetr};
+use crate::xml::Leaves;
 
 /// What senders put in a mandatory identifier that they do not have.
-pub(super) const NOT_PROVIDED: &str = "NOTPROVIDED";
+pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
 
 /// For each of [`IdField::ALL`], the path of its element, which is also the attribute that forwards it if it is no id.
 pub const ID_ATTRIBUTES: [&str; 3] = [
@@ -19,7 +19,7 @@ pub const ID_ATTRIBUTES: [&str; 3] = [
 ];
 
 /// The identifiers of a transaction, as the file has them.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct TransferIds {
     pub instruction_id: Option<Box<str>>,
     pub end_to_end_id: Option<Box<str>>,
@@ -74,6 +74,27 @@ impl TransferIds {
             refusals.add_refusal(InvalidFormat, message);
         }
         (ids, details)
+    }
+
+    /// Parses the UETR, the `TxId` and the `InstrId`, in the order of [`IdField::ALL`].
+    pub fn parse_ids(&self) -> Result<[Option<PaymentId>; 3]> {
+        let [uetr, transaction_id, instruction_id] = IdField::ALL.map(|field| {
+            let id = self.get_text(field).map(|text| match field {
+                IdField::Uetr => parse_uetr(text).map(PaymentId::Uetr),
+                _ => parse_reference(get_element_name(field), text).map(PaymentId::Reference),
+            });
+            id.transpose().map_err(Error::msg)
+        });
+        Ok([uetr?, transaction_id?, instruction_id?])
+    }
+
+    /// Lists the ids under which the ledger may know the payment, the most specific one first. Many banks
+    /// repeat an `InstrId`, so it counts only alone.
+    pub fn list_lookup_ids(&self) -> Result<Vec<PaymentId>> {
+        Ok(match self.parse_ids()? {
+            [None, None, instruction_id] => Vec::from_iter(instruction_id),
+            [uetr, transaction_id, _] => uetr.into_iter().chain(transaction_id).collect(),
+        })
     }
 
     fn get_text(&self, field: IdField) -> Option<&str> {

@@ -4,16 +4,17 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
+use vatrena_types::CurrencyCode;
 
 use super::Message;
 use super::transaction::{SharedFields, parse_amount, parse_transaction};
-use super::xml::{Leaf, Leaves, XmlReader};
-use crate::ReadOptions;
 use crate::amount::Decimal;
+use crate::document::{check_document_size, encode_document};
 use crate::problems::{ReasonCode, Refusals, quote_cell};
-use crate::row::{Row, RowList, sum_amounts};
+use crate::row::{RowList, sum_amounts};
+use crate::xml::{Element, Leaf, Leaves, XmlReader};
+use crate::{Document, MessageType, ReadOptions};
 
-const DEFAULT_MESSAGE_NAME: &str = "pacs.008.001.08";
 /// The offset of the earliest time zone.
 const MAX_UTC_OFFSET_HOURS: i8 = 14;
 const MAX_MESSAGE_ID_BYTES: usize = 256;
@@ -21,7 +22,7 @@ const MAX_MESSAGE_ID_BYTES: usize = 256;
 /// Elements of the group header without bearing on a payment. Each one is booked singly, on this ledger.
 const IGNORED_ELEMENTS: &[&str] = &["BtchBookg", "SttlmInf/ClrSys"];
 
-struct Totals {
+pub struct Totals {
     transaction_count: Option<String>,
     control_sum: Option<Leaf>,
     total_amount: Option<Leaf>,
@@ -38,8 +39,9 @@ pub fn read_message(
 ) -> Result<Message> {
     let header = xml.read_child()?.filter(|child| child.name == "GrpHdr");
     let header = header.context("the message does not start with GrpHdr")?;
-    let name = parse_message_name(&header.namespace)?;
-    let (mut leaves, mut refusals) = (xml.read_leaves(&header)?, Refusals::default());
+    let name = MessageType::CreditTransfer.parse_definition(&header.namespace)?;
+    let header_tree = xml.read_tree(&header)?;
+    let (mut leaves, mut refusals) = (Leaves::from_tree(&header_tree), Refusals::default());
     let id = leaves.take_text("MsgId", &mut refusals);
     let id = id.context("GrpHdr/MsgId is missing")?;
     ensure!(
@@ -47,11 +49,7 @@ pub fn read_message(
         "GrpHdr/MsgId has more than {MAX_MESSAGE_ID_BYTES} bytes"
     );
     let created_at = leaves.take_text("CreDtTm", &mut refusals);
-    let totals = Totals {
-        transaction_count: leaves.take_text("NbOfTxs", &mut refusals),
-        control_sum: leaves.take_leaf("CtrlSum", &[""], &mut refusals),
-        total_amount: leaves.take_leaf("TtlIntrBkSttlmAmt", &[""], &mut refusals),
-    };
+    let totals = Totals::take_totals(&mut leaves, "TtlIntrBkSttlmAmt", &mut refusals);
     check_settlement_method(&mut leaves, &mut refusals);
     let mut shared_fields = SharedFields::take_fields(&mut leaves, options.today, &mut refusals)?;
     // The day is the sender's own, whatever the offset of the time.
@@ -63,23 +61,38 @@ pub fn read_message(
     leaves.refuse_remainder("GrpHdr", &mut refusals);
 
     let (first_index, mut transfers) = (list.rows.len(), Vec::new());
+    let mut has_supplement = false;
     while let Some(element) = xml.read_child()? {
         match (element.name.as_str(), element.namespace == header.namespace) {
             ("CdtTrfTxInf", true) => {
-                let leaves = xml.read_leaves(&element)?;
-                let (row, ids) = parse_transaction(element.line, leaves, &shared_fields, options)?;
+                ensure!(
+                    !has_supplement,
+                    "a CdtTrfTxInf follows the SplmtryData of the message"
+                );
+                let tree = xml.read_tree(&element)?;
+                let (mut row, ids) =
+                    parse_transaction(element.line, &header_tree, &tree, &shared_fields, options)?;
+                if options.settles_between_agents
+                    && let Some(transfer) = &mut row.transfer
+                {
+                    transfer.document = encode_children([header_tree.clone(), tree], &name)?.into();
+                }
                 list.push_row(row)?;
                 transfers.push(ids);
             }
             ("SplmtryData", true) => {
-                let leaves = xml.read_leaves(&element)?;
+                let tree = xml.read_tree(&element)?;
                 ensure!(
-                    !leaves
+                    !Leaves::from_tree(&tree)
                         .0
                         .iter()
                         .any(|leaf| leaf.path.contains("CdtTrfTxInf")),
                     "there is a transaction inside SplmtryData"
                 );
+                if options.settles_between_agents {
+                    has_supplement = true;
+                    append_supplement(&tree, list, first_index)?;
+                }
             }
             (name, _) => bail!(
                 "element {} of namespace {} does not belong in the message",
@@ -92,7 +105,12 @@ pub fn read_message(
     transfers.shrink_to_fit();
     let rows = &mut list.rows[first_index..];
     totals
-        .check_rows(rows)
+        .check_amounts(rows.iter().map(|row| {
+            (
+                row.get_amount(),
+                row.transfer.as_ref().and_then(|transfer| transfer.currency),
+            )
+        }))
         .map_err(|error| anyhow!("message {}: {error}; nothing was sent", quote_cell(&id)))?;
     if let Some(refusal) = refusals.0.first() {
         for row in rows {
@@ -108,21 +126,28 @@ pub fn read_message(
     })
 }
 
-/// Extracts `pacs.008.001.NN` from a namespace. Schemes such as SIC add text around it.
-fn parse_message_name(namespace: &str) -> Result<String> {
-    if namespace.is_empty() {
-        return Ok(DEFAULT_MESSAGE_NAME.to_owned());
+fn encode_children(children: [Element; 2], definition: &str) -> Result<String> {
+    let root = Element::create_group(MessageType::CreditTransfer.get_root_name(), children);
+    encode_document(root, MessageType::CreditTransfer, definition)
+}
+
+/// Adds a `SplmtryData` of the message to the document of each of its transactions, which start at `first_index`.
+fn append_supplement(supplement: &Element, list: &mut RowList, first_index: usize) -> Result<()> {
+    let mut text = String::new();
+    supplement.write_xml(&mut text);
+    list.add_memory(text.len() * (list.rows.len() - first_index))
+        .map_err(|error| anyhow!("the rows with their SplmtryData {error}"))?;
+    let transfers = list.rows[first_index..]
+        .iter_mut()
+        .flat_map(|row| &mut row.transfer);
+    for (index, transfer) in transfers.enumerate() {
+        transfer.document = [&*transfer.document, &text].concat().into();
+        check_document_size(&transfer.document)?;
+        if index == 0 {
+            Document::parse(MessageType::CreditTransfer, &transfer.document)?;
+        }
     }
-    let offset = namespace.find("pacs.008").with_context(|| {
-        format!(
-            "namespace {} is not that of a pacs.008 message",
-            quote_cell(namespace)
-        )
-    })?;
-    Ok(namespace[offset..]
-        .chars()
-        .take(DEFAULT_MESSAGE_NAME.len())
-        .collect())
+    Ok(())
 }
 
 fn parse_earliest_instant(text: &str) -> Option<Timestamp> {
@@ -135,7 +160,7 @@ fn parse_earliest_instant(text: &str) -> Option<Timestamp> {
 }
 
 /// Under COVE and INGA the sender moves the money by other means, so a payment here would be a second one.
-fn check_settlement_method(leaves: &mut Leaves, refusals: &mut Refusals) {
+pub fn check_settlement_method(leaves: &mut Leaves, refusals: &mut Refusals) {
     if let Some(method) = leaves.take_text("SttlmInf/SttlmMtd", refusals)
         && !matches!(method.as_str(), "CLRG" | "INDA")
     {
@@ -145,27 +170,41 @@ fn check_settlement_method(leaves: &mut Leaves, refusals: &mut Refusals) {
 }
 
 impl Totals {
-    fn check_rows(&self, rows: &[Row]) -> Result<()> {
+    pub fn take_totals(leaves: &mut Leaves, amount_name: &str, refusals: &mut Refusals) -> Self {
+        Self {
+            transaction_count: leaves.take_text("NbOfTxs", refusals),
+            control_sum: leaves.take_leaf("CtrlSum", &[""], refusals),
+            total_amount: leaves.take_leaf(amount_name, &[""], refusals),
+        }
+    }
+
+    /// Compares the totals with the `amounts` of the transactions, of which an invalid part is `None`.
+    pub fn check_amounts(
+        &self,
+        amounts: impl ExactSizeIterator<Item = (Option<Decimal>, Option<CurrencyCode>)> + Clone,
+    ) -> Result<()> {
         let stated_count = self.transaction_count.as_deref().unwrap_or_default();
         ensure!(
-            stated_count.parse() == Ok(rows.len()),
+            stated_count.parse() == Ok(amounts.len()),
             "NbOfTxs is {}, but there are {} transactions",
             quote_cell(stated_count),
-            rows.len()
+            amounts.len()
         );
         for leaf in self.control_sum.iter().chain(&self.total_amount) {
             let refuse =
                 |cause: &str| bail!("{} is {}, {cause}", leaf.path, quote_cell(&leaf.text));
-            let actual_sum = sum_amounts(rows);
+            let actual_sum = sum_amounts(amounts.clone().map(|(amount, _)| amount));
             if actual_sum.is_none() {
                 return refuse("which cannot be checked since an amount is invalid");
             }
-            if parse_amount(leaf).ok().and_then(Decimal::to_control_units) != actual_sum {
+            if parse_amount(&leaf.text)
+                .ok()
+                .and_then(Decimal::to_control_units)
+                != actual_sum
+            {
                 return refuse("which is not the sum of the amounts");
             }
-            let mut currencies = rows
-                .iter()
-                .filter_map(|row| row.transfer.as_ref()?.currency);
+            let mut currencies = amounts.clone().filter_map(|(_, currency)| currency);
             if let Some(stated) = &leaf.currency
                 && currencies.any(|code| !code.as_str().eq_ignore_ascii_case(stated))
             {

@@ -1,24 +1,26 @@
 //! One `CdtTrfTxInf`. Paths are relative to it, and cover versions 2 to 13 of the message.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use jiff::civil::Date;
 use vatrena_types::{AccountId, CurrencyCode, Day, IdField, RoutingId};
 
 use super::ids::NOT_PROVIDED;
-use super::xml::{Leaf, Leaves};
 use super::{SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
 use crate::ReadOptions;
 use crate::agents::Agents;
 use crate::amount::{AmountError, Decimal, DecimalSeparator};
 use crate::dates::{check_is_due, is_date, normalize_date};
+use crate::document::parse_time_ms;
 use crate::problems::ReasonCode::{
     IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDebtorAccount,
     InvalidFormat, NotAllowedCurrency,
 };
 use crate::problems::{ReasonCode, Refusals, quote_cell};
 use crate::row::{
-    Row, Transfer, describe_invalid_iban, normalize_text, parse_account, parse_currency,
+    InstantTerms, Row, Transfer, describe_invalid_iban, normalize_text, parse_account,
+    parse_currency,
 };
+use crate::xml::{Element, Leaf, Leaves};
 
 /// The group header's `PmtTpInf` is copied into every transaction.
 const MAX_PAYMENT_TYPE_BYTES: usize = 1_024;
@@ -120,11 +122,12 @@ impl SharedFields {
 
 pub fn parse_transaction(
     line: u64,
-    mut leaves: Leaves,
+    header: &Element,
+    tree: &Element,
     group_fields: &SharedFields,
     options: &ReadOptions,
 ) -> Result<(Row, TransferIds)> {
-    let mut all_refusals = Refusals::default();
+    let (mut leaves, mut all_refusals) = (Leaves::from_tree(tree), Refusals::default());
     let refusals = &mut all_refusals;
     let id_fields = options.id_fields.as_deref();
     let (ids, mut details) =
@@ -136,20 +139,14 @@ pub fn parse_transaction(
     let is_ambiguous = leaves.has_conflicting_leaves("IntrBkSttlmAmt", &[""]);
     let (last_amount, currency) = take_amount(&mut leaves, refusals);
     let amount = last_amount.filter(|_| !is_ambiguous);
-    let payer = take_account(
-        &mut leaves,
-        "DbtrAcct",
-        InvalidDebtorAccount,
-        currency,
-        refusals,
-    );
-    let payee = take_account(
-        &mut leaves,
-        "CdtrAcct",
-        InvalidCreditorAccount,
-        currency,
-        refusals,
-    );
+    let [payer, payee] = [
+        ("DbtrAcct", InvalidDebtorAccount),
+        ("CdtrAcct", InvalidCreditorAccount),
+    ]
+    .map(|(name, code)| {
+        let is_ledger_account = !options.settles_between_agents;
+        is_ledger_account.then(|| take_account(&mut leaves, name, code, currency, refusals))?
+    });
     let fields = SharedFields::take_fields(&mut leaves, options.today, refusals)?;
     details.business_date = fields.business_date.or(group_fields.business_date);
     let date = fields
@@ -176,12 +173,17 @@ pub fn parse_transaction(
 
     leaves.0.retain(|leaf| leaf.path != "RmtInf/Ustrd");
     let forwarded = convert_to_attributes(leaves.take_subtrees(FORWARDED_ELEMENTS));
+    let accounts = match options.settles_between_agents {
+        true => convert_to_attributes(leaves.take_subtrees(&["DbtrAcct", "CdtrAcct"])),
+        false => Vec::new(),
+    };
     details.attributes = [
         &details.attributes[..],
         &[date_attribute],
         &group_fields.payment_type,
         &fields.payment_type,
         &forwarded,
+        &accounts,
     ]
     .concat();
     leaves.take_subtrees(IGNORED_ELEMENTS);
@@ -196,6 +198,10 @@ pub fn parse_transaction(
         sequence: None,
         details: Some(Box::new(details)),
         agents: agents.into_option(),
+        instant: (options.settles_between_agents && is_instant(header, tree))
+            .then(|| read_instant_terms(tree, options))
+            .transpose()?,
+        document: Box::default(),
     });
     let refusals = all_refusals.0;
     Ok((
@@ -208,6 +214,33 @@ pub fn parse_transaction(
         },
         ids,
     ))
+}
+
+/// Returns whether the local instrument of `transaction`, or else that of the group `header`, is `INST`.
+pub fn is_instant(header: &Element, transaction: &Element) -> bool {
+    let instrument = [transaction, header]
+        .into_iter()
+        .find_map(|parent| parent.find_element("PmtTpInf/LclInstrm"));
+    instrument.and_then(|instrument| instrument.find_text("Cd")) == Some("INST")
+}
+
+fn read_instant_terms(transaction: &Element, options: &ReadOptions) -> Result<InstantTerms> {
+    let text = transaction
+        .find_text("AccptncDtTm")
+        .or(transaction.find_text("AddtlDtTm/AccptncDtTm"));
+    let parse_text = |text| {
+        parse_time_ms(text, options.time_zone.as_ref())
+            .ok()
+            .with_context(|| {
+                format!(
+                    "AccptncDtTm {} is not a time such as 2027-03-31T09:30:00Z",
+                    quote_cell(text)
+                )
+            })
+    };
+    Ok(InstantTerms {
+        accepted_at_ms: text.map(parse_text).transpose()?,
+    })
 }
 
 /// Joins the texts for the creditor. `/ROC/` marks the end-to-end id in Swift remittance text.
@@ -226,10 +259,10 @@ fn compose_remittance(end_to_end_id: &str, leaves: &Leaves) -> String {
 }
 
 /// Parses an amount or a sum. Either may be zero.
-pub fn parse_amount(leaf: &Leaf) -> Result<Decimal, String> {
-    let text = quote_cell(&leaf.text);
+pub fn parse_amount(value: &str) -> Result<Decimal, String> {
+    let text = quote_cell(value);
     // XML Schema allows a plus sign, and a point without decimals.
-    let number = leaf.text.strip_prefix('+').unwrap_or(&leaf.text);
+    let number = value.strip_prefix('+').unwrap_or(value);
     if number.contains(|character: char| !character.is_ascii_digit() && character != '.') {
         return Err(format!("amount {text} is not like 1234.50"));
     }
@@ -249,7 +282,7 @@ fn take_amount(
         return (None, None);
     };
     let currency = (leaf.currency.as_deref()).ok_or_else(|| "IntrBkSttlmAmt has no Ccy".to_owned());
-    let amount = refusals.check_result(InvalidAmount, parse_amount(&leaf));
+    let amount = refusals.check_result(InvalidAmount, parse_amount(&leaf.text));
     if amount.and_then(Decimal::to_control_units) == Some(0) {
         let (text, error) = (quote_cell(&leaf.text), AmountError::NotPositive);
         refusals.add_refusal(InvalidAmount, format_args!("amount {text} {error}"));
@@ -295,6 +328,25 @@ fn take_account(
         false => parse_account(name, &leaf.text),
     };
     refusals.check_result(code, leaf.and_then(parse_leaf))
+}
+
+/// Returns the ids of the agent at `path` below `parent`, or none if that is no financial institution.
+pub fn read_agent(parent: &Element, path: &str) -> Result<Vec<RoutingId>> {
+    let Some(agent) = parent
+        .find_element(path)
+        .filter(|agent| agent.find_element("FinInstnId").is_some())
+    else {
+        return Ok(Vec::new());
+    };
+    let (mut leaves, mut refusals) = (Leaves::from_tree(agent), Refusals::default());
+    for leaf in &mut leaves.0 {
+        leaf.path = [path, "/", &leaf.path].concat();
+    }
+    let ids = take_agent(&mut leaves, path, &mut refusals);
+    refusals
+        .0
+        .pop()
+        .map_or(Ok(ids), |refusal| Err(refusal.into()))
 }
 
 /// Returns the ids of an agent. Its name, address and branch only describe the same bank.
@@ -350,7 +402,7 @@ fn take_agent(leaves: &mut Leaves, name: &str, refusals: &mut Refusals) -> Vec<R
 }
 
 /// An amount becomes text such as `12.50 USD`.
-fn convert_to_attributes(leaves: Vec<Leaf>) -> Vec<(String, String)> {
+pub fn convert_to_attributes(leaves: Vec<Leaf>) -> Vec<(String, String)> {
     let leaves = leaves.into_iter().filter(|leaf| !leaf.text.is_empty());
     let convert_leaf = |leaf: Leaf| match leaf.currency {
         Some(currency) => (leaf.path, format!("{} {currency}", leaf.text)),

@@ -1,0 +1,197 @@
+//! The message with one transaction that a payment carries to the other bank.
+//!
+//! A payload has only the children of the message's root, in the version that Vatrena writes.
+
+use anyhow::{Context, Result, ensure};
+use jiff::tz::TimeZone;
+use vatrena_types::CurrencyCode;
+
+use crate::pacs008::{is_instant, parse_amount, read_agent};
+use crate::references::{Reference, read_references};
+use crate::xml::{Element, XmlReader, check_message, convert_message};
+use crate::{Agents, Decimal, MessageType, TransferIds};
+
+/// With its original, a return must fit into one transaction of the ledger.
+pub const MAX_DOCUMENT_BYTES: usize = 32 << 10;
+
+const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
+
+/// A valid message with one transaction.
+#[derive(Debug)]
+pub struct Document {
+    pub(crate) message_type: MessageType,
+    pub(crate) root: Element,
+}
+
+/// What the pacs.008 in a payload states about the fields that the ledger enforces.
+#[derive(Debug)]
+pub struct StatedTransfer {
+    pub ids: TransferIds,
+    pub amount: (Decimal, CurrencyCode),
+    pub agents: Agents,
+    pub is_instant: bool,
+}
+
+/// Checks `root`, which is a message of `definition` with one transaction, and returns it as a payload has it.
+pub(crate) fn encode_document(
+    mut root: Element,
+    message_type: MessageType,
+    definition: &str,
+) -> Result<String> {
+    let expected = message_type.get_definition();
+    let result = match definition == expected {
+        true => check_message(&mut root, expected),
+        false => convert_message(&root, expected).map(|converted| root = converted),
+    };
+    result.with_context(|| format!("the message is not valid as {expected}"))?;
+    adjust_totals(&mut root, message_type);
+    let mut text = String::with_capacity(2_048);
+    root.write_children(&mut text);
+    check_document_size(&text)?;
+    Ok(text)
+}
+
+pub(crate) fn check_document_size(text: &str) -> Result<()> {
+    ensure!(
+        text.len() <= MAX_DOCUMENT_BYTES,
+        "a transaction has {} bytes with its header, the maximum is {MAX_DOCUMENT_BYTES}",
+        text.len()
+    );
+    Ok(())
+}
+
+/// Makes the count and the sums of a valid message those of its only transaction.
+fn adjust_totals(root: &mut Element, message_type: MessageType) {
+    let (header_name, amount_path) = match message_type {
+        MessageType::CreditTransfer => ("GrpHdr", "CdtTrfTxInf/IntrBkSttlmAmt"),
+        MessageType::Return => ("GrpHdr", "TxInf/RtrdIntrBkSttlmAmt"),
+        _ => ("CtrlData", "Undrlyg/TxInf/OrgnlIntrBkSttlmAmt"),
+    };
+    let amount = root.find_element(amount_path).cloned();
+    let Some(header) = root.find_element_mut(header_name) else {
+        return;
+    };
+    header.children.retain_mut(|child| {
+        match (child.name.as_str(), &amount) {
+            ("NbOfTxs", _) => "1".clone_into(&mut child.text),
+            ("CtrlSum", None) => return false,
+            ("CtrlSum", Some(amount)) => child.text.clone_from(&amount.text),
+            ("TtlIntrBkSttlmAmt" | "TtlRtrdIntrBkSttlmAmt", Some(amount)) => {
+                (child.text, child.attributes) = (amount.text.clone(), amount.attributes.clone());
+            }
+            _ => {}
+        }
+        true
+    });
+}
+
+/// Returns the `Document` element around `root`, with an XML declaration.
+pub(crate) fn format_message(message_type: MessageType, root: &Element) -> String {
+    let mut xml = String::with_capacity(2_048);
+    xml.extend([
+        r#"<?xml version="1.0" encoding="UTF-8"?><Document xmlns=""#,
+        NAMESPACE_PREFIX,
+        message_type.get_definition(),
+        "\">",
+    ]);
+    root.write_xml(&mut xml);
+    xml.push_str("</Document>");
+    xml
+}
+
+/// Checks a whole message that Vatrena has written against the grammar of its type.
+pub fn validate_message(message_type: MessageType, xml: &str) -> Result<()> {
+    let mut reader = XmlReader::new(xml);
+    let tag = reader.read_child()?.context("there is no element")?;
+    let mut document = reader.read_bounded_tree(&tag, usize::MAX)?;
+    let root = document.find_element_mut(message_type.get_root_name());
+    Ok(check_message(
+        root.context("there is no message")?,
+        message_type.get_definition(),
+    )?)
+}
+
+pub(crate) fn read_amount(element: &Element) -> Result<(Decimal, CurrencyCode)> {
+    let name = &element.name;
+    let amount =
+        parse_amount(element.text.trim()).map_err(|error| anyhow::anyhow!("{name}: {error}"))?;
+    let currency = element.get_currency().and_then(|code| code.parse().ok());
+    Ok((
+        amount,
+        currency.with_context(|| format!("{name} has no valid Ccy"))?,
+    ))
+}
+
+impl Document {
+    /// Parses the document of a payload, which the sender may have forged.
+    pub fn parse(message_type: MessageType, text: &str) -> Result<Self> {
+        check_document_size(text)?;
+        let root_name = message_type.get_root_name();
+        let xml = format!("<{root_name}>{text}</{root_name}>");
+        let mut reader = XmlReader::new(&xml);
+        let tag = reader.read_child()?.context("there is no element")?;
+        let mut root = reader.read_tree(&tag)?;
+        ensure!(reader.read_child()?.is_none(), "there is a second message");
+        check_message(&mut root, message_type.get_definition())?;
+        adjust_totals(&mut root, message_type);
+        Ok(Self { message_type, root })
+    }
+
+    pub fn format_xml(&self) -> String {
+        format_message(self.message_type, &self.root)
+    }
+
+    /// Reads the only transaction of a pacs.008.
+    pub fn read_transfer(&self) -> Result<StatedTransfer> {
+        let [transaction] = Vec::from_iter(self.root.iter_children("CdtTrfTxInf"))[..] else {
+            anyhow::bail!("the document does not have exactly one transaction");
+        };
+        let header = self
+            .root
+            .find_element("GrpHdr")
+            .context("GrpHdr is missing")?;
+        let read_id = |path| transaction.find_text(path).map(Box::from);
+        let read_relay =
+            |name| anyhow::Ok([read_agent(transaction, name)?, read_agent(header, name)?].concat());
+        Ok(StatedTransfer {
+            ids: TransferIds {
+                instruction_id: read_id("PmtId/InstrId"),
+                end_to_end_id: read_id("PmtId/EndToEndId"),
+                transaction_id: read_id("PmtId/TxId"),
+                uetr: read_id("PmtId/UETR"),
+            },
+            amount: read_amount(
+                transaction
+                    .find_element("IntrBkSttlmAmt")
+                    .context("there is no amount")?,
+            )?,
+            agents: Agents {
+                debtor: read_agent(transaction, "DbtrAgt")?,
+                creditor: read_agent(transaction, "CdtrAgt")?,
+                instructing: read_relay("InstgAgt")?,
+                instructed: read_relay("InstdAgt")?,
+            },
+            is_instant: is_instant(header, transaction),
+        })
+    }
+
+    /// Reads the only transaction of a pacs.004, a camt.056 or a camt.029.
+    pub fn read_reference(&self) -> Result<Reference> {
+        let mut references = read_references(&self.root, self.message_type, None)?;
+        ensure!(
+            references.len() == 1,
+            "the document does not have exactly one transaction"
+        );
+        Ok(references.remove(0))
+    }
+}
+
+/// Returns the Unix time of an ISO 20022 time. One without an offset is in `time_zone`, or else in UTC.
+pub(crate) fn parse_time_ms(text: &str, time_zone: Option<&TimeZone>) -> Result<u64> {
+    let timestamp = text.parse().or_else(|_| {
+        time_zone
+            .unwrap_or(&TimeZone::UTC)
+            .to_timestamp(text.parse()?)
+    })?;
+    Ok(timestamp.as_millisecond().try_into().unwrap_or(0))
+}

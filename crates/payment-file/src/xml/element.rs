@@ -1,0 +1,148 @@
+//! A tree of XML elements without mixed content.
+
+use std::sync::Arc;
+
+use quick_xml::escape::{escape, partial_escape};
+
+/// Only the prefix `xml` may be bound to it.
+const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Element {
+    /// `None` if it is that of the parent.
+    pub namespace: Option<Arc<str>>,
+    pub name: String,
+    pub attributes: Vec<Attribute>,
+    /// Empty if there are children.
+    pub text: String,
+    pub children: Vec<Element>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Attribute {
+    /// Empty if the attribute has no prefix.
+    pub namespace: String,
+    pub name: String,
+    pub value: String,
+}
+
+impl Element {
+    pub fn new(name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            ..Self::default()
+        }
+    }
+
+    pub fn create_group(name: &str, children: impl IntoIterator<Item = Self>) -> Self {
+        Self {
+            children: children.into_iter().collect(),
+            ..Self::new(name)
+        }
+    }
+
+    /// Returns nested elements with the slash-separated names in `path`, the innermost of which has `text`.
+    pub fn create_leaf(path: &str, text: impl Into<String>) -> Self {
+        match path.split_once('/') {
+            Some((name, rest)) => Self::create_group(name, [Self::create_leaf(rest, text)]),
+            None => Self {
+                text: text.into(),
+                ..Self::new(path)
+            },
+        }
+    }
+
+    pub fn create_amount(name: &str, amount: String, currency: &str) -> Self {
+        let attribute = Attribute {
+            namespace: String::new(),
+            name: "Ccy".to_owned(),
+            value: currency.to_owned(),
+        };
+        Self {
+            attributes: vec![attribute],
+            ..Self::create_leaf(name, amount)
+        }
+    }
+
+    /// Returns whether the element has `name`, and the namespace of its parent.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.name == name && self.namespace.is_none()
+    }
+
+    /// Returns the `Ccy` attribute, which is the only attribute in ISO 20022.
+    pub fn get_currency(&self) -> Option<&str> {
+        let is_currency =
+            |attribute: &&Attribute| attribute.name == "Ccy" && attribute.namespace.is_empty();
+        Some(&self.attributes.iter().find(is_currency)?.value)
+    }
+
+    pub fn iter_children(&self, name: &str) -> impl Iterator<Item = &Self> {
+        self.children
+            .iter()
+            .filter(move |child| child.has_name(name))
+    }
+
+    /// Follows the first child with each of the slash-separated names in `path`.
+    pub fn find_element(&self, path: &str) -> Option<&Self> {
+        path.split('/').try_fold(self, |parent, name| {
+            parent.children.iter().find(|child| child.has_name(name))
+        })
+    }
+
+    pub fn find_element_mut(&mut self, path: &str) -> Option<&mut Self> {
+        path.split('/').try_fold(self, |parent, name| {
+            parent
+                .children
+                .iter_mut()
+                .find(|child| child.has_name(name))
+        })
+    }
+
+    /// Returns the trimmed text at `path`, unless it is empty.
+    pub fn find_text(&self, path: &str) -> Option<&str> {
+        Some(self.find_element(path)?.text.trim()).filter(|text| !text.is_empty())
+    }
+
+    /// Appends the element to `output`, without whitespace between the tags.
+    pub fn write_xml(&self, output: &mut String) {
+        output.push('<');
+        output.push_str(&self.name);
+        if let Some(namespace) = &self.namespace {
+            write_attribute(output, "xmlns", namespace);
+        }
+        for (
+            index,
+            Attribute {
+                namespace,
+                name,
+                value,
+            },
+        ) in self.attributes.iter().enumerate()
+        {
+            match namespace.as_str() {
+                "" => write_attribute(output, name, value),
+                XML_NAMESPACE => write_attribute(output, &format!("xml:{name}"), value),
+                _ => {
+                    write_attribute(output, &format!("xmlns:a{index}"), namespace);
+                    write_attribute(output, &format!("a{index}:{name}"), value);
+                }
+            }
+        }
+        output.push('>');
+        output.push_str(&partial_escape(&self.text));
+        self.write_children(output);
+        output.push_str("</");
+        output.push_str(&self.name);
+        output.push('>');
+    }
+
+    pub fn write_children(&self, output: &mut String) {
+        self.children
+            .iter()
+            .for_each(|child| child.write_xml(output));
+    }
+}
+
+fn write_attribute(output: &mut String, name: &str, value: &str) {
+    output.extend([" ", name, "=\"", &escape(value), "\""]);
+}
