@@ -45,6 +45,33 @@ class CampaignScenario:
     phase_duration_s: float
 
 
+def inject_fault(
+    network: Network, generator: random.Random, duration_s: float, findings: Findings
+) -> None:
+    third_s = duration_s / 3
+    fault = generator.choice(["none", "kill", "delete_index", "pause", "wipe"])
+    count = {"none": 0, "wipe": 1}.get(fault, generator.randint(1, len(network.nodes)))
+    nodes = generator.sample(network.nodes, count)
+    findings.counts[f"nodes with fault {fault}"] += count
+    time.sleep(third_s)
+    for node in nodes:
+        if fault == "pause":
+            network.processes[node].send_signal(signal.SIGSTOP)
+        else:
+            network.kill_node(node)
+    time.sleep(generator.uniform(0, third_s))
+    for node in nodes:
+        if fault == "wipe":
+            network.wipe_disk(node)
+        elif fault == "delete_index":
+            network.delete_id_index(node)
+        if fault == "pause":
+            network.processes[node].send_signal(signal.SIGCONT)
+        else:
+            network.start_node(node)
+    time.sleep(third_s)
+
+
 class Campaign:
     def __init__(self, scenario: CampaignScenario, directory: Path, base_port: int) -> None:
         self._scenario, self._random = scenario, random.Random(scenario.seed)
@@ -75,7 +102,9 @@ class Campaign:
                         retention_days = next_days
                         network.make_change(f"--set=id_retention_days={next_days or 'unlimited'}")
                         self._findings.counts["changes of the window"] += 1
-                    self._inject_fault()
+                    inject_fault(
+                        network, self._random, self._scenario.phase_duration_s, self._findings
+                    )
                 network.wait_until_ready()
             return self._collect_log()
 
@@ -106,30 +135,6 @@ class Campaign:
             instant = instant.replace(hour=0, minute=0, second=0) - datetime.timedelta(seconds=5)
         self._network.restart_nodes(max(instant, self._network.get_time()))
 
-    def _inject_fault(self) -> None:
-        network, third_s = self._network, self._scenario.phase_duration_s / 3
-        fault = self._random.choice(["none", "kill", "delete_index", "pause", "wipe"])
-        count = {"none": 0, "wipe": 1}.get(fault, self._random.randint(1, len(network.nodes)))
-        nodes = self._random.sample(network.nodes, count)
-        self._findings.counts[f"nodes with fault {fault}"] += count
-        time.sleep(third_s)
-        for node in nodes:
-            if fault == "pause":
-                network.processes[node].send_signal(signal.SIGSTOP)
-            else:
-                network.kill_node(node)
-        time.sleep(self._random.uniform(0, third_s))
-        for node in nodes:
-            if fault == "wipe":
-                network.wipe_disk(node)
-            elif fault == "delete_index":
-                network.delete_id_index(node)
-            if fault == "pause":
-                network.processes[node].send_signal(signal.SIGCONT)
-            else:
-                network.start_node(node)
-        time.sleep(third_s)
-
     @contextlib.contextmanager
     def _run_senders(self) -> Iterator[None]:
         has_ended = threading.Event()
@@ -153,7 +158,8 @@ class Campaign:
         row = instruction.rows[0]
         member = get_member(row.payer)
         is_file = instruction.channel in (Channel.PACS008, Channel.CSV)
-        client = f"{member}-{random.choice(list(_SCOPES)[: 3 if is_file else 4])}"
+        names = list(_SCOPES)[:3] if is_file else [*_SCOPES, _LYING_CLIENT, _LYING_CLIENT]
+        client = f"{member}-{random.choice(names)}"
         interruption = random.uniform(0, 0.3), random.choice([signal.SIGKILL, signal.SIGINT])
         if instruction.channel is Channel.PYTHON:
             answers = [send_with_library(network, instruction, client)]

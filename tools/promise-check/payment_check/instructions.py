@@ -185,6 +185,7 @@ def _convert_status(fields: dict[str, str]) -> Answer:
         "duplicate": Status.REJECTED,
         "unknown": Status.UNKNOWN,
         "not_sent": Status.UNKNOWN,
+        "reserved": Status.UNKNOWN,
     }
     is_withheld = reason.startswith("withheld")
     return Answer(Status.WITHHELD if is_withheld else statuses[fields["status"]], reason)

@@ -15,6 +15,9 @@ import vatrena
 from .instructions import Answer, Instruction, Status, get_member
 from .network import MEMBERS, Network, Result
 
+_LOOKUP_STATUSES = {"SETTLED": "settled", "RESERVED": "reserved"}
+"""By the name of the outcome. Every other one is a rejection."""
+
 
 def send_with_library(network: Network, instruction: Instruction, client: str) -> Answer:
     [row] = instruction.rows
@@ -56,7 +59,9 @@ def _print_lookup(directory: Path, request: dict[str, str]) -> None:
         print(repr(error), file=sys.stderr)
     else:
         outcome = receipt.proof.outcome if receipt else None
-        status = {None: "unknown", vatrena.Outcome.SETTLED: "settled"}.get(outcome, "rejected")
+        status = (
+            _LOOKUP_STATUSES.get(outcome.name, "rejected") if outcome is not None else "unknown"
+        )
         transaction_id = receipt and receipt.transaction.id.hex()
         print(json.dumps({"status": status, "reason": repr(outcome), "id": transaction_id}))
 
@@ -93,7 +98,8 @@ def _get_status(directory: Path, request: dict[str, str]) -> tuple[Status, str]:
         return Status.UNKNOWN, repr(error)
     except vatrena.VatrenaError as error:
         return Status.REFUSED, repr(error)
-    return Status.SETTLED if settlement.is_settled else Status.REJECTED, settlement.outcome.name
+    statuses = {"SETTLED": Status.SETTLED, "RESERVED": Status.UNKNOWN}
+    return statuses.get(settlement.outcome.name, Status.REJECTED), settlement.outcome.name
 
 
 if __name__ == "__main__":

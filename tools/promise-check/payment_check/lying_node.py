@@ -1,7 +1,7 @@
 """A Byzantine API for one validator, which answers with valid receipts of other transactions.
 
 It forwards each call to that validator. In the response it omits holders, adds unrelated ones, or
-substitutes another receipt that shares a payment id. It forges nothing, so every proof verifies.
+substitutes another receipt, with or without a shared payment id. Every proof verifies.
 """
 
 import collections
@@ -10,6 +10,7 @@ import datetime
 import random
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,6 +32,8 @@ from promise_check.transaction import CanonicalId, Transaction, is_duplicate
 
 _MAX_CONCURRENT_CALLS = 256
 _MAX_HOLDER_COUNT = 5
+_FEED_TIMEOUT_S = 5
+_RETRY_INTERVAL_S = 0.2
 _SERVICE = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"]
 
 
@@ -56,48 +59,47 @@ def _create_server_credentials(transport_key: bytes) -> grpc.ServerCredentials:
 
 
 class ReceiptStore:
-    """The receipts that the validator has sent so far, by payment id."""
+    """The receipts of the log, by payment id and proof."""
 
     def __init__(self) -> None:
-        self._receipts = collections.defaultdict[CanonicalId, dict[bytes, Any]](dict)
+        self._receipts = collections.defaultdict[CanonicalId, dict[bytes, ledger_pb2.Settlement]](
+            dict
+        )
+        self._all_receipts: list[ledger_pb2.Settlement] = []
         self._lock = threading.Lock()
 
-    def falsify_settlement(self, settlement: ledger_pb2.Settlement, submitted: bytes) -> None:
-        """Modify `settlement` in place, and print the kind of the modification."""
-        related = {
-            receipt.proof: receipt
-            for item in (settlement, *settlement.holders)
-            for receipt in self._add_receipt(item, item.transaction or submitted)
-        }
-        related.pop(settlement.proof, None)
-        if not related:
+    def add_receipt(self, receipt: ledger_pb2.Settlement) -> None:
+        with self._lock:
+            self._all_receipts.append(receipt)
+            for payment_id in _list_ids(receipt.transaction):
+                self._receipts[payment_id][receipt.proof] = receipt
+
+    def falsify_response(self, response: Any, submitted: bytes) -> None:
+        """Replace the settlement of `response` or its holders, and print which."""
+        settlement = response.settlement
+        ids = _list_ids(settlement.transaction or submitted)
+        with self._lock:
+            related = {key: item for id_ in ids for key, item in self._receipts[id_].items()}
+        substitutes = [item for proof, item in related.items() if proof != settlement.proof]
+        if self._all_receipts and random.randrange(4) == 0:
+            print("unrelated\n", end="", flush=True)
+            settlement.CopyFrom(random.choice(self._all_receipts))
             return
-        kind = random.choice(["holders", "receipt", "receipt"])
+        if not substitutes:
+            return
+        kind = "holders" if settlement.holders and random.randrange(2) else "receipt"
         print(f"{kind}\n", end="", flush=True)
         if kind == "receipt":
-            original = ledger_pb2.Settlement(
-                proof=settlement.proof,
-                certificate=settlement.certificate,
-                transaction=settlement.transaction or submitted,
-            )
-            settlement.CopyFrom(related.pop(random.choice(list(related))))
-            related[original.proof] = original
-        holders = [item for item in related.values() if not is_duplicate(item.proof[0])]
-        del settlement.holders[:]
+            settlement.CopyFrom(random.choice(substitutes))
         if is_duplicate(settlement.proof[0]):
-            selected = [item for item in holders if random.randrange(3)]
-            settlement.holders.extend(selected[:_MAX_HOLDER_COUNT])
+            executed = [item for item in related.values() if not is_duplicate(item.proof[0])]
+            holders = [item for item in executed if random.randrange(3)]
+            del settlement.holders[:]
+            settlement.holders.extend(holders[:_MAX_HOLDER_COUNT])
 
-    def _add_receipt(self, item: ledger_pb2.Settlement, data: bytes) -> list[ledger_pb2.Settlement]:
-        """Store the receipt of the transaction `data`, and return all that share one of its ids."""
-        ids = Transaction.decode_bytes(data).get_canonical_ids().values()
-        receipt = ledger_pb2.Settlement(
-            proof=item.proof, certificate=item.certificate, transaction=data
-        )
-        with self._lock:
-            for payment_id in ids if item.certificate else ():
-                self._receipts[payment_id][item.proof] = receipt
-            return [other for key in ids for other in self._receipts[key].values()]
+
+def _list_ids(transaction: bytes) -> list[CanonicalId]:
+    return list(Transaction.decode_bytes(transaction).get_canonical_ids().values())
 
 
 class LyingNode(grpc.GenericRpcHandler):
@@ -105,6 +107,29 @@ class LyingNode(grpc.GenericRpcHandler):
         self._validator, self._credential_path = validator, credential_path
         self._connection: Connection | None = None
         self._store = ReceiptStore()
+
+    def collect_receipts(self, member: int) -> None:
+        """Follow the feed of `member` without end."""
+        request = ledger_pb2.GetFeedRequest(member=member, waits=True)
+        while True:
+            try:
+                page = self._connect_upstream().call_method(
+                    "GetFeed", request, ledger_pb2.GetFeedResponse, _FEED_TIMEOUT_S
+                )
+            except (grpc.RpcError, OSError):
+                self._connection = None
+                time.sleep(_RETRY_INTERVAL_S)
+                continue
+            certificate = b""
+            for entry in page.entries:
+                entry.certificate = certificate = entry.certificate or certificate
+                self._store.add_receipt(entry)
+            request.start.CopyFrom(page.ranges[-1].end)
+
+    def _connect_upstream(self) -> Connection:
+        connection = self._connection or connect_validator(self._validator, self._credential_path)
+        self._connection = connection
+        return connection
 
     def service(self, handler_call_details: grpc.HandlerCallDetails) -> Any:
         method = _SERVICE.methods_by_name[handler_call_details.method.rpartition("/")[2]]
@@ -144,31 +169,33 @@ class LyingNode(grpc.GenericRpcHandler):
                             item.ClearField("known_certificates")
                     yield request
 
-        connection = self._connection or connect_validator(self._validator, self._credential_path)
-        self._connection = connection
+        connection = self._connect_upstream()
         call: Any
         with connection.open_stream(method_name, record_requests(), response_type, None) as call:
             context.add_callback(call.cancel)
             context.send_initial_metadata(call.initial_metadata() or ())
             for response in call:
                 for item in getattr(response, "responses", [response]):
-                    if method_name != "ReadLog" and _has_settlement(item):
+                    if method_name != "ReadLog" and _has_outcome(item):
                         transaction = submitted.get(getattr(item, "tag", 0), b"")
-                        self._store.falsify_settlement(item.settlement, transaction)
+                        self._store.falsify_response(item, transaction)
                 yield response
 
 
-def _has_settlement(response: Message) -> bool:
-    return hasattr(response, "settlement") and response.HasField("settlement")
+def _has_outcome(response: Message) -> bool:
+    return any(
+        field.name in ("settlement", "non_final_outcome") for field, _ in response.ListFields()
+    )
 
 
 def run_server(member_directory: Path, credential_path: Path, port: int) -> None:
     """Serve the API with TLS on `port`, and without on the next one, until standard input ends."""
     genesis = Genesis.parse_toml((member_directory / "genesis.toml").read_text())
     validator = next(item for item in genesis.validators if item.name == member_directory.name)
-    server = grpc.server(
-        ThreadPoolExecutor(_MAX_CONCURRENT_CALLS), [LyingNode(validator, credential_path)]
-    )
+    node = LyingNode(validator, credential_path)
+    for member in range(len(genesis.validators)):
+        threading.Thread(target=node.collect_receipts, args=[member], daemon=True).start()
+    server = grpc.server(ThreadPoolExecutor(_MAX_CONCURRENT_CALLS), [node])
     credentials = _create_server_credentials(read_key_file(member_directory / "transport.key"))
     server.add_secure_port(f"127.0.0.1:{port}", credentials)
     server.add_insecure_port(f"127.0.0.1:{port + 1}")

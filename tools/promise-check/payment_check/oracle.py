@@ -17,6 +17,7 @@ from promise_check.transaction import (
     Kind,
     Outcome,
     canonicalize_id,
+    is_duplicate,
 )
 
 from .instructions import Answer, Channel, Instruction, Row, Status, get_member, parse_json_answer
@@ -66,6 +67,7 @@ class Oracle:
         self._findings = Findings(list(history.findings.violations), history.findings.counts.copy())
         self._executions: dict[CanonicalId, list[Execution]] = collections.defaultdict(list)
         self._sendings: dict[CanonicalId, list[Sending]] = collections.defaultdict(list)
+        self._retention_days = {item.window.retention_days for item in history.ledger.log}
         for execution in history.ledger.log:
             if execution.outcome < FIRST_NON_CONSUMING_OUTCOME:
                 for payment_id in _get_ids(execution):
@@ -101,6 +103,35 @@ class Oracle:
         timestamp_ms = int((instant + _CLOCK_TOLERANCE).timestamp() * 1000)
         window = self.history.find_window(timestamp_ms)
         return window.advance_to(timestamp_ms, window.retention_days).horizon
+
+    def _get_earliest_horizon(self, instant: datetime.datetime) -> int:
+        """Return the horizon at `instant` of a client that knows only the longest past window."""
+        today = ((instant - _CLOCK_TOLERANCE).date() - _EPOCH_DATE).days
+        return min(0 if days is None else today - days for days in self._retention_days)
+
+    def _list_own_executions(self, sending: Sending) -> list[Execution]:
+        identity = sending.get_ids(), sending.get_date()
+        executions = self._list_executions(sending.get_ids())
+        return [item for item in executions if (_get_ids(item), _get_date(item)) == identity]
+
+    def _has_all_holders(self, own: Execution) -> bool:
+        """Return whether an executed transaction, not a duplicate, had each used id of `own`."""
+        used_ids = {
+            key
+            for key in _get_ids(own)
+            for item in self._executions[key]
+            if item.index < own.index and item.get_claim_date() >= own.window.horizon
+        }
+        return used_ids <= frozenset().union(*map(_get_ids, self.history.ledger.list_holders(own)))
+
+    def _has_lapsed_holder(self, sending: Sending, horizon: int) -> bool:
+        """An undated duplicate outlasts its dated holder, which a later window drops."""
+        return sending.get_date() is None and any(
+            holder.get_claim_date() < horizon
+            for own in self._list_own_executions(sending)
+            if is_duplicate(own.outcome)
+            for holder in self.history.ledger.list_holders(own)
+        )
 
     def _check_payment(self, payment: Execution) -> None:
         ids, check_condition = _get_ids(payment), self._findings.check_condition
@@ -144,6 +175,10 @@ class Oracle:
                 for item in payments
             )
             check_status(not is_paid, "true RJCT")
+            own_executions = self._list_own_executions(sending)
+            check_status(any(map(self._has_all_holders, own_executions)), "proven RJCT")
+            is_accepted = date is None or date >= self._get_earliest_horizon(sending.start_time)
+            check_status(is_accepted, "proven RJCT")
         if status is Status.REJECTED or (status is Status.WITHHELD and is_current):
             check_status(all(self._executions[key] for key in ids), "final status")
         if status in (Status.REJECTED, Status.WITHHELD) and is_current and _is_payable(sending):
@@ -160,7 +195,9 @@ class Oracle:
                 and (other.client == sending.client or status is not Status.WITHHELD)
             }
             final_statuses = earlier_statuses & {Status.SETTLED, Status.REJECTED}
-            may_be_forgotten = status is Status.WITHHELD and not is_current
+            may_be_forgotten = status is Status.WITHHELD and (
+                not is_current or self._has_lapsed_holder(sending, horizon)
+            )
             check_status(final_statuses <= {status} or may_be_forgotten, "stable status")
 
     def _check_lookup(self, lookup: Lookup) -> None:

@@ -34,7 +34,7 @@ class Workload:
         with self._lock:
             if self._instructions and self._random.randrange(4) == 0:
                 return self._instructions[self._choose_index(len(self._instructions))]
-            channel = self._random.choice([*Channel, Channel.PACS008, Channel.PACS008])
+            channel = self._random.choice([*Channel, Channel.PACS008, Channel.PYTHON])
             options = [f"--timeout={self._random.choice([1, 5, 5, 5])}"]
             if channel in (Channel.PAY, Channel.PYTHON) and self._random.randrange(3) == 0:
                 deadline = now + datetime.timedelta(seconds=self._random.uniform(-0.1, 0.5))

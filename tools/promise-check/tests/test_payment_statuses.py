@@ -17,7 +17,12 @@ def list_violated_promises(oracle: Oracle, sendings: list[Sending]) -> set[str]:
 
 
 def find_settled_sending(oracle: Oracle) -> Sending:
-    return next(item for item in oracle.sendings if item.answer.status is Status.SETTLED)
+    """Return a settled row that is dated on the day of its sending, so not before the horizon."""
+    return next(
+        item
+        for item in reversed(oracle.sendings)
+        if item.answer.status is Status.SETTLED and item.row.date == item.end_time.date()
+    )
 
 
 def test_true_statuses_have_no_violation(oracle: Oracle) -> None:
@@ -31,6 +36,8 @@ def test_true_statuses_have_no_violation(oracle: Oracle) -> None:
     [
         ({}, Status.REJECTED, "true RJCT"),
         ({}, Status.REJECTED, "stable status"),
+        ({}, Status.WITHHELD, "stable status"),
+        ({"amount": "0.01", "tx_id": NEW_ID}, Status.REJECTED, "proven RJCT"),
         ({"amount": "illegible"}, Status.REJECTED, "true RJCT"),
         ({"amount": "0.01"}, Status.SETTLED, "true ACSC"),
         ({"uetr": "", "tx_id": NEW_ID, "instr_id": ""}, Status.SETTLED, "true ACSC"),
