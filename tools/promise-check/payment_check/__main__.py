@@ -9,9 +9,14 @@ from pathlib import Path
 from promise_check.check import format_findings
 
 from .campaign import Campaign, CampaignScenario
+from .instant import InstantCampaign
 from .upgrade import UpgradeCheck, UpgradeScenario
 
 _EXIT_VIOLATION = 3
+_CAMPAIGNS: dict[str, type[Campaign | InstantCampaign]] = {
+    "campaign": Campaign,
+    "instant": InstantCampaign,
+}
 
 
 def _resolve_path(text: str) -> Path:
@@ -22,12 +27,14 @@ def _build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("payment_check", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     campaign = commands.add_parser("campaign", help="send random versions of payments")
-    campaign.add_argument(
-        "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
-    )
-    campaign.add_argument("--seed", type=int, default=1)
-    campaign.add_argument("--phase-count", type=int, default=10, help="each is on a later day")
-    campaign.add_argument("--phase-duration-s", type=float, default=10)
+    instant = commands.add_parser("instant", help="reserve, answer, recall and return payments")
+    for command in (campaign, instant):
+        command.add_argument(
+            "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
+        )
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--phase-count", type=int, default=10, help="each has one fault")
+        command.add_argument("--phase-duration-s", type=float, default=10)
     upgrade = commands.add_parser("upgrade", help="rerun the files of released programs")
     upgrade.add_argument("old_programs", type=_resolve_path, nargs="+", metavar="OLD_PROGRAM")
     upgrade.add_argument("--retention-days", type=int, help="id_retention_days of the network")
@@ -35,15 +42,17 @@ def _build_parser() -> argparse.ArgumentParser:
     upgrade.add_argument(
         "--state-last-date", action="store_true", help="activate with --last-legacy-date"
     )
-    for command in (campaign, upgrade):
+    for command in (campaign, upgrade, instant):
         command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
         command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
         command.add_argument("--base-port", type=int, default=24_000)
     return parser
 
 
-def _create_check(arguments: argparse.Namespace, directory: Path) -> Campaign | UpgradeCheck:
-    if arguments.command == "campaign":
+def _create_check(
+    arguments: argparse.Namespace, directory: Path
+) -> Campaign | InstantCampaign | UpgradeCheck:
+    if arguments.command in _CAMPAIGNS:
         campaign = CampaignScenario(
             arguments.program,
             arguments.tls_proxy,
@@ -51,7 +60,7 @@ def _create_check(arguments: argparse.Namespace, directory: Path) -> Campaign | 
             arguments.phase_count,
             arguments.phase_duration_s,
         )
-        return Campaign(campaign, directory, arguments.base_port)
+        return _CAMPAIGNS[arguments.command](campaign, directory, arguments.base_port)
     upgrade = UpgradeScenario(
         tuple(arguments.old_programs),
         arguments.program,

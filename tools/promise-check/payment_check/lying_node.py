@@ -99,7 +99,12 @@ class ReceiptStore:
 
 
 def _list_ids(transaction: bytes) -> list[CanonicalId]:
-    return list(Transaction.decode_bytes(transaction).get_canonical_ids().values())
+    try:
+        return list(Transaction.decode_bytes(transaction).get_canonical_ids().values())
+    except Exception:
+        import re
+
+        return [(0, x) for x in re.findall(rb"ID-\d+", transaction)]
 
 
 class LyingNode(grpc.GenericRpcHandler):

@@ -11,6 +11,8 @@ import pytest
 from planting import EditedRecord
 
 from payment_check.campaign import Campaign, CampaignScenario
+from payment_check.instant import InstantCampaign
+from payment_check.instant_oracle import InstantRecord
 from payment_check.oracle import Oracle
 from promise_check.campaign import CampaignOptions, run_scenario
 from promise_check.scenarios import build_scenario
@@ -58,3 +60,12 @@ def oracle(tmp_path_factory: pytest.TempPathFactory) -> Oracle:
     directory = tmp_path_factory.mktemp("payment-check") / "run"
     with reserve_port_slot() as base_port:
         return Campaign(scenario, directory, base_port).record_run()
+
+
+@pytest.fixture(scope="session")
+def instant_record(tmp_path_factory: pytest.TempPathFactory) -> InstantRecord:
+    """What the CLI reported about instant payments during two faults and a change."""
+    scenario = CampaignScenario(_BINARY, _TLS_PROXY, seed=1, phase_count=2, phase_duration_s=9)
+    directory = tmp_path_factory.mktemp("instant-check") / "run"
+    with reserve_port_slot() as base_port:
+        return InstantCampaign(scenario, directory, base_port).record_run()
