@@ -1,6 +1,8 @@
 """Pays through the Python library, in a process that has the network's clock."""
 
+import contextlib
 import datetime
+import functools
 import json
 import select
 import sys
@@ -41,12 +43,19 @@ def look_up_with_library(network: Network, member: str, payment_id: str, client:
 
 def _open_client(directory: Path, request: dict[str, str]) -> vatrena.Client:
     settings = tomllib.loads((directory / "client.toml").read_text())
-    return vatrena.Client(
-        directory / "genesis.toml",
+    open_client = functools.partial(
+        vatrena.Client,
         credential=directory / "client.pem",
         timeout_s=float(request["timeout"]),
         preferred_validator=settings.get("preferred_validator"),
     )
+    client = open_client(directory / "genesis.toml")
+    if "preferred_validator" not in settings:
+        return client
+    # A client that learns of a change moves on to another validator, and would see no lie.
+    with client, contextlib.suppress(vatrena.UnavailableError):
+        client.get_directory()
+    return open_client(client.genesis)
 
 
 def _print_lookup(directory: Path, request: dict[str, str]) -> None:

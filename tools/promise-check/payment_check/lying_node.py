@@ -24,7 +24,7 @@ from google.protobuf.message import Message
 from vatrena._connection import Connection
 from vatrena.v1 import ledger_pb2
 
-from promise_check.encoding import sign_message
+from promise_check.encoding import InvalidDataError, sign_message
 from promise_check.genesis import Genesis, Validator
 from promise_check.keys import read_key_file
 from promise_check.raw_client import connect_validator
@@ -99,12 +99,11 @@ class ReceiptStore:
 
 
 def _list_ids(transaction: bytes) -> list[CanonicalId]:
+    """A transaction that the replay cannot decode is related to its own other receipts."""
     try:
         return list(Transaction.decode_bytes(transaction).get_canonical_ids().values())
-    except Exception:
-        import re
-
-        return [(0, x) for x in re.findall(rb"ID-\d+", transaction)]
+    except InvalidDataError:
+        return [(0, transaction)]
 
 
 class LyingNode(grpc.GenericRpcHandler):

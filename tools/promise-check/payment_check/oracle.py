@@ -67,7 +67,6 @@ class Oracle:
         self._findings = Findings(list(history.findings.violations), history.findings.counts.copy())
         self._executions: dict[CanonicalId, list[Execution]] = collections.defaultdict(list)
         self._sendings: dict[CanonicalId, list[Sending]] = collections.defaultdict(list)
-        self._retention_days = {item.window.retention_days for item in history.ledger.log}
         for execution in history.ledger.log:
             if execution.outcome < FIRST_NON_CONSUMING_OUTCOME:
                 for payment_id in _get_ids(execution):
@@ -105,9 +104,9 @@ class Oracle:
         return window.advance_to(timestamp_ms, window.retention_days).horizon
 
     def _get_earliest_horizon(self, instant: datetime.datetime) -> int:
-        """Return the horizon at `instant` of a client that knows only the longest past window."""
-        today = ((instant - _CLOCK_TOLERANCE).date() - _EPOCH_DATE).days
-        return min(0 if days is None else today - days for days in self._retention_days)
+        """Return the horizon of a block that was final before `instant`."""
+        timestamp_ms = int((instant - _CLOCK_TOLERANCE).timestamp() * 1000)
+        return self.history.find_window(timestamp_ms).horizon
 
     def _list_own_executions(self, sending: Sending) -> list[Execution]:
         identity = sending.get_ids(), sending.get_date()
