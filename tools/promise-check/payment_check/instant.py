@@ -24,7 +24,7 @@ _WORKER_COUNT = 12
 _RETRY_TIMEOUT_S = 120
 _CENT = Decimal("0.01")
 _REJECTION = "reject --reason=AC04"
-_ANSWERS = [*[["accept"]] * 4, [_REJECTION], ["accept", _REJECTION], []]
+_ANSWERS = [["accept"], [], [_REJECTION], ["accept", _REJECTION], *[["accept"]] * 3]
 _LATE_DELAY_RANGE_S = (5.5, 7.5)
 """Around the default `instant_timeout_ms`."""
 
@@ -107,7 +107,9 @@ class InstantCampaign:
         self._run_command(payment, payment.payer, f"{reserve} --no-wait")
         if self._random.randrange(8) == 0:
             time.sleep(self._random.uniform(*_LATE_DELAY_RANGE_S))
-        calls = [(payment.payee, f"payment {text} {ids}") for text in self._random.choice(_ANSWERS)]
+        calls = [
+            (payment.payee, f"payment {text} {ids}") for text in _ANSWERS[number % len(_ANSWERS)]
+        ]
         calls += [(payment.payer, reserve), (payment.payer, f"lookup {ids}")]
         with ThreadPoolExecutor(len(calls)) as executor:
             list(executor.map(lambda call: self._run_command(payment, *call), calls))

@@ -44,7 +44,7 @@ def test_true_record_has_no_violation(instant_record: InstantRecord) -> None:
     findings = instant_record.check_promises()
     assert findings.violations == []
     assert findings.counts["reserve rejected timed_out"] > 0
-    assert findings.counts["return settled"] > 0
+    assert findings.counts["return settled FOCR"] > 0
 
 
 @pytest.mark.parametrize(
