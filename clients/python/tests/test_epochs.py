@@ -28,7 +28,7 @@ from vatrena.certificate import ResultCertificate, ResultHeader, ValidatorSignat
 from vatrena.change import CertifiedChange, apply_changes
 from vatrena.feed import verify_page
 from vatrena.merkle import hash_leaf
-from vatrena.receipt import Outcome, hash_result
+from vatrena.outcome import Outcome, hash_result
 
 
 def check_forged_entry_is_refused(client: Client, devnet: Path) -> None:

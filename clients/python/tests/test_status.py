@@ -11,7 +11,7 @@ from vatrena import Outcome, Settlement, SettlementReceipt, Transaction
 from vatrena._details_codec import EPOCH
 from vatrena.certificate import ResultCertificate, ResultHeader
 from vatrena.merkle import MerklePath
-from vatrena.receipt import SettlementProof
+from vatrena.outcome import SettlementProof
 from vatrena.status import Answer, compute_past_status, compute_status
 
 VECTORS = json.loads((REPOSITORY / "test-vectors/payment-status.json").read_text())

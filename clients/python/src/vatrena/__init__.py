@@ -22,10 +22,10 @@ from .errors import (
 from .feed import FeedEntry, FeedPage
 from .genesis import Currency, Genesis
 from .log import Block
-from .payment import Attribute, PaymentDetails
+from .outcome import Outcome
+from .payment import Attribute, IdNamespace, PaymentDetails
 from .receipt import (
     CommitReceipt,
-    Outcome,
     Receipt,
     SettlementReceipt,
     encode_receipt_file,
@@ -33,19 +33,28 @@ from .receipt import (
 )
 from .status import Settlement
 from .transaction import (
+    Accept,
     ApproveChange,
     ApproveDirectory,
     ApproveExtendedChange,
+    Defund,
     Issue,
     OpenAccount,
     Operation,
     Pay,
+    Recall,
     Redeem,
+    RefuseRecall,
+    Reject,
+    Reserve,
     ReserveId,
+    Return,
     RevokeCredential,
     RotateKey,
+    SetBlocks,
     SetCreditLimit,
     SetFrozen,
+    SetMaxPayment,
     SetSecondKey,
     Transaction,
     TransactionBody,
@@ -53,6 +62,7 @@ from .transaction import (
 )
 
 __all__ = [
+    "Accept",
     "AccessDeniedError",
     "Account",
     "AccountProof",
@@ -65,6 +75,7 @@ __all__ = [
     "CommitReceipt",
     "Currency",
     "Customer",
+    "Defund",
     "Directory",
     "ExpiredError",
     "FeedCursor",
@@ -72,6 +83,7 @@ __all__ = [
     "FeedPage",
     "FormatError",
     "Genesis",
+    "IdNamespace",
     "Issue",
     "Issuer",
     "Member",
@@ -85,14 +97,21 @@ __all__ = [
     "Pay",
     "PaymentDetails",
     "QuotaExceededError",
+    "Recall",
     "Receipt",
     "Redeem",
+    "RefuseRecall",
+    "Reject",
+    "Reserve",
     "ReserveId",
+    "Return",
     "RevokeCredential",
     "RotateKey",
     "SecretKey",
+    "SetBlocks",
     "SetCreditLimit",
     "SetFrozen",
+    "SetMaxPayment",
     "SetSecondKey",
     "Settlement",
     "SettlementReceipt",

@@ -1,7 +1,8 @@
 """The subset of Borsh that the ledger uses, driven by type annotations.
 
 A dataclass is a struct, a union of dataclasses is an enum in declaration order, `T | None` is an
-option and `tuple[T, ...]` is a vector. `Annotated` attaches the codec of a primitive.
+option and `tuple[T, ...]` is a vector. `Annotated` attaches the codec of a primitive. A class with
+`read_encoding` and `write_encoding` defines its own.
 """
 
 import dataclasses
@@ -262,4 +263,6 @@ def _get_codec(value_type: Any) -> Codec:
         return _create_tag_codec({0: False, 1: True})
     if issubclass(value_type, enum.IntEnum):
         return _create_tag_codec({member.value: member for member in value_type})
+    if hasattr(value_type, "read_encoding"):
+        return Codec(value_type.read_encoding, value_type.write_encoding)
     return _create_struct_codec(value_type)

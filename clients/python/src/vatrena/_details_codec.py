@@ -5,6 +5,7 @@ from datetime import date, timedelta
 from typing import Annotated, Any
 
 from ._borsh import (
+    BYTES_CODEC,
     U8,
     U16,
     Codec,
@@ -19,11 +20,27 @@ from ._borsh import (
     encode_value,
 )
 from .errors import FormatError
-from .payment import Attribute, PaymentDetails
+from .outcome import SettlementProof
+from .payment import Attribute, IdNamespace, PaymentDetails
 
 EPOCH = date(1970, 1, 1)
 
-_PAYMENT_NAMESPACE = 0
+
+def _read_sealed_payload(reader: Reader) -> bytes:
+    if not (length := int.from_bytes(reader.read_bytes(2), "little")):
+        raise FormatError("the sealed payload is empty")
+    return reader.read_bytes(length)
+
+
+def _read_original(reader: Reader) -> bytes:
+    return BYTES_CODEC.write(BYTES_CODEC.read(reader)) + encode_value(
+        reader.read_value(SettlementProof)
+    )
+
+
+_SealedPayload = Annotated[
+    bytes, Codec(_read_sealed_payload, lambda payload: encode_value(len(payload), U16) + payload)
+]
 _Day = Annotated[
     date,
     Codec(
@@ -39,12 +56,14 @@ _OPTIONAL_FIELDS: dict[str, Any] = {
     "business_date": _Day,
     "debtor_agent": RoutingId8,
     "creditor_agent": RoutingId8,
+    "sealed_payload": _SealedPayload,
+    "original": Annotated[bytes, Codec(_read_original, bytes)],
 }
 
 
 @dataclass
 class _Prefix:
-    namespace: U8
+    namespace: IdNamespace
     member: U16
     flags: U8
 
@@ -92,15 +111,11 @@ def encode_details(details: PaymentDetails, business_date: date | None) -> bytes
     )
     parts.append(encode_value(texts))
     parts += (encode_value(attribute, _Attribute) for attribute in details.attributes)
-    return encode_value(_Prefix(_PAYMENT_NAMESPACE, details.member, flags)) + b"".join(parts)
+    return encode_value(_Prefix(details.namespace, details.member, flags)) + b"".join(parts)
 
 
 def read_details(reader: Reader) -> tuple[PaymentDetails, date | None]:
     prefix = reader.read_value(_Prefix)
-    if prefix.namespace != _PAYMENT_NAMESPACE or prefix.flags >> len(_OPTIONAL_FIELDS):
-        raise FormatError(
-            f"namespace {prefix.namespace} with flags {prefix.flags} is not supported"
-        )
     values: dict[str, Any] = {
         name: reader.read_value(value_type)
         for bit_index, (name, value_type) in enumerate(_OPTIONAL_FIELDS.items())
@@ -112,7 +127,9 @@ def read_details(reader: Reader) -> tuple[PaymentDetails, date | None]:
         Attribute(**vars(reader.read_value(_Attribute)))
         for _ in range(values.pop("attribute_count"))
     )
-    return PaymentDetails(prefix.member, attributes=attributes, **values), business_date
+    return PaymentDetails(
+        prefix.member, attributes=attributes, namespace=prefix.namespace, **values
+    ), business_date
 
 
 def encode_legacy_details(details: PaymentDetails, business_date: date | None) -> bytes:

@@ -10,6 +10,7 @@ from ._details_codec import EPOCH, convert_to_day
 from ._validators import NONCE_BYTES, ValidatorPool
 from .assertion import (
     ClaimUnused,
+    FollowUpClaim,
 )
 from .certificate import (
     ResultCertificate,
@@ -25,8 +26,9 @@ from .errors import (
     VatrenaError,
     VerificationError,
 )
+from .outcome import Outcome, SettlementProof
 from .payment import Claim, SequenceClaim
-from .receipt import Outcome, SettlementProof, SettlementReceipt
+from .receipt import SettlementReceipt
 from .status import Answer, compute_claim_date
 from .transaction import (
     Transaction,
@@ -37,6 +39,7 @@ from .v1 import ledger_pb2
 # within the node's limits. Each request counts `_REQUEST_OVERHEAD_BYTES` extra.
 _REQUEST_BATCH_BYTES = 60_000
 _REQUEST_OVERHEAD_BYTES = 64
+_RESOLUTION_FOLLOW_UP = 0
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 
 # The verified certificates of one stream, which it does not repeat.
@@ -148,8 +151,12 @@ def _create_lookup_request(claim: Claim) -> ledger_pb2.GetSettlementRequest:
         return ledger_pb2.GetSettlementRequest(payer=claim.payer, sequence=claim.sequence)
     if isinstance(claim.id, str):
         encode_value(claim.id, Reference)
-        return ledger_pb2.GetSettlementRequest(member=claim.member, reference=claim.id)
-    return ledger_pb2.GetSettlementRequest(member=claim.member, uetr=str(claim.id))
+        return ledger_pb2.GetSettlementRequest(
+            member=claim.member, namespace=claim.namespace, reference=claim.id
+        )
+    return ledger_pb2.GetSettlementRequest(
+        member=claim.member, namespace=claim.namespace, uetr=str(claim.id)
+    )
 
 
 def find_claim(
@@ -206,6 +213,38 @@ def find_claim(
     answer = pool.read_value(ask_validator)
     # A receipt is final, whereas an absence must be current.
     return answer if answer or after_expiry else pool.read_current_value(ask_validator)
+
+
+def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> SettlementReceipt:
+    """Return the final state of a reservation, or `receipt` if it is proven to have none."""
+    if receipt.proof.outcome is not Outcome.RESERVED:
+        return receipt
+    reserve = receipt.transaction
+    request = ledger_pb2.GetSettlementRequest(
+        follow_up=_RESOLUTION_FOLLOW_UP,
+        transaction_id=reserve.id,
+        transaction=reserve.encode_bytes(),
+        nonce=secrets.token_bytes(NONCE_BYTES),
+    )
+
+    def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
+        request.minimum_height = pool.high_water_mark
+        response_type = ledger_pb2.GetSettlementResponse
+        response = connection.call_method("GetSettlement", request, response_type, timeout_s)
+        if response.HasField("absence"):
+            pool.check_freshness(response.absence, None)
+            claim = FollowUpClaim(_RESOLUTION_FOLLOW_UP, reserve.id)
+            verify_assertion(response.absence, ClaimUnused(request.nonce, claim, 0), pool.genesis)
+            return None
+        resolution = _verify_receipt(pool, response.settlement, reserve, {})
+        if (
+            resolution.transaction.id != reserve.id
+            or not resolution.proof.outcome.can_end_reservation()
+        ):
+            raise VerificationError(f"the settlement does not resolve {reserve.list_claims()[0]}")
+        return resolution
+
+    return pool.read_value(ask_validator) or pool.read_current_value(ask_validator) or receipt
 
 
 def _is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:

@@ -67,6 +67,23 @@ class DeclaredMember(MemberRecord):
 
 
 @dataclass(frozen=True)
+class Restricted(Salted):
+    """The status of a customer's account that has had a block or a reservation."""
+
+    blocks_debits: bool
+    blocks_credits: bool
+    reserved_amount: U64
+
+
+@dataclass(frozen=True)
+class LimitedIssuer:
+    """The status of an issuer whose currency has a largest payment."""
+
+    second_key: Bytes32 | None
+    max_payment: U64
+
+
+@dataclass(frozen=True)
 class Account:
     """The state of an account. Amounts are in minor units."""
 
@@ -75,8 +92,22 @@ class Account:
     key: Bytes32
     balance: I64
     credit_limit: U64
-    status: Active | Frozen | MemberRecord | Salted | SecondKey | DeclaredMember
+    status: (
+        Active
+        | Frozen
+        | MemberRecord
+        | Salted
+        | SecondKey
+        | DeclaredMember
+        | Restricted
+        | LimitedIssuer
+    )
     sequences_digest: Bytes32
+
+    @property
+    def reserved_amount(self) -> int:
+        """The part of `balance` that open instant payments of this account have reserved."""
+        return self.status.reserved_amount if isinstance(self.status, Restricted) else 0
 
     @property
     def is_frozen(self) -> bool:

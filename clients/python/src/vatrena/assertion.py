@@ -3,9 +3,9 @@
 import uuid
 from dataclasses import dataclass
 
-from ._borsh import U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr
+from ._borsh import U8, U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr
 from .errors import FormatError
-from .payment import Claim, SequenceClaim
+from .payment import Claim, IdNamespace, SequenceClaim
 
 
 @dataclass(frozen=True, order=True)
@@ -61,6 +61,18 @@ class _EncodedPaymentClaim:
 
 
 @dataclass(frozen=True)
+class _EncodedNamespacedClaim:
+    namespace: IdNamespace
+    claim: _EncodedPaymentClaim
+
+
+@dataclass(frozen=True)
+class FollowUpClaim:
+    kind: U8
+    transaction_id: Bytes32
+
+
+@dataclass(frozen=True)
 class AccountAbsent:
     nonce: Bytes16
     name: AccountName
@@ -69,7 +81,7 @@ class AccountAbsent:
 @dataclass(frozen=True)
 class ClaimUnused:
     nonce: Bytes16
-    claim: _EncodedSequenceClaim | _EncodedPaymentClaim
+    claim: _EncodedSequenceClaim | _EncodedPaymentClaim | _EncodedNamespacedClaim | FollowUpClaim
     business_date: U16
 
     @classmethod
@@ -77,7 +89,10 @@ class ClaimUnused:
         if isinstance(claim, SequenceClaim):
             return cls(nonce, _EncodedSequenceClaim(claim.payer, claim.sequence), business_date)
         id_ = _UetrId(claim.id) if isinstance(claim.id, uuid.UUID) else _ReferenceId(claim.id)
-        return cls(nonce, _EncodedPaymentClaim(claim.member, id_), business_date)
+        encoded = _EncodedPaymentClaim(claim.member, id_)
+        if claim.namespace is IdNamespace.PAYMENT:
+            return cls(nonce, encoded, business_date)
+        return cls(nonce, _EncodedNamespacedClaim(claim.namespace, encoded), business_date)
 
 
 @dataclass(frozen=True)

@@ -24,7 +24,7 @@ from ._input import (
     normalize_details,
     normalize_operation,
 )
-from ._submission import NoEffectError, find_claim, submit_group
+from ._submission import NoEffectError, find_claim, resolve_reservation, submit_group
 from ._validators import NONCE_BYTES, ValidatorPool
 from .account import Account, AccountProof, Customer, Member
 from .assertion import (
@@ -55,8 +55,9 @@ from .errors import (
 from .feed import FeedPage
 from .genesis import Genesis
 from .log import Block
+from .outcome import Outcome
 from .payment import PaymentClaim, PaymentDetails, SequenceClaim
-from .receipt import Outcome, SettlementReceipt
+from .receipt import SettlementReceipt
 from .status import (
     CANCELLATION_REMITTANCE,
     Answer,
@@ -525,12 +526,13 @@ class Client:
         """Return the receipt for a payment id of the payer's `member`, or `None`.
 
         If only a duplicate has the id, it is the receipt that decides the duplicate's status.
+        An instant payment has the outcome `RESERVED` only while it has no final state.
         """
         member_index = self._find_member_index(member)
         claims = (PaymentClaim(member_index, id_) for id_ in list_payment_ids(payment_id))
         answer = next(filter(None, (find_claim(self._pool, claim) for claim in claims)), None)
         if answer is None or not answer.own.proof.outcome.is_duplicate():
-            return answer.own if answer else None
+            return resolve_reservation(self._pool, answer.own) if answer else None
         settlement = _unwrap_result(self._compute_status(answer.own.transaction, answer))
         return answer.own if settlement.outcome is Outcome.ID_USED else settlement.receipt
 

@@ -19,8 +19,9 @@ from .crypto import hash_message
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
 from .merkle import MerklePath, hash_leaf
-from .receipt import Outcome, SettlementProof, SettlementReceipt
-from .transaction import Pay, Transaction, compute_transaction_id
+from .outcome import Outcome, SettlementProof
+from .receipt import SettlementReceipt
+from .transaction import Pay, Reserve, Return, Transaction, compute_transaction_id
 from .v1 import ledger_pb2
 
 _POSITIONS_DOMAIN = "vatrena/4/feed-positions"
@@ -30,6 +31,8 @@ _PATH_PREFIX = struct.Struct("<III")
 _POSITION = struct.Struct("<QII")
 _MAX_RANGE_COUNT = 32
 _DIGEST_BYTES = 32
+_DECLINED_CODE = bytes([Outcome.DECLINED])
+_REASON_BYTES = 4
 _RESULT_HEADER_BYTES = 80
 
 
@@ -87,11 +90,11 @@ class FeedPage:
         """Return the encoded size of the entries, without their certificates."""
         return sum(entry.count_bytes() for entry in self.entries)
 
-    def iterate_settled_payments(self) -> Iterator[tuple[FeedEntry, Pay]]:
+    def iterate_settled_payments(self) -> Iterator[tuple[FeedEntry, Pay | Reserve | Return]]:
         """Yield the entries that are payments and have moved money, each with its operation."""
         for entry in self.entries:
             operation = entry.transaction.body.operation
-            if entry.outcome is Outcome.SETTLED and isinstance(operation, Pay):
+            if entry.outcome is Outcome.SETTLED and isinstance(operation, Pay | Reserve | Return):
                 yield entry, operation
 
 
@@ -125,8 +128,9 @@ def verify_page(
             verify_certificate(certificate, decode_value(SettlementProof, proof).header, genesis)
             encoded_header, batch_indexes = proof[-_RESULT_HEADER_BYTES:], {}
         header = certificate.statement
-        result_path, remainder = _read_path(proof[1:-_RESULT_HEADER_BYTES])
-        leaf = hash_leaf(compute_transaction_id(transaction) + proof[:1])
+        result_length = 1 + _REASON_BYTES * proof.startswith(_DECLINED_CODE)
+        result_path, remainder = _read_path(proof[result_length:-_RESULT_HEADER_BYTES])
+        leaf = hash_leaf(compute_transaction_id(transaction) + proof[:result_length])
         batch_key = (result_path.compute_root(leaf), remainder)
         if batch_key not in batch_indexes:
             batch_path, remainder = _read_path(remainder)

@@ -10,12 +10,16 @@ from .certificate import ResultCertificate, ResultHeader, verify_certificate
 from .errors import VerificationError
 from .genesis import Genesis
 from .merkle import compute_root, hash_leaf
-from .receipt import Outcome, SettlementProof, SettlementReceipt, hash_result
+from .outcome import Outcome, Resolution, ResolutionGroup, SettlementProof, hash_result
+from .receipt import SettlementReceipt
 from .transaction import Transaction
 from .v1 import ledger_pb2
 
 # Bounds the memory that a validator can make a reader spend on headers that are not yet final.
 _MAX_UNCERTIFIED_HEADERS = 16_384
+
+_RESOLUTION_GROUP_SIZE = 1_024
+_MAX_RESOLUTION_GROUPS = 16_384
 
 _Responses = Iterator[ledger_pb2.ReadLogResponse]
 Settlements = dict[tuple[int, int], tuple[Transaction, Outcome]]
@@ -31,6 +35,8 @@ class Block:
     parent: bytes
     timestamp_ms: int
     results: tuple[tuple[Transaction, Outcome], ...]
+    resolutions: tuple[Resolution, ...] = ()
+    """From `follow_log`: the instant payments that have reached their final state."""
 
 
 def verify_blocks(responses: _Responses, from_height: int, genesis: Genesis) -> Iterator[Block]:
@@ -70,10 +76,10 @@ def _read_settlements(responses: _Responses, block: Block, genesis: Genesis) -> 
     raise VerificationError(f"the settlements of block {block.height} have no end")
 
 
-def _read_item(responses: _Responses, expected_kind: str) -> ledger_pb2.ReadLogResponse:
+def _read_item(responses: _Responses, *expected_kinds: str) -> ledger_pb2.ReadLogResponse:
     response = next(responses, None)
-    if response is None or response.WhichOneof("item") != expected_kind:
-        raise VerificationError(f"expected {expected_kind} next in the log stream")
+    if response is None or response.WhichOneof("item") not in expected_kinds:
+        raise VerificationError(f"expected {expected_kinds[0]} next in the log stream")
     return response
 
 
@@ -106,18 +112,28 @@ def _read_content(responses: _Responses, header: BlockHeader, genesis: Genesis) 
         entry.verify_batches(lane, tuple(batch.header for batch in lane_batches))
         batches += lane_batches
 
-    item = _read_item(responses, "outcomes").outcomes
+    groups = []
+    while (response := _read_item(responses, "outcomes", "resolutions")).HasField("resolutions"):
+        groups.append(decode_value(ResolutionGroup, response.resolutions))
+        if (
+            len(groups) > _MAX_RESOLUTION_GROUPS
+            or len(groups[-1].resolutions) > _RESOLUTION_GROUP_SIZE
+        ):
+            raise VerificationError(f"block {header.height} has too many resolutions")
+    item = response.outcomes
     transactions = [transaction for batch in batches for transaction in batch.transactions]
     if len(item.outcomes) != len(transactions):
         raise VerificationError(f"expected {len(transactions)} outcomes, got {len(item.outcomes)}")
     outcomes = {code: decode_value(Outcome, bytes([code])) for code in set(item.outcomes)}
     results = tuple(zip(transactions, map(outcomes.__getitem__, item.outcomes), strict=True))
     leaves = (hash_result(transaction.id, outcome) for transaction, outcome in results)
-    results_root = compute_root(
-        hash_leaf(compute_root(itertools.islice(leaves, len(batch.transactions))))
-        for batch in batches
-    )
+    roots = [compute_root(itertools.islice(leaves, len(batch.transactions))) for batch in batches]
+    roots += (group.compute_root() for group in groups)
+    results_root = compute_root(map(hash_leaf, roots))
+    resolutions = tuple(item for group in groups for item in group.resolutions)
     block_hash = header.compute_ref().hash
     expected = ResultHeader(header.height, block_hash, header.timestamp_ms, results_root)
     verify_certificate(decode_value(ResultCertificate, item.certificate), expected, genesis)
-    return Block(header.height, block_hash, header.parent, header.timestamp_ms, results)
+    return Block(
+        header.height, block_hash, header.parent, header.timestamp_ms, results, resolutions
+    )

@@ -1,5 +1,6 @@
 """The business identity of a payment, and the details that travel with it."""
 
+import enum
 import re
 import uuid
 from collections.abc import Iterable
@@ -24,6 +25,18 @@ def canonicalize_id(payment_id: PaymentId) -> PaymentId:
     return uuid.UUID(match[2]) if match else payment_id
 
 
+class IdNamespace(enum.IntEnum):
+    """A set of ids. The same text in two namespaces is two ids."""
+
+    PAYMENT = 0
+    RETURN = 1
+    RECALL = 2
+    RECALL_REFUSAL = 3
+    ANSWER = 4
+    ISSUER = 5
+    DEFUNDING = 6
+
+
 @dataclass(frozen=True)
 class SequenceClaim:
     payer: str
@@ -39,6 +52,7 @@ class PaymentClaim:
 
     member: int
     id: PaymentId
+    namespace: IdNamespace = IdNamespace.PAYMENT
 
     def __str__(self) -> str:
         return f"reference {self.id!r}" if isinstance(self.id, str) else f"UETR {self.id}"
@@ -70,6 +84,11 @@ class PaymentDetails:
     attributes: tuple[Attribute, ...] = ()
     instruction_id: Reference | None = None
     """A third id, such as the `InstrId` of pacs.008."""
+    namespace: IdNamespace = IdNamespace.PAYMENT
+    sealed_payload: bytes | None = None
+    """Bytes that the ledger carries without reading them."""
+    original: bytes | None = None
+    """The encoded payment and proof that a return, a recall or its refusal is about."""
 
     def __post_init__(self) -> None:
         # A list is encoded like a tuple, but is not equal to the tuple in its decoded receipt.
@@ -99,4 +118,8 @@ class PaymentDetails:
         return [canonicalize_id(id_) for id_ in self.get_id_fields() if id_ is not None]
 
     def list_claims(self) -> list[Claim]:
-        return [PaymentClaim(self.member, id_) for id_ in self.get_id_fields() if id_ is not None]
+        return [
+            PaymentClaim(self.member, id_, self.namespace)
+            for id_ in self.get_id_fields()
+            if id_ is not None
+        ]

@@ -1,6 +1,5 @@
 """Receipts, which are verifiable with the genesis file alone."""
 
-import enum
 import itertools
 from dataclasses import dataclass
 
@@ -10,74 +9,18 @@ from .block import BatchHeader, BlockSummary, LaneEntry
 from .certificate import (
     CommitCertificate,
     ResultCertificate,
-    ResultHeader,
     find_signing_epoch,
     verify_certificate,
 )
 from .change import CertifiedChange, apply_changes
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
-from .merkle import MerklePath, hash_leaf
+from .merkle import MerklePath
+from .outcome import SettlementProof
 from .transaction import EmbeddedTransaction
 
 _FILE_PREFIX = b"VATRENA-RECEIPT\x01"
 _CHANGES_FILE_PREFIX = b"VATRENA-RECEIPT\x02"
-_DUPLICATE_CODES = range(32, 48)
-_FIRST_NON_CONSUMING_CODE = 128
-
-
-class Outcome(enum.IntEnum):
-    """What executing a transaction did. Only `SETTLED` changes balances or accounts."""
-
-    SETTLED = 0
-    INSUFFICIENT_FUNDS = 1
-    UNKNOWN_ACCOUNT = 2
-    CURRENCY_MISMATCH = 3
-    PAYER_FROZEN = 4
-    PAYEE_FROZEN = 5
-    INVALID_AMOUNT = 6
-    NOT_PERMITTED = 7
-    ACCOUNT_EXISTS = 8
-    INVALID_KEY = 9
-    UNKNOWN_CURRENCY = 10
-    WRONG_DEBTOR_AGENT = 11
-    WRONG_CREDITOR_AGENT = 12
-    FOREIGN_ACCOUNT = 13
-    MEMBER_LIMIT = 14
-    INVALID_DIRECTORY = 15
-    NOT_APPROVED = 16
-    INVALID_CHANGE = 17
-    VOIDED = 18
-    NOT_READY = 19
-    # The code of a duplicate is 32 plus the mask of its used ids.
-    vars().update({f"DUPLICATE_{mask}": 32 + mask for mask in range(16)})
-    SEQUENCE_USED = 128
-    UNKNOWN_PAYER = 129
-    WRONG_KEY = 130
-    EXPIRED = 131
-    SEQUENCE_RETIRED = 132
-    ID_USED = 133
-    WRONG_MEMBER = 134
-    SEQUENCE_LIMIT = 135
-    DATE_OUT_OF_RANGE = 136
-    INACTIVE_VERSION = 137
-    READINESS_RECORDED = 138
-    WRONG_SERIAL = 139
-
-    def is_duplicate(self) -> bool:
-        return self in _DUPLICATE_CODES
-
-    def get_duplicate_mask(self) -> int:
-        """Return a bit for each used id field, and bit 3 for a claim of an older format."""
-        return self - _DUPLICATE_CODES.start if self.is_duplicate() else 0
-
-    def consumes_sequence(self) -> bool:
-        return self < _FIRST_NON_CONSUMING_CODE
-
-
-def hash_result(transaction_id: bytes, outcome: Outcome) -> bytes:
-    """Return a transaction's leaf in the result tree of its batch."""
-    return hash_leaf(transaction_id + bytes([outcome]))
 
 
 @dataclass(frozen=True)
@@ -110,21 +53,6 @@ class CommitReceipt:
             if child.parent != parent.compute_ref().hash or child.is_padding():
                 raise VerificationError("the block headers do not form a hash chain")
         verify_certificate(self.certificate, blocks[-1].compute_ref(), genesis)
-
-
-@dataclass(frozen=True)
-class SettlementProof:
-    outcome: Outcome
-    result_path: MerklePath
-    batch_path: MerklePath
-    header: ResultHeader
-
-    def verify_outcome(self, transaction_id: bytes) -> None:
-        """Check that `header` commits to a final `outcome` of the transaction."""
-        if not self.outcome.consumes_sequence():
-            raise VerificationError(f"outcome {self.outcome.name} is not final")
-        batch_root = self.result_path.compute_root(hash_result(transaction_id, self.outcome))
-        self.batch_path.verify_leaf(hash_leaf(batch_root), self.header.results_root, "outcome")
 
 
 @dataclass(frozen=True)

@@ -12,8 +12,9 @@ from ._details_codec import convert_to_day
 from ._input import normalize_remittance
 from ._similarity import has_same_content, has_same_period, has_same_transfer
 from .errors import VerificationError, WithheldError
+from .outcome import Outcome
 from .payment import PaymentDetails, PaymentId, canonicalize_id
-from .receipt import Outcome, SettlementReceipt
+from .receipt import SettlementReceipt
 from .transaction import Pay, Transaction, Void
 
 # With a payment of zero, this remittance cancels a sequence.
@@ -71,8 +72,10 @@ class Answer:
             (self.has_legacy_claim() if transaction.has_legacy_ids else claim_date >= horizon)
             and not receipt.proof.outcome.is_duplicate()
             and receipt.get_position() < self.own.get_position()
-            and (transaction.details and transaction.details.member)
-            == (own_details and own_details.member)
+            and (
+                transaction.details and (transaction.details.member, transaction.details.namespace)
+            )
+            == (own_details and (own_details.member, own_details.namespace))
             and not _list_ids(transaction).isdisjoint(self.list_used_ids())
         )
 
@@ -101,6 +104,7 @@ def is_own_transaction(submitted: Transaction, other: Transaction) -> bool:
         return other.list_claims() == submitted.list_claims()
     return (
         not other.has_legacy_ids
+        and other.details.namespace == submitted.details.namespace
         and other.details.member == submitted.details.member
         and other.details.get_id_fields() == submitted.details.get_id_fields()
         and other.business_date == submitted.business_date
@@ -125,6 +129,14 @@ def compute_status(
     if own.proof.outcome is Outcome.VOIDED:
         return _report_receipt(submitted, own)
     holders = answer.holders if own.proof.outcome.is_duplicate() else [own]
+    for holder in holders:
+        if holder.proof.outcome is Outcome.RESERVED:
+            if submitted.has_same_instruction(holder.transaction):
+                return _report_receipt(submitted, holder)
+            return WithheldError(
+                f"an instant payment has {holder.transaction.list_claims()[0]}, "
+                "and may have settled; find_payment returns its state"
+            )
     settled_holders = [holder for holder in holders if holder.proof.outcome is Outcome.SETTLED]
     for holder in settled_holders:
         has_used_ids = _list_ids(holder.transaction).issuperset(answer.list_used_ids())

@@ -13,6 +13,7 @@ from ._borsh import (
     U32,
     U64,
     AccountName,
+    Bytes16,
     Bytes32,
     Codec,
     CurrencyCode,
@@ -24,7 +25,7 @@ from ._details_codec import encode_details, encode_legacy_details, read_details,
 from .crypto import SigningKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
-from .payment import Claim, PaymentDetails, SequenceClaim, canonicalize_id
+from .payment import Claim, IdNamespace, PaymentDetails, SequenceClaim, canonicalize_id
 
 MAX_TRANSACTION_BYTES = 65_536
 _APPROVAL_PATTERN = re.compile(rb"approval:[0-9]+:[0-9a-fA-F]{128}")
@@ -151,6 +152,82 @@ class DeclareReadiness:
     version: U16
 
 
+@dataclass(frozen=True)
+class Reserve:
+    """Signed by a customer. It starts an instant payment, which the payee answers."""
+
+    payee: AccountName
+    currency: CurrencyCode
+    amount: U64
+    accepted_at_ms: U64 | None = None
+
+
+@dataclass(frozen=True)
+class Accept:
+    """Signed by the payee of a reservation. `payment` is the digest of one of its ids."""
+
+    payment: Bytes16
+
+
+@dataclass(frozen=True)
+class Reject:
+    """Like `Accept`, but it releases the reserved amount."""
+
+    payment: Bytes16
+    reason: ReasonCode
+
+
+@dataclass(frozen=True)
+class Return:
+    """Signed by the payee of a settled payment. `payee` is the payer of that payment."""
+
+    payee: AccountName
+    currency: CurrencyCode
+    amount: U64
+    reason: ReasonCode
+
+
+@dataclass(frozen=True)
+class Recall:
+    """Signed by the payer of a settled payment. It asks for a return, and moves nothing."""
+
+    payee: AccountName
+    reason: ReasonCode
+
+
+@dataclass(frozen=True)
+class RefuseRecall:
+    """Signed by the payee of a recalled payment. It moves nothing."""
+
+    payer: AccountName
+    reason: ReasonCode
+
+
+@dataclass(frozen=True)
+class SetBlocks:
+    """Signed by the issuer of the account's currency."""
+
+    account: AccountName
+    blocks_debits: bool
+    blocks_credits: bool
+
+
+@dataclass(frozen=True)
+class SetMaxPayment:
+    """Signed by an issuer. It sets or removes the largest payment in its currency."""
+
+    amount: U64 | None
+
+
+@dataclass(frozen=True)
+class Defund:
+    """Signed by a settlement account, which returns its own funds to the issuer."""
+
+    issuer: AccountName
+    currency: CurrencyCode
+    amount: U64
+
+
 # The order of the members defines the encoded tags.
 Operation = (
     Pay
@@ -169,7 +246,31 @@ Operation = (
     | Void
     | ApproveVersionedChange
     | DeclareReadiness
+    | Reserve
+    | Accept
+    | Reject
+    | Return
+    | Recall
+    | RefuseRecall
+    | SetBlocks
+    | SetMaxPayment
+    | Defund
 )
+
+
+_NAMESPACES: dict[type, IdNamespace] = {
+    Pay: IdNamespace.PAYMENT,
+    Reserve: IdNamespace.PAYMENT,
+    ReserveId: IdNamespace.PAYMENT,
+    Return: IdNamespace.RETURN,
+    Recall: IdNamespace.RECALL,
+    RefuseRecall: IdNamespace.RECALL_REFUSAL,
+    Accept: IdNamespace.ANSWER,
+    Reject: IdNamespace.ANSWER,
+    Issue: IdNamespace.ISSUER,
+    Redeem: IdNamespace.ISSUER,
+    Defund: IdNamespace.DEFUNDING,
+}
 
 
 @dataclass(frozen=True)
@@ -264,13 +365,26 @@ class Transaction:
         operation, has_ids = self.body.operation, self.has_payment_id()
         if self.business_date and not has_ids:
             raise FormatError("a business date requires a UETR or a reference")
-        if isinstance(operation, ReserveId | Void):
-            if not has_ids:
-                raise FormatError(f"{type(operation).__name__} requires a UETR or a reference")
-            if isinstance(operation, ReserveId) != self.has_legacy_ids:
-                raise FormatError("Void replaces ReserveId from transaction version 6 on")
-        elif self.details and not isinstance(operation, Pay):
-            raise FormatError("only Pay and Void have payment details")
+        name, details = type(operation).__name__, self.details
+        needs_original = isinstance(operation, Return | Recall | RefuseRecall)
+        if not has_ids and (
+            needs_original or isinstance(operation, ReserveId | Void | Reserve | Accept | Reject)
+        ):
+            raise FormatError(f"{name} requires a UETR or a reference")
+        if isinstance(operation, Void if self.has_legacy_ids else ReserveId):
+            raise FormatError("Void replaces ReserveId from transaction version 6 on")
+        if details is None:
+            return
+        if not has_ids and not isinstance(operation, Pay):
+            raise FormatError("only Pay has payment details without an id")
+        if not isinstance(operation, Void) and details.namespace != _NAMESPACES.get(
+            type(operation)
+        ):
+            raise FormatError(
+                f"{name} has no payment details in namespace {details.namespace.name}"
+            )
+        if needs_original != bool(details.original):
+            raise FormatError("exactly Return, Recall and RefuseRecall have an original")
 
     def encode_bytes(self) -> bytes:
         return self._signed_bytes + self.signature
@@ -308,7 +422,10 @@ class Transaction:
         if isinstance(claim, SequenceClaim) or self.details is None:
             return claim in self.list_claims()
         has_id = canonicalize_id(claim.id) in self.details.list_ids()
-        return has_id and claim.member == self.details.member
+        return has_id and (claim.member, claim.namespace) == (
+            self.details.member,
+            self.details.namespace,
+        )
 
     def has_same_instruction(self, other: "Transaction") -> bool:
         """Return whether `other` is a repetition: equal but for expiry, key and approval."""
