@@ -137,7 +137,7 @@ class KnownCertificates(_message.Message):
     def __init__(self, highest_height: _Optional[int] = ..., height_mask: _Optional[int] = ...) -> None: ...
 
 class GetSettlementRequest(_message.Message):
-    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id", "answers_transaction", "nonce")
+    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id", "answers_transaction", "namespace", "follow_up", "waits", "nonce")
     PAYER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -149,6 +149,9 @@ class GetSettlementRequest(_message.Message):
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     ANSWERS_TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_UP_FIELD_NUMBER: _ClassVar[int]
+    WAITS_FIELD_NUMBER: _ClassVar[int]
     NONCE_FIELD_NUMBER: _ClassVar[int]
     payer: str
     sequence: int
@@ -161,8 +164,11 @@ class GetSettlementRequest(_message.Message):
     transaction: bytes
     transaction_id: bytes
     answers_transaction: bool
+    namespace: int
+    follow_up: int
+    waits: bool
     nonce: bytes
-    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ..., answers_transaction: _Optional[bool] = ..., nonce: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ..., answers_transaction: _Optional[bool] = ..., namespace: _Optional[int] = ..., follow_up: _Optional[int] = ..., waits: _Optional[bool] = ..., nonce: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementResponse(_message.Message):
     __slots__ = ("settlement", "absence")
@@ -283,18 +289,20 @@ class ReadLogRequest(_message.Message):
     def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ..., stripe_count: _Optional[int] = ..., stripe_index: _Optional[int] = ..., with_headers: _Optional[bool] = ...) -> None: ...
 
 class ReadLogResponse(_message.Message):
-    __slots__ = ("block", "batch", "outcomes", "settlement", "end_of_settlements")
+    __slots__ = ("block", "batch", "outcomes", "settlement", "end_of_settlements", "resolutions")
     BLOCK_FIELD_NUMBER: _ClassVar[int]
     BATCH_FIELD_NUMBER: _ClassVar[int]
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
     END_OF_SETTLEMENTS_FIELD_NUMBER: _ClassVar[int]
+    RESOLUTIONS_FIELD_NUMBER: _ClassVar[int]
     block: bytes
     batch: bytes
     outcomes: BlockOutcomes
     settlement: Settlement
     end_of_settlements: EndOfSettlements
-    def __init__(self, block: _Optional[bytes] = ..., batch: _Optional[bytes] = ..., outcomes: _Optional[_Union[BlockOutcomes, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., end_of_settlements: _Optional[_Union[EndOfSettlements, _Mapping]] = ...) -> None: ...
+    resolutions: bytes
+    def __init__(self, block: _Optional[bytes] = ..., batch: _Optional[bytes] = ..., outcomes: _Optional[_Union[BlockOutcomes, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., end_of_settlements: _Optional[_Union[EndOfSettlements, _Mapping]] = ..., resolutions: _Optional[bytes] = ...) -> None: ...
 
 class EndOfSettlements(_message.Message):
     __slots__ = ()
