@@ -101,7 +101,8 @@ fn instant_payments_end_once_and_are_returned_once() {
                 3,
                 "already_returned",
             ),
-            ("log --transactions", 0, "as an instant payment"),
+            ("log --transactions", 0, "settled: alice pays 10.00"),
+            ("log --transactions", 0, "declined (AC04): alice pays 10.00"),
         ],
     );
     let payment = devnet
@@ -111,9 +112,17 @@ fn instant_payments_end_once_and_are_returned_once() {
     let reasons = ["recall", "recall_refusal", "return"].map(|kind| &payment[kind]["reason_code"]);
     assert_eq!(reasons, ["DUPL", "NOAS", "FOCR"]);
     assert_eq!(devnet.read_balance("alice"), "999994.00");
+    // This log starts after the block of the reservation.
+    let lookup = devnet.run_command("lookup --from alice --reference C --json");
+    devnet
+        .run_command(&format!(
+            "log --transactions --from {}",
+            lookup.parse_json()["height"]
+        ))
+        .assert_contains("timed_out: alice pays 10.00");
     for account in ["alice", PAYEE] {
         let feed = devnet
-            .run_command(&format!("feed --account {account} --include-rejected"))
+            .run_command(&format!("feed --account {account}"))
             .assert_exit(0);
         for (text, count) in [
             ("pending", 3),
@@ -131,10 +140,33 @@ fn instant_payments_end_once_and_are_returned_once() {
             );
         }
     }
-    devnet
-        .run_command("statement alice")
-        .assert_exit(0)
-        .assert_contains("return");
+    let statement = devnet
+        .run_command("statement alice --include-rejected")
+        .assert_exit(0);
+    assert!(
+        !statement.stdout.contains("reserved"),
+        "{}",
+        statement.stdout
+    );
+    statement.assert_contains("return");
+}
+
+#[test]
+fn largest_payment_can_be_returned() {
+    let devnet = Devnet::start(1);
+    let remittance = "x".repeat(65_200);
+    let pay =
+        format!("pay --from alice --to bob --amount 1 --reference A --remittance {remittance}");
+    let send_return = "payment return --from alice --reference A --reason FOCR --id R";
+    run_steps(
+        &devnet,
+        &[
+            (&pay, 0, "settled"),
+            (send_return, 0, "returns 1.00"),
+            ("feed --account alice", 0, "returns 1.00"),
+        ],
+    );
+    assert_eq!(devnet.read_balance("alice"), "1000000.00");
 }
 
 #[test]

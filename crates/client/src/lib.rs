@@ -54,7 +54,7 @@ pub use credential::{
 pub use error::{NodeError, ReadError, SubmitError};
 pub use feed::{FeedPage, FeedReader};
 pub use group::{ClientGroup, GroupStatistics};
-pub use log_reader::{LogReader, VerifiedBlock};
+pub use log_reader::{LogReader, OpenReservations, VerifiedBlock};
 pub use proto::LogContent;
 pub use read_limiter::MAX_READ_QUEUE_DELAY;
 pub use receipts::{Committed, Settled};

@@ -149,6 +149,8 @@ pub enum VersionedAction {
     SetLastLegacyDate { date: Day },
     /// `None` is unlimited.
     SetIdWindow { days: Option<u16> },
+    /// Open reservations keep their deadlines.
+    SetInstantTimeout { timeout_ms: u64 },
     /// Any other bytes. A change with this action is invalid in every version of this release.
     #[serde(skip_deserializing)]
     Unknown {

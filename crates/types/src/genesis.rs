@@ -102,6 +102,10 @@ pub struct Parameters {
     #[serde(default, skip_serializing_if = "IdRetention::is_unlimited")]
     #[borsh(skip)]
     pub id_retention_days: IdRetention,
+    /// The value of epoch 0. [`crate::Rules::get_instant_timeout_ms`] returns the one in force.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub instant_timeout_ms: Option<u64>,
     /// Present exactly in a file of version 1.
     #[serde(rename = "commit_rule")]
     #[borsh(serialize_with = "encode_legacy_rule")]
@@ -128,6 +132,7 @@ impl Parameters {
             availability_ttl_ms: delta_ms.saturating_mul(60).max(10_000),
             max_clock_skew_ms: 1_000,
             id_retention_days: IdRetention::default(),
+            instant_timeout_ms: None,
             legacy_commit_rule: None,
         }
     }
@@ -273,6 +278,9 @@ impl Genesis {
                 IdRetention::MAX_DAYS.into(),
             )?;
         }
+        if let Some(timeout_ms) = parameters.instant_timeout_ms {
+            crate::instant::check_timeout(timeout_ms)?;
+        }
         check_range("delta_ms", parameters.delta_ms, 1, MAX_DURATION_MS)?;
         for (name, value, minimum) in [
             ("block_interval_ms", parameters.block_interval_ms, 1),
@@ -385,6 +393,7 @@ impl Genesis {
             bytes.extend(validators.flat_map(|validator| encode(&validator.transport_key)));
         }
         bytes.extend(self.parameters.id_retention_days.0.iter().flat_map(encode));
+        bytes.extend(self.parameters.instant_timeout_ms.iter().flat_map(encode));
         Digest::hash_bytes("vatrena/1/genesis", &bytes)
     }
 

@@ -14,6 +14,11 @@ pub const MAX_INSTANT_TIMEOUT_MS: u64 = 3_600_000;
 /// A block's resolutions are certified in groups of this size, except for the last group.
 pub const RESOLUTION_GROUP_SIZE: usize = 1_024;
 
+/// Checks a value of the parameter `instant_timeout_ms`.
+pub(crate) fn check_timeout(timeout_ms: u64) -> Result<(), crate::GenesisError> {
+    crate::genesis::check_range("instant_timeout_ms", timeout_ms, 1, MAX_INSTANT_TIMEOUT_MS)
+}
+
 /// Names an instant payment in an answer: the digest of any one of its ids, in big-endian order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ReservationKey(pub [u8; 16]);

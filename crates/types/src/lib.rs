@@ -121,7 +121,7 @@ pub use signature_batch::{
 pub use ticket::Ticket;
 pub use toml_text::{TomlError, parse_toml};
 pub use transaction::{
-    MAX_TRANSACTION_BYTES, Movement, Operation, ReasonCode, Transaction, TransactionBody,
-    TransactionError,
+    MAX_FOLLOW_UP_BYTES, MAX_TRANSACTION_BYTES, Movement, Operation, ReasonCode, Transaction,
+    TransactionBody, TransactionError,
 };
 pub use validator_set::ValidatorSet;

@@ -97,6 +97,7 @@ impl Rules {
                 5.. => ProtocolVersion::PAYMENT_IDS,
             },
             id_window_days: genesis.parameters.id_retention_days.0,
+            instant_timeout_ms: genesis.parameters.instant_timeout_ms,
             ..Self::default()
         }
     }
@@ -143,12 +144,18 @@ impl Rules {
                         return Err(ChangeError::UnexpectedLegacyDate);
                     }
                 }
+                VersionedAction::SetIdWindow { .. } | VersionedAction::SetInstantTimeout { .. }
+                    if !next.has_payment_ids() =>
+                {
+                    return Err(ChangeError::InactiveAction {
+                        required: ProtocolVersion::PAYMENT_IDS,
+                    });
+                }
+                VersionedAction::SetInstantTimeout { timeout_ms } => {
+                    crate::instant::check_timeout(timeout_ms)?;
+                    next.instant_timeout_ms = Some(timeout_ms);
+                }
                 VersionedAction::SetIdWindow { days } => {
-                    if !next.has_payment_ids() {
-                        return Err(ChangeError::InactiveAction {
-                            required: ProtocolVersion::PAYMENT_IDS,
-                        });
-                    }
                     if let Some(days) = days {
                         let maximum = MAX_ID_WINDOW_DAYS.into();
                         crate::genesis::check_range("id_retention_days", days.into(), 1, maximum)?;

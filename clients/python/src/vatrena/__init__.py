@@ -23,7 +23,7 @@ from .feed import FeedEntry, FeedPage
 from .genesis import Currency, Genesis
 from .log import Block
 from .outcome import Outcome
-from .payment import Attribute, IdNamespace, PaymentDetails
+from .payment import Attribute, FollowUp, IdNamespace, PaymentDetails
 from .receipt import (
     CommitReceipt,
     Receipt,
@@ -81,6 +81,7 @@ __all__ = [
     "FeedCursor",
     "FeedEntry",
     "FeedPage",
+    "FollowUp",
     "FormatError",
     "Genesis",
     "IdNamespace",

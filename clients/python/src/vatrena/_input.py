@@ -14,7 +14,9 @@ from .transaction import (
     Operation,
     Pay,
     Redeem,
+    Reserve,
     RotateKey,
+    SetBlocks,
     SetCreditLimit,
     SetFrozen,
 )
@@ -87,7 +89,11 @@ def normalize_account(name: str) -> str:
 def normalize_operation(operation: Operation) -> Operation:
     if isinstance(operation, Pay):
         return Pay(normalize_account(operation.payee), operation.currency, operation.amount)
-    if isinstance(operation, OpenAccount | SetFrozen | RotateKey | SetCreditLimit | Issue | Redeem):
+    if isinstance(operation, Reserve):
+        return replace(operation, payee=normalize_account(operation.payee))
+    if isinstance(
+        operation, OpenAccount | SetFrozen | SetBlocks | RotateKey | SetCreditLimit | Issue | Redeem
+    ):
         return replace(operation, account=normalize_account(operation.account))
     return operation
 

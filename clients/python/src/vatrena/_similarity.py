@@ -6,7 +6,7 @@ from datetime import date
 from ._details_codec import convert_to_day
 from .payment import PaymentDetails
 from .receipt import SettlementReceipt
-from .transaction import Pay, Transaction
+from .transaction import Pay, Reserve, ReserveId, Return, Transaction, Void
 
 _SOURCE_ATTRIBUTE = "source"
 _CSV_DATE_ATTRIBUTE = "date"
@@ -18,11 +18,18 @@ _RECORDED_DATES_VERSION = 3
 
 
 def has_same_transfer(own: Transaction, other: Transaction) -> bool:
-    is_payment = isinstance(own.body.operation, Pay)
-    return is_payment and (own.body.payer, own.body.operation) == (
-        other.body.payer,
-        other.body.operation,
-    )
+    transfer = _describe_transfer(own)
+    return transfer is not None and transfer == _describe_transfer(other)
+
+
+def _describe_transfer(transaction: Transaction) -> object:
+    """Return what `transaction` does, in one phase or in two, or `None` if it does nothing."""
+    payer, operation = transaction.body.payer, transaction.body.operation
+    if isinstance(operation, Pay | Reserve | Return):
+        return payer, operation.payee, operation.currency, operation.amount
+    if transaction.has_payment_id() and not isinstance(operation, Void | ReserveId):
+        return payer, operation
+    return None
 
 
 def has_same_content(own: Transaction, other: Transaction) -> bool:
@@ -53,8 +60,11 @@ def has_same_period(own: Transaction, holder: SettlementReceipt, genesis_version
 
 def _list_content(transaction: Transaction) -> list[object]:
     details = transaction.details or PaymentDetails(0)
+    original = transaction.get_original()
     texts = (
-        transaction.remittance,
+        b"" if transaction.has_approval() else transaction.remittance,
+        original and original.id,
+        details.sealed_payload,
         details.end_to_end_id,
         details.debtor_name,
         details.creditor_name,

@@ -27,7 +27,7 @@ from .errors import (
     VerificationError,
 )
 from .outcome import Outcome, SettlementProof
-from .payment import Claim, SequenceClaim
+from .payment import Claim, FollowUp, SequenceClaim
 from .receipt import SettlementReceipt
 from .status import Answer, compute_claim_date
 from .transaction import (
@@ -39,7 +39,6 @@ from .v1 import ledger_pb2
 # within the node's limits. Each request counts `_REQUEST_OVERHEAD_BYTES` extra.
 _REQUEST_BATCH_BYTES = 60_000
 _REQUEST_OVERHEAD_BYTES = 64
-_RESOLUTION_FOLLOW_UP = 0
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 
 # The verified certificates of one stream, which it does not repeat.
@@ -215,16 +214,19 @@ def find_claim(
     return answer if answer or after_expiry else pool.read_current_value(ask_validator)
 
 
-def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> SettlementReceipt:
-    """Return the final state of a reservation, or `receipt` if it is proven to have none."""
-    if receipt.proof.outcome is not Outcome.RESERVED:
-        return receipt
-    reserve = receipt.transaction
+def find_follow_up(
+    pool: ValidatorPool, payment: Transaction, kind: FollowUp, *, waits: bool = False
+) -> SettlementReceipt | None:
+    """Return the follow-up of `payment`, or `None` if it is proven to have none.
+
+    With `waits`, the node delays an absence by about half a second, and it need not be current.
+    """
     request = ledger_pb2.GetSettlementRequest(
-        follow_up=_RESOLUTION_FOLLOW_UP,
-        transaction_id=reserve.id,
-        transaction=reserve.encode_bytes(),
+        follow_up=kind,
+        transaction_id=payment.id,
+        transaction=payment.encode_bytes(),
         nonce=secrets.token_bytes(NONCE_BYTES),
+        waits=waits,
     )
 
     def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
@@ -233,18 +235,25 @@ def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> Sett
         response = connection.call_method("GetSettlement", request, response_type, timeout_s)
         if response.HasField("absence"):
             pool.check_freshness(response.absence, None)
-            claim = FollowUpClaim(_RESOLUTION_FOLLOW_UP, reserve.id)
+            claim = FollowUpClaim(kind, payment.id)
             verify_assertion(response.absence, ClaimUnused(request.nonce, claim, 0), pool.genesis)
             return None
-        resolution = _verify_receipt(pool, response.settlement, reserve, {})
-        if (
-            resolution.transaction.id != reserve.id
-            or not resolution.proof.outcome.can_end_reservation()
-        ):
-            raise VerificationError(f"the settlement does not resolve {reserve.list_claims()[0]}")
-        return resolution
+        receipt = _verify_receipt(pool, response.settlement, payment, {})
+        if not receipt.is_follow_up(payment, kind):
+            raise VerificationError(
+                f"the settlement is no {kind.name.lower()} of {payment.list_claims()[0]}"
+            )
+        return receipt
 
-    return pool.read_value(ask_validator) or pool.read_current_value(ask_validator) or receipt
+    receipt = pool.read_value(ask_validator)
+    return receipt if receipt or waits else pool.read_current_value(ask_validator)
+
+
+def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> SettlementReceipt:
+    """Return the final state of a reservation, or `receipt` if it is proven to have none."""
+    if receipt.proof.outcome is not Outcome.RESERVED:
+        return receipt
+    return find_follow_up(pool, receipt.transaction, FollowUp.RESOLUTION) or receipt
 
 
 def _is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:

@@ -3,9 +3,10 @@
 import uuid
 from dataclasses import dataclass
 
-from ._borsh import U8, U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr
+from ._borsh import U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr, encode_value
+from .crypto import hash_message
 from .errors import FormatError
-from .payment import Claim, IdNamespace, SequenceClaim
+from .payment import Claim, FollowUp, IdNamespace, PaymentId, SequenceClaim, canonicalize_id
 
 
 @dataclass(frozen=True, order=True)
@@ -68,8 +69,21 @@ class _EncodedNamespacedClaim:
 
 @dataclass(frozen=True)
 class FollowUpClaim:
-    kind: U8
+    kind: FollowUp
     transaction_id: Bytes32
+
+
+def compute_reservation_key(member: int, payment_id: PaymentId) -> bytes:
+    """Return the value by which `Accept` and `Reject` name a payment with this id of `member`."""
+    claim = _encode_payment_claim(member, canonicalize_id(payment_id))
+    digest = hash_message("vatrena/2/payment-id", encode_value(claim))
+    return (int.from_bytes(digest[:16]) >> 1).to_bytes(16)
+
+
+def _encode_payment_claim(member: int, id_: PaymentId) -> _EncodedPaymentClaim:
+    return _EncodedPaymentClaim(
+        member, _UetrId(id_) if isinstance(id_, uuid.UUID) else _ReferenceId(id_)
+    )
 
 
 @dataclass(frozen=True)
@@ -88,8 +102,7 @@ class ClaimUnused:
     def from_claim(cls, nonce: bytes, claim: Claim, business_date: int) -> "ClaimUnused":
         if isinstance(claim, SequenceClaim):
             return cls(nonce, _EncodedSequenceClaim(claim.payer, claim.sequence), business_date)
-        id_ = _UetrId(claim.id) if isinstance(claim.id, uuid.UUID) else _ReferenceId(claim.id)
-        encoded = _EncodedPaymentClaim(claim.member, id_)
+        encoded = _encode_payment_claim(claim.member, claim.id)
         if claim.namespace is IdNamespace.PAYMENT:
             return cls(nonce, encoded, business_date)
         return cls(nonce, _EncodedNamespacedClaim(claim.namespace, encoded), business_date)

@@ -140,8 +140,13 @@ class SetIdWindow:
 
 
 @dataclass(frozen=True)
+class SetInstantTimeout:
+    timeout_ms: U64
+
+
+@dataclass(frozen=True)
 class _VersionedPayload:
-    action: SetProtocolVersion | SetLastLegacyDate | SetIdWindow
+    action: SetProtocolVersion | SetLastLegacyDate | SetIdWindow | SetInstantTimeout
 
 
 @dataclass(frozen=True)
@@ -246,7 +251,7 @@ def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
 
 
 def _apply_rules(successor: Genesis, previous: Genesis, certified: CertifiedChange) -> Genesis:
-    """Set the protocol version, the id window and the horizon that `certified` leads to."""
+    """Set the protocol version, the parameters and the horizon that `certified` leads to."""
     version, window_days = previous.protocol_version, previous.id_window_days
     had_payment_ids, legacy_days = version >= PAYMENT_IDS_PROTOCOL, []
     for entry in certified.change.actions:
@@ -260,6 +265,8 @@ def _apply_rules(successor: Genesis, previous: Genesis, certified: CertifiedChan
                 legacy_days.append(legacy_day)
             case SetIdWindow(days):
                 window_days = days
+            case SetInstantTimeout(timeout_ms):
+                successor = replace(successor, instant_timeout_ms=timeout_ms)
     if _LATEST_PROTOCOL < version != _TEST_PROTOCOL:
         raise UnsupportedProtocolError(
             f"epoch {successor.epoch} requires protocol {version}, but this release supports only "

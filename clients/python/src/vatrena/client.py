@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import math
 import os
 import secrets
@@ -16,6 +17,7 @@ from typing import Generic, Self, TypeVar, cast
 from . import _readers
 from ._arguments import check_duration, check_key, check_type
 from ._borsh import U64, AccountName, decode_value, encode_text, encode_value
+from ._clearing import ClearingCalls, select_namespace
 from ._connection import Connection, parse_credential_member
 from ._details_codec import convert_to_day
 from ._input import (
@@ -65,6 +67,7 @@ from .status import (
     compute_past_status,
     compute_status,
     is_cancellation,
+    may_be_unrecorded,
 )
 from .transaction import (
     Operation,
@@ -118,7 +121,7 @@ def _check_not_cancelled(submitted: Transaction, settlement: Settlement) -> Sett
     return settlement
 
 
-class Client:
+class Client(ClearingCalls):
     """Submits transactions and reads the ledger, trusting only the genesis file.
 
     It verifies every answer, and moves to another validator when one is down, slow or lying. No
@@ -134,6 +137,10 @@ class Client:
 
     `credential` is the path of a file from `vatrena credential issue`. Only validators with
     `anonymous_access`, such as those of a devnet, serve a client that has none.
+
+    Releases 0.1.0 and 0.2.0 recorded too few ids. On a network that they launched, a payment that
+    they may have made raises `WithheldError` and is not sent, unless `unpaid_before_upgrade` states
+    that no release before 0.6.0 has made any payment that this client is given.
     """
 
     genesis = _PoolAttribute[Genesis]()
@@ -150,10 +157,13 @@ class Client:
         high_water_mark: int = 0,
         max_answer_age_s: float | None = None,
         preferred_validator: str | None = None,
+        unpaid_before_upgrade: bool = False,
     ) -> None:
         check_duration("timeout_s", timeout_s, allows_infinity=True)
         check_duration("max_answer_age_s", max_answer_age_s or 0, allows_infinity=True)
         encode_value(high_water_mark, U64)
+        check_type("unpaid_before_upgrade", unpaid_before_upgrade, bool)
+        self._is_unpaid_before_upgrade = unpaid_before_upgrade
         self._pool = ValidatorPool(
             genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis),
             credential=credential,
@@ -201,9 +211,7 @@ class Client:
         check_type("details", details, PaymentDetails | None)
         if (sequence is None) != bool(details and details.list_claims()):
             raise FormatError("expected either a sequence, or details with a UETR or a reference")
-        if all(entry.code != currency for entry in self.genesis.currencies):
-            self._refresh_genesis()
-        operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
+        operation = Pay(payee, currency, self._parse_amount(amount, currency))
         if self.genesis.version == 1 and not (details and details.creditor_agent):
             details = self._add_settling_agent(payer, normalize_account(payee), details)
         sign_payment = functools.partial(
@@ -228,6 +236,34 @@ class Client:
         with contextlib.suppress(VatrenaError):
             self.get_head_height()
         return self.cancel_transaction(key, transaction)
+
+    def _parse_amount(self, amount: Decimal | str, currency: str) -> int:
+        if all(entry.code != currency for entry in self.genesis.currencies):
+            self._refresh_genesis()
+        return self.genesis.get_currency(currency).parse_amount(amount)
+
+    def _send_operation(
+        self,
+        key: SigningKey,
+        signer: str,
+        operation: Operation,
+        details: PaymentDetails,
+        business_date: date | None,
+        remittance: bytes = b"",
+    ) -> Settlement:
+        check_type("details", details, PaymentDetails)
+        sign_attempt = functools.partial(
+            self.sign_operation,
+            key,
+            signer,
+            0,
+            operation,
+            remittance,
+            details=details,
+            business_date=business_date,
+        )
+        transaction = sign_attempt()
+        return _check_not_cancelled(transaction, self._settle_attempt(transaction, sign_attempt))
 
     def _settle_before_expiry(self, transaction: Transaction) -> Settlement | None:
         expires_at_s = transaction.body.expires_at_ms / 1000
@@ -260,7 +296,10 @@ class Client:
         """Return the status of each transaction, or of each of the `payments` that they cancel."""
         if self.genesis.protocol_version < _PAYMENT_IDS_PROTOCOL:
             self._check_activation(transactions)
-        answers = submit_group(self._pool, transactions)
+        refusals = list(map(self._check_recorded, transactions))
+        sendable = list(itertools.compress(transactions, (not error for error in refusals)))
+        sent_answers = iter(submit_group(self._pool, sendable) if sendable else ())
+        answers = [error or next(sent_answers) for error in refusals]
         if any(isinstance(answer, NoEffectError | QuotaExceededError) for answer in answers):
             # The cause may be the date of the log.
             with contextlib.suppress(VatrenaError):
@@ -268,6 +307,17 @@ class Client:
         results = list(map(self._compute_status, payments or transactions, answers))
         self._wait_for_revocations(results)
         return results
+
+    def _check_recorded(self, transaction: Transaction) -> WithheldError | None:
+        if self._is_unpaid_before_upgrade or not may_be_unrecorded(
+            transaction, self.genesis.version, self._pool.compute_id_horizon()
+        ):
+            return None
+        return WithheldError(
+            "a version before 0.3.0 launched this network and recorded too few ids, so nothing "
+            "shows whether it made this payment; if the payer's statement lacks it, create the "
+            "Client with unpaid_before_upgrade=True; nothing was sent"
+        )
 
     def _check_activation(self, transactions: Sequence[Transaction]) -> None:
         if any(map(Transaction.has_payment_id, transactions)):
@@ -398,7 +448,7 @@ class Client:
             )
         if deadline is not None and validity_s is not None:
             raise FormatError("expected either deadline or validity_s")
-        details = details and normalize_details(details)
+        details = details and select_namespace(normalize_details(details), operation)
         if validity_s is None:
             validity_s = self._compute_default_validity_s()
         now_s = self._pool.get_log_time_ms() / 1000

@@ -18,6 +18,7 @@ from .errors import FormatError
 _VERSIONS = (1, 2, 3, 4, 5)
 PAYMENT_IDS_PROTOCOL = 2
 """The protocol version in which one transaction claims all ids of a payment."""
+_DEFAULT_INSTANT_TIMEOUT_MS = 7_000
 _MAX_AMOUNT = 2**63 - 1
 # The values of version 1's `commit_rule`, in tag order. Only the chain id depends on it.
 _COMMIT_RULES = ("adaptive", "wide", "narrow", "alter_bft")
@@ -114,6 +115,10 @@ class Genesis(_LeadingFields):
     """The id window of this epoch; see `compute_id_horizon`. `None` is unlimited."""
     min_id_horizon: date = date(1970, 1, 1)
     """The horizon at the start of the epoch."""
+    initial_instant_timeout_ms: int | None = None
+    """The file's `instant_timeout_ms`."""
+    instant_timeout_ms: int = _DEFAULT_INSTANT_TIMEOUT_MS
+    """How long the payee of an instant payment has to answer in this epoch."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
@@ -143,6 +148,7 @@ class Genesis(_LeadingFields):
         parameters = dict(table["parameters"])
         commit_rule = parameters.pop("commit_rule", None)
         id_retention_days = parameters.pop("id_retention_days", None)
+        timeout_ms = parameters.pop("instant_timeout_ms", None)
         profiles = tuple(
             MemberProfile(
                 entry["name"],
@@ -161,6 +167,8 @@ class Genesis(_LeadingFields):
             commit_rule=commit_rule,
             id_retention_days=id_retention_days,
             id_window_days=id_retention_days,
+            initial_instant_timeout_ms=timeout_ms,
+            instant_timeout_ms=timeout_ms or _DEFAULT_INSTANT_TIMEOUT_MS,
             protocol_version=PAYMENT_IDS_PROTOCOL if table["version"] >= 5 else 1,
             initial_directory=Directory(profiles) if table["version"] > 1 else None,
             currencies=tuple(
@@ -189,6 +197,7 @@ class Genesis(_LeadingFields):
 
     def _encode_fields(self) -> bytes:
         """Return the preimage of the chain id, which excludes the addresses."""
+        timeout_ms = self.initial_instant_timeout_ms
         return (
             encode_value(self, _LeadingFields)
             + (bytes([_COMMIT_RULES.index(self.commit_rule)]) if self.commit_rule else b"")
@@ -197,6 +206,7 @@ class Genesis(_LeadingFields):
             + (encode_value(self.initial_directory) if self.initial_directory else b"")
             + b"".join(encode_value(key, Bytes32 | None) for key in self.transport_keys)
             + (b"" if self.id_retention_days is None else encode_value(self.id_retention_days, U16))
+            + (b"" if timeout_ms is None else encode_value(timeout_ms, U64))
         )
 
     def compute_id_horizon(self, day: date) -> date:

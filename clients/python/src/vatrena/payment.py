@@ -25,6 +25,15 @@ def canonicalize_id(payment_id: PaymentId) -> PaymentId:
     return uuid.UUID(match[2]) if match else payment_id
 
 
+class FollowUp(enum.IntEnum):
+    """A later event of a payment."""
+
+    RESOLUTION = 0
+    RETURN = 1
+    RECALL = 2
+    RECALL_REFUSAL = 3
+
+
 class IdNamespace(enum.IntEnum):
     """A set of ids. The same text in two namespaces is two ids."""
 

@@ -16,11 +16,17 @@ from .change import CertifiedChange, apply_changes
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
 from .merkle import MerklePath
-from .outcome import SettlementProof
-from .transaction import EmbeddedTransaction
+from .outcome import Outcome, SettlementProof
+from .payment import FollowUp
+from .transaction import EmbeddedTransaction, Recall, RefuseRecall, Reserve, Return, Transaction
 
 _FILE_PREFIX = b"VATRENA-RECEIPT\x01"
 _CHANGES_FILE_PREFIX = b"VATRENA-RECEIPT\x02"
+_FOLLOW_UP_OPERATIONS = {
+    FollowUp.RETURN: Return,
+    FollowUp.RECALL: Recall,
+    FollowUp.RECALL_REFUSAL: RefuseRecall,
+}
 
 
 @dataclass(frozen=True)
@@ -67,6 +73,24 @@ class SettlementReceipt:
         self.proof.verify_outcome(self.transaction.id)
         self.transaction.verify_signature(genesis.chain_id)
         verify_certificate(self.certificate, self.proof.header, genesis)
+
+    def is_follow_up(self, payment: Transaction, kind: FollowUp) -> bool:
+        """Return whether this is the follow-up of `kind` of `payment`, and has taken effect."""
+        transaction, outcome = self.transaction, self.proof.outcome
+        if kind is FollowUp.RESOLUTION:
+            is_reserve = isinstance(transaction.body.operation, Reserve)
+            return is_reserve and transaction.id == payment.id and outcome.can_end_reservation()
+        original = transaction.get_original()
+        return (
+            outcome is Outcome.SETTLED
+            and isinstance(transaction.body.operation, _FOLLOW_UP_OPERATIONS[kind])
+            and original is not None
+            and original.id == payment.id
+        )
+
+    def encode_original(self) -> bytes:
+        """Return the `PaymentDetails.original` of a return or a recall of this payment."""
+        return encode_value(self.transaction, EmbeddedTransaction) + encode_value(self.proof)
 
     def get_position(self) -> tuple[int, int, int]:
         return self.proof.header.height, self.proof.batch_path.index, self.proof.result_path.index

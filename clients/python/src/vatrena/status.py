@@ -15,17 +15,20 @@ from .errors import VerificationError, WithheldError
 from .outcome import Outcome
 from .payment import PaymentDetails, PaymentId, canonicalize_id
 from .receipt import SettlementReceipt
-from .transaction import Pay, Transaction, Void
+from .transaction import Pay, Reserve, Transaction, Void
 
 # With a payment of zero, this remittance cancels a sequence.
 CANCELLATION_REMITTANCE = b"cancelled after its deadline"
 
 _LEGACY_CLAIM_BIT = 8
+_PAYING_OUTCOMES = (Outcome.SETTLED, Outcome.RESERVED)
+# No release before 0.3.0 can use a network with this genesis version or a later one.
+_FIRST_VERSION_WITH_ALL_IDS = 3
 
 
 @dataclass(frozen=True)
 class Settlement:
-    """The final outcome of a submitted transaction."""
+    """The outcome of a submitted transaction. It is final, unless it is `RESERVED`."""
 
     outcome: Outcome
     """`SEQUENCE_USED` or `ID_USED` if a different instruction consumed the sequence or an id."""
@@ -117,6 +120,19 @@ def is_cancellation(transaction: Transaction) -> bool:
     return operation == Void() or (is_zero and transaction.remittance == CANCELLATION_REMITTANCE)
 
 
+def may_be_unrecorded(transaction: Transaction, genesis_version: int, horizon: date) -> bool:
+    """Return whether release 0.1.0 or 0.2.0 may have made this payment without claiming its ids."""
+    details = transaction.details
+    if not (
+        details and details.list_claims() and isinstance(transaction.body.operation, Pay | Reserve)
+    ):
+        return False
+    # Release 0.1.0 recorded no ids, and 0.2.0 did not claim an instruction id.
+    lacks_claim = genesis_version == 1 or (details.uetr is None and details.reference is None)
+    is_accepted = (transaction.business_date or date.max) >= horizon
+    return genesis_version < _FIRST_VERSION_WITH_ALL_IDS and lacks_claim and is_accepted
+
+
 def compute_status(
     submitted: Transaction, answer: Answer, genesis_version: int
 ) -> Settlement | WithheldError:
@@ -129,20 +145,17 @@ def compute_status(
     if own.proof.outcome is Outcome.VOIDED:
         return _report_receipt(submitted, own)
     holders = answer.holders if own.proof.outcome.is_duplicate() else [own]
-    for holder in holders:
-        if holder.proof.outcome is Outcome.RESERVED:
-            if submitted.has_same_instruction(holder.transaction):
-                return _report_receipt(submitted, holder)
-            return WithheldError(
-                f"an instant payment has {holder.transaction.list_claims()[0]}, "
-                "and may have settled; find_payment returns its state"
-            )
-    settled_holders = [holder for holder in holders if holder.proof.outcome is Outcome.SETTLED]
-    for holder in settled_holders:
-        has_used_ids = _list_ids(holder.transaction).issuperset(answer.list_used_ids())
-        if has_used_ids and _is_same_payment(submitted, holder, genesis_version):
+    # The receipt of a reservation does not show whether its payee has accepted it.
+    paying_holders = [holder for holder in holders if holder.proof.outcome in _PAYING_OUTCOMES]
+    is_instant = isinstance(submitted.body.operation, Reserve)
+    for holder in paying_holders:
+        if (
+            (is_instant or holder.proof.outcome is Outcome.SETTLED)
+            and _list_ids(holder.transaction).issuperset(answer.list_used_ids())
+            and _is_same_payment(submitted, holder, genesis_version)
+        ):
             return _report_receipt(submitted, holder)
-    for holder in settled_holders:
+    for holder in paying_holders:
         if isinstance(submitted.body.operation, Void) or has_same_transfer(
             submitted, holder.transaction
         ):
@@ -203,8 +216,9 @@ def _report_receipt(submitted: Transaction, receipt: SettlementReceipt) -> Settl
 
 
 def _create_similarity_error(receipt: SettlementReceipt, remedy: str) -> WithheldError:
+    state = "has settled" if receipt.proof.outcome is Outcome.SETTLED else "was reserved"
     return WithheldError(
-        f"a transfer with {receipt.transaction.list_claims()[0]} has settled at height "
+        f"a transfer with {receipt.transaction.list_claims()[0]} {state} at height "
         f"{receipt.proof.header.height}, and may be this one; "
         f"if it is another payment, send this one under {remedy}"
     )

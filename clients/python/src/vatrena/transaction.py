@@ -28,6 +28,8 @@ from .merkle import hash_leaf
 from .payment import Claim, IdNamespace, PaymentDetails, SequenceClaim, canonicalize_id
 
 MAX_TRANSACTION_BYTES = 65_536
+MAX_FOLLOW_UP_BYTES = MAX_TRANSACTION_BYTES + 4_096
+"""The limit of a transaction with an original."""
 _APPROVAL_PATTERN = re.compile(rb"approval:[0-9]+:[0-9a-fA-F]{128}")
 
 _DATED_VERSION = 5
@@ -257,8 +259,9 @@ Operation = (
     | Defund
 )
 
+_FollowUpOperation = Return | Recall | RefuseRecall
 
-_NAMESPACES: dict[type, IdNamespace] = {
+NAMESPACES: dict[type, IdNamespace] = {
     Pay: IdNamespace.PAYMENT,
     Reserve: IdNamespace.PAYMENT,
     ReserveId: IdNamespace.PAYMENT,
@@ -322,19 +325,19 @@ class Transaction:
             body = replace(body, sequence=secrets.randbits(64))
         transaction = cls(body, remittance, b"", details, nonce, business_date)
         transaction._check_details()
-        _check_length(len(transaction._signed_bytes) + _SIGNATURE_BYTES)
+        _check_length(len(transaction._signed_bytes) + _SIGNATURE_BYTES, body.operation)
         vars(transaction)["signature"] = key.sign_message(_DOMAIN, transaction.id)
         return transaction
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
         """Parse `data` without verifying the signature."""
-        _check_length(len(data))
         signed_bytes, signature = data[:-_SIGNATURE_BYTES], data[-_SIGNATURE_BYTES:]
         reader = Reader(signed_bytes)
         if not 1 <= (version := reader.read_bytes(1)[0]) <= _SKIPPING_VERSION:
             raise FormatError(f"transaction version {version} is not supported, expected 1 to 7")
         body = reader.read_value(TransactionBody)
+        _check_length(len(data), body.operation)
         details, business_date, skipped_count = None, None, None
         if version == _SKIPPING_VERSION:
             skipped_count = int.from_bytes(reader.read_bytes(4), "little")
@@ -366,7 +369,7 @@ class Transaction:
         if self.business_date and not has_ids:
             raise FormatError("a business date requires a UETR or a reference")
         name, details = type(operation).__name__, self.details
-        needs_original = isinstance(operation, Return | Recall | RefuseRecall)
+        needs_original = isinstance(operation, _FollowUpOperation)
         if not has_ids and (
             needs_original or isinstance(operation, ReserveId | Void | Reserve | Accept | Reject)
         ):
@@ -377,9 +380,7 @@ class Transaction:
             return
         if not has_ids and not isinstance(operation, Pay):
             raise FormatError("only Pay has payment details without an id")
-        if not isinstance(operation, Void) and details.namespace != _NAMESPACES.get(
-            type(operation)
-        ):
+        if not isinstance(operation, Void) and details.namespace != NAMESPACES.get(type(operation)):
             raise FormatError(
                 f"{name} has no payment details in namespace {details.namespace.name}"
             )
@@ -410,6 +411,11 @@ class Transaction:
     def hash_leaf(self) -> bytes:
         return hash_leaf(self.id + self.signature)
 
+    def get_original(self) -> "Transaction | None":
+        """Return the payment that a return, a recall or the refusal of a recall is about."""
+        original = self.details and self.details.original
+        return Transaction.decode_bytes(BYTES_CODEC.read(Reader(original))) if original else None
+
     def has_payment_id(self) -> bool:
         return bool(self.details and self.details.list_claims())
 
@@ -439,16 +445,18 @@ class Transaction:
         if not is_signed_by(self.body.key, _DOMAIN, self.id, self.signature):
             raise VerificationError("transaction signature is not valid")
 
+    def has_approval(self) -> bool:
+        """Return whether the remittance is the approval of an issuer's second key."""
+        is_payment = isinstance(self.body.operation, Pay | Reserve | Return)
+        return not is_payment and bool(_APPROVAL_PATTERN.fullmatch(self.remittance))
+
     def _get_instruction(self) -> tuple[str, int, Operation, PaymentDetails | None, bytes]:
-        is_approval = not isinstance(self.body.operation, Pay) and _APPROVAL_PATTERN.fullmatch(
-            self.remittance
-        )
         return (
             self.body.payer,
             0 if self.has_payment_id() else self.body.sequence,
             self.body.operation,
             self.details,
-            b"" if is_approval else self.remittance,
+            b"" if self.has_approval() else self.remittance,
         )
 
 
@@ -467,6 +475,9 @@ def compute_transaction_id(encoding: bytes) -> bytes:
     return hash_message(_DOMAIN, encoding[:-_SIGNATURE_BYTES])
 
 
-def _check_length(length: int) -> None:
-    if length > MAX_TRANSACTION_BYTES:
-        raise FormatError(f"transaction has {length} bytes, the maximum is {MAX_TRANSACTION_BYTES}")
+def _check_length(length: int, operation: Operation) -> None:
+    limit = (
+        MAX_FOLLOW_UP_BYTES if isinstance(operation, _FollowUpOperation) else MAX_TRANSACTION_BYTES
+    )
+    if length > limit:
+        raise FormatError(f"transaction has {length} bytes, the maximum is {limit}")

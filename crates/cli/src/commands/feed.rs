@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Keep printing entries as they settle
     #[arg(long)]
     follow: bool,
-    /// Also print the subject's own rejected transactions, and the instant payments that have not settled
+    /// Also print the subject's own rejected transactions
     #[arg(long)]
     include_rejected: bool,
     #[command(flatten)]
@@ -57,7 +57,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         };
         session.save_high_water_mark();
         let lines: Vec<_> = (page.entries.iter())
-            .filter(|entry| arguments.include_rejected || entry.proof.outcome == Outcome::Settled)
+            .filter(|entry| arguments.include_rejected || has_effect(entry))
             .map(|entry| format_entry(&session.genesis, entry, arguments.json))
             .collect();
         if !lines.is_empty() {
@@ -72,6 +72,11 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             return Ok(Exit::Success);
         }
     }
+}
+
+/// Returns whether `entry` has taken effect, or has reserved or released funds.
+fn has_effect(entry: &SettlementReceipt) -> bool {
+    matches!(entry.proof.outcome, Outcome::Settled | Outcome::Reserved) || entry.is_resolution()
 }
 
 async fn select_subject(session: &Session, arguments: &Arguments) -> Result<FeedSubject> {

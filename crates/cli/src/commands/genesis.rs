@@ -23,6 +23,9 @@ pub enum Command {
         /// Bound the index: forget ids after this many days, and refuse older payments [default: never]
         #[arg(long, value_name = "DAYS")]
         id_retention_days: Option<u16>,
+        /// How long the payee of an instant payment has to answer [default: 7000]
+        #[arg(long, value_name = "MILLISECONDS")]
+        instant_timeout_ms: Option<u64>,
         /// The genesis file to write
         #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
         out: PathBuf,
@@ -39,12 +42,14 @@ pub fn run_command(command: Command) -> Result<Exit> {
             name,
             delta_ms,
             id_retention_days,
+            instant_timeout_ms,
             out,
             descriptors,
         } => {
             let descriptors = read_descriptors(&descriptors)?;
             let parameters = Parameters {
                 id_retention_days: IdRetention(id_retention_days),
+                instant_timeout_ms,
                 ..Parameters::recommend_values(delta_ms, descriptors.len())
             };
             let genesis = assemble_genesis(name, parameters, descriptors)?;
@@ -102,6 +107,12 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
         print_line(
             "ids are never forgotten, so each takes about 20 bytes of every node's disk for good; see --id-retention-days",
         )?;
+    }
+    if rules.has_payment_ids() {
+        let timeout_ms = rules.get_instant_timeout_ms();
+        print_line(format_args!(
+            "instant payments time out after {timeout_ms} ms"
+        ))?;
     }
     print_additions(genesis)?;
     print_line(format_args!("chain id {}", committee.get_chain_id()))

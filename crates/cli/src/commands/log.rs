@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use vatrena_client::{LogContent, VerifiedBlock};
-use vatrena_types::Genesis;
+use vatrena_client::{LogContent, OpenReservations, VerifiedBlock};
+use vatrena_types::{Genesis, Outcome, ReasonCode, Resolution, Transaction};
 
 use crate::describe::{
     convert_transaction_to_json, describe_claims, describe_details, describe_transaction,
@@ -19,7 +19,8 @@ pub struct Arguments {
     /// Keep printing blocks as they are finalized
     #[arg(long)]
     follow: bool,
-    /// Also print each transaction with its outcome; only `settled` ones took effect
+    /// Also print each transaction with its outcome, and each instant payment again with its final state;
+    /// only `settled` ones took effect
     #[arg(long)]
     transactions: bool,
     #[command(flatten)]
@@ -41,6 +42,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     };
     let mut reader = client.read_scoped_log(arguments.from, content);
     let mut has_failed = false;
+    let mut reservations = OpenReservations::default();
     while arguments.follow || reader.get_next_height() <= saved_height {
         let result = tokio::select! {
             result = reader.read_block() => result,
@@ -59,20 +61,41 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             saved_height = client.get_high_water_mark();
             session.save_high_water_mark();
         }
+        let resolutions = reservations.join_resolutions(client, &block).await?;
+        let entries = Vec::from_iter(iter_entries(&block, &resolutions));
         if arguments.json {
-            print_stream_line(convert_block_to_json(
-                &session.genesis,
-                &block,
-                arguments.transactions,
-            ))?;
+            let entries = arguments.transactions.then_some(&entries[..]);
+            print_stream_line(convert_block_to_json(&session.genesis, &block, entries))?;
         } else {
-            print_stream_line(describe_block(&session.genesis, &block))?;
+            print_stream_line(describe_block(&session.genesis, &block, &entries))?;
         }
     }
     Ok(Exit::Success)
 }
 
-fn describe_block(genesis: &Genesis, block: &VerifiedBlock) -> String {
+/// A transaction with its outcome, and the reason of a declined payment.
+type Entry<'a> = (&'a Transaction, Outcome, Option<ReasonCode>);
+
+fn iter_entries<'a>(
+    block: &'a VerifiedBlock,
+    resolutions: &'a [(Transaction, Resolution)],
+) -> impl Iterator<Item = Entry<'a>> {
+    let results = block.iter_transactions().zip(&block.outcomes);
+    let results = results.map(|(transaction, &outcome)| (transaction, outcome, None));
+    let resolutions = resolutions
+        .iter()
+        .map(|(reserve, resolution)| (reserve, resolution.outcome, resolution.reason));
+    let settlements = block.settlements.iter().map(|receipt| {
+        (
+            &receipt.transaction,
+            receipt.proof.outcome,
+            receipt.proof.reason,
+        )
+    });
+    results.chain(resolutions).chain(settlements)
+}
+
+fn describe_block(genesis: &Genesis, block: &VerifiedBlock, entries: &[Entry]) -> String {
     let header = &block.header;
     let mut text = format!(
         "{} {} {} view {} batches {}",
@@ -82,13 +105,14 @@ fn describe_block(genesis: &Genesis, block: &VerifiedBlock) -> String {
         header.view,
         header.iter_batches().count(),
     );
-    for (transaction, outcome) in block.iter_results() {
+    for (transaction, outcome, reason) in entries {
+        let reason = reason.map_or(String::new(), |reason| format!(" ({})", reason.as_str()));
         let description = describe_transaction(genesis, transaction);
         let (claims, details) = (
             describe_claims(transaction),
             describe_details(transaction, "    "),
         );
-        text += &format!("\n  {outcome}: {description} ({claims}){details}");
+        text += &format!("\n  {outcome}{reason}: {description} ({claims}){details}");
     }
     text
 }
@@ -96,7 +120,7 @@ fn describe_block(genesis: &Genesis, block: &VerifiedBlock) -> String {
 fn convert_block_to_json(
     genesis: &Genesis,
     block: &VerifiedBlock,
-    has_transactions: bool,
+    entries: Option<&[Entry]>,
 ) -> Value {
     let header = &block.header;
     let mut object = json!({
@@ -107,11 +131,13 @@ fn convert_block_to_json(
         "view": header.view,
         "batch_count": header.iter_batches().count(),
     });
-    if has_transactions {
-        let results = block.iter_results();
-        let transactions = results.map(|(transaction, outcome)| {
+    if let Some(entries) = entries {
+        let transactions = entries.iter().map(|(transaction, outcome, reason)| {
             let mut object = convert_transaction_to_json(genesis, transaction);
             object["outcome"] = json!(outcome);
+            if let Some(reason) = reason {
+                object["reason_code"] = json!(reason.as_str());
+            }
             object
         });
         object["transactions"] = transactions.collect();

@@ -291,8 +291,9 @@ async fn read_entries(
             let Some((kind, debited, credited, amount)) = get_transfer(transaction) else {
                 continue;
             };
-            // The feed has only the account's own rejections.
-            let is_listed = proof.outcome == Outcome::Settled || arguments.include_rejected;
+            // The feed has only the account's own rejections. A reservation is listed by its resolution.
+            let is_listed = proof.outcome == Outcome::Settled
+                || arguments.include_rejected && proof.outcome != Outcome::Reserved;
             if !is_listed || proof.header.height > last_height {
                 continue;
             }

@@ -6,6 +6,7 @@
 //! help, the reader's link is taken to be slow: it returns to one stripe, and then extends its timeouts.
 
 mod block;
+mod reservations;
 mod source;
 mod stream;
 
@@ -19,7 +20,7 @@ use std::{
 use tokio::time::{Instant, timeout, timeout_at};
 use vatrena_types::{Height, ValidatorIndex, ValidatorSet};
 
-pub use self::block::VerifiedBlock;
+pub use self::{block::VerifiedBlock, reservations::OpenReservations};
 use self::{
     block::{assemble_block, verify_deliveries},
     source::{BlockPace, Delivery, Source},

@@ -25,6 +25,8 @@ use crate::{
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
+/// The limit of a transaction with an original, so that the largest payment can be returned.
+pub const MAX_FOLLOW_UP_BYTES: usize = MAX_TRANSACTION_BYTES + 4_096;
 
 const DOMAIN: &str = "vatrena/1/transaction";
 const NONCE_DOMAIN: &str = "vatrena/2/nonce";
@@ -77,6 +79,8 @@ fn filter_with_ids(details: Option<&PaymentDetails>) -> Option<&PaymentDetails> 
 pub enum TransactionError {
     #[error("transaction has {0} bytes, the maximum is {MAX_TRANSACTION_BYTES}")]
     TooLarge(usize),
+    #[error("transaction has {0} bytes with its original, the maximum is {MAX_FOLLOW_UP_BYTES}")]
+    FollowUpTooLarge(usize),
     #[error("transaction version {0} is not supported, expected 1 to 7")]
     UnsupportedVersion(u8),
     #[error(transparent)]
@@ -111,6 +115,20 @@ pub struct TransactionBody {
     /// Unix time. The transaction has no effect in a block with a later timestamp.
     pub expires_at_ms: u64,
     pub operation: Operation,
+}
+
+impl TransactionBody {
+    /// Checks the `length` of a transaction with this body.
+    fn check_length(&self, length: usize) -> Result<(), TransactionError> {
+        match length {
+            ..=MAX_TRANSACTION_BYTES => Ok(()),
+            _ if self.operation.get_follow_up().is_none() => {
+                Err(TransactionError::TooLarge(length))
+            }
+            _ if length <= MAX_FOLLOW_UP_BYTES => Ok(()),
+            _ => Err(TransactionError::FollowUpTooLarge(length)),
+        }
+    }
 }
 
 /// What a transaction with details adds.
@@ -216,7 +234,7 @@ pub struct Transaction {
     body: TransactionBody,
     extension: Option<Arc<Extension>>,
     signature: Signature,
-    remittance_offset: u16,
+    remittance_offset: u32,
     /// A copy of the first byte, which saves the executor a cache miss.
     version: u8,
 }
@@ -287,6 +305,15 @@ impl Transaction {
         let mut bytes = encode(&(version_6::VERSION, body));
         let details_offset = bytes.len();
         version_6::write_details(&mut bytes, details);
+        // This bounds each field to the 16 bits of its length.
+        let original_length = details
+            .original
+            .as_ref()
+            .map_or(0, |original| encode(original).len());
+        let own_length = bytes.len() - original_length + remittance.len() + SIGNATURE_BYTES;
+        if own_length > MAX_TRANSACTION_BYTES {
+            return Err(TransactionError::TooLarge(own_length));
+        }
         Self::sign_prefix(body, bytes, details_offset, remittance, key)
     }
 
@@ -345,11 +372,9 @@ impl Transaction {
         key: &impl MessageSigner,
     ) -> Result<Self, TransactionError> {
         let length = bytes.len() + remittance.len() + SIGNATURE_BYTES;
-        if length > MAX_TRANSACTION_BYTES {
-            return Err(TransactionError::TooLarge(length));
-        }
+        body.check_length(length)?;
         let extension = Extension::read_details(&bytes, details_offset, &body)?;
-        let remittance_offset = bytes.len() as u16;
+        let remittance_offset = bytes.len() as u32;
         bytes.reserve_exact(length - bytes.len());
         bytes.extend_from_slice(remittance);
         let id = Digest::hash_bytes(DOMAIN, &bytes);
@@ -379,7 +404,9 @@ impl Transaction {
     /// Parses and hashes `bytes` without copying the remittance.
     pub fn decode(bytes: Bytes) -> Result<Self, TransactionError> {
         if bytes.len() > MAX_TRANSACTION_BYTES {
-            return Err(TransactionError::TooLarge(bytes.len()));
+            let (_, body) = <(u8, TransactionBody)>::deserialize(&mut &bytes[..])
+                .map_err(|_| TransactionError::TooLarge(bytes.len()))?;
+            body.check_length(bytes.len())?;
         }
         let Some((signed @ [version, after_version @ ..], signature)) = bytes.split_last_chunk()
         else {
@@ -404,7 +431,7 @@ impl Transaction {
         }
         Ok(Self {
             id: Digest::hash_bytes(DOMAIN, signed),
-            remittance_offset: remittance_offset as u16,
+            remittance_offset: remittance_offset as u32,
             extension,
             body,
             signature: Signature(*signature),
@@ -549,12 +576,12 @@ impl Transaction {
     /// Returns the nonce of version 3, 4 or 7, or no bytes.
     pub fn get_nonce(&self) -> &[u8] {
         let layout = Layout::parse_version(self.bytes[0]).expect("the version was validated");
-        let end = usize::from(self.remittance_offset);
+        let end = self.remittance_offset as usize;
         &self.bytes[end - layout.get_nonce_length()..end]
     }
 
     pub fn get_remittance(&self) -> &[u8] {
-        &self.bytes[usize::from(self.remittance_offset)..self.bytes.len() - SIGNATURE_BYTES]
+        &self.bytes[self.remittance_offset as usize..self.bytes.len() - SIGNATURE_BYTES]
     }
 
     /// Returns the transaction's leaf in its batch. It covers every byte, the signature included.

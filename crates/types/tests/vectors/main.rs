@@ -4,6 +4,7 @@
 //! After adding a vector, run this test with `UPDATE_VECTORS=1`.
 
 mod assertions;
+mod clearing;
 mod nonces;
 mod payment_ids;
 mod rules;
@@ -70,6 +71,7 @@ fn create_network(name: &str, version: u32) -> TestNetwork {
         availability_ttl_ms: 10_000,
         max_clock_skew_ms: 1_000,
         id_retention_days: Default::default(),
+        instant_timeout_ms: None,
         legacy_commit_rule: (version == 1).then_some(LegacyCommitRule::Narrow),
     };
     let committee = Arc::new(genesis.build_committee());

@@ -222,7 +222,7 @@ fn create_id_vectors() -> Vec<Value> {
 }
 
 /// Returns the receipt of the only transaction of a block on [`DATE`].
-fn create_receipt(
+pub fn create_receipt(
     network: &TestNetwork,
     height: u64,
     transaction: &Transaction,

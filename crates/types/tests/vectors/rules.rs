@@ -93,7 +93,7 @@ fn outdated_release_decodes_all_changes_and_names_the_version_that_it_lacks() {
     let network = create_history(5, None, vec![(DAY, vec![create_activation(7)])]);
     let mut changes = network.genesis.list_changes(0);
     // An unknown tag, the tag of `Unknown` itself, a known tag with further fields, and no bytes.
-    let payloads = [vec![9, 1, 2], vec![3], vec![2, 0, 0], vec![]];
+    let payloads = [vec![9, 1, 2], vec![4], vec![2, 0, 0], vec![]];
     let actions = payloads.map(|bytes| VersionedAction::Unknown { bytes }.into());
     changes.push(network.certify_change(actions.into(), Height(20), 0));
     let decoded: Vec<Arc<CertifiedChange>> = decode(&encode(&changes)).unwrap();

@@ -163,6 +163,9 @@ pub fn describe_rules(genesis: &Genesis) -> String {
         "protocol version {}, id_retention_days {window}",
         rules.protocol_version
     );
+    if let Some(timeout_ms) = rules.instant_timeout_ms {
+        text += &format!(", instant_timeout_ms {timeout_ms}");
+    }
     if rules.min_id_horizon > Day::MIN {
         text += &format!(
             "; business dates before {} are refused",
@@ -216,6 +219,9 @@ fn describe_versioned_action(action: &VersionedAction) -> String {
              and older dates are refused"
         ),
         VersionedAction::SetIdWindow { days: None } => "set id_retention_days to unlimited".into(),
+        VersionedAction::SetInstantTimeout { timeout_ms } => {
+            format!("set instant_timeout_ms to {timeout_ms}")
+        }
         VersionedAction::Unknown { bytes } => format!("an unknown action of {} bytes", bytes.len()),
     }
 }

@@ -94,9 +94,13 @@ fn parse_parameter(text: &str) -> Result<ChangeAction> {
         return Ok(VersionedAction::SetIdWindow { days }.into());
     }
     let (name, value): (String, u64) = parse_pair(text)?;
+    if name == "instant_timeout_ms" {
+        return Ok(VersionedAction::SetInstantTimeout { timeout_ms: value }.into());
+    }
     let name: Result<_, serde::de::value::Error> =
         ParameterName::deserialize(name.into_deserializer());
-    let name = name.map_err(|error| anyhow!("{error}, `id_retention_days`"))?;
+    let name =
+        name.map_err(|error| anyhow!("{error}, `id_retention_days`, `instant_timeout_ms`"))?;
     Ok(ChangeAction::SetParameter { name, value })
 }
 
