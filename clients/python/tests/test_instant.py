@@ -200,7 +200,7 @@ def test_client_reads_every_state_of_an_instant_payment(binary: str, devnet: Pat
         run_payment("accept --reference=A")
         run_payment("return --reference=A --id=A --reason=DUPL --amount=2")
         run_payment("reserve --to=bob --amount=7 --reference=B --no-wait", 4)
-        run_payment("reject --reference=B --reason=AC04")
+        run_payment("reject --reference=B --reason=AC04", 3)
         assert find_state("A") == (Outcome.SETTLED, None)
         assert find_state("B") == (Outcome.DECLINED, "AC04")
 
