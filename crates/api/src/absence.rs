@@ -135,7 +135,7 @@ pub(crate) async fn collect_signatures(
 pub(crate) fn create_quorum_error(api: &ApiState, height: Height) -> Status {
     Status::unavailable(format!(
         "fewer than {} validators have confirmed the answer at height {height} in time",
-        api.context.committee.get_quorum()
+        api.context.membership.get_value().committee.get_quorum()
     ))
 }
 

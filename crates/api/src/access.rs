@@ -22,8 +22,8 @@ use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{read_checksummed, write_checksummed};
 use vatrena_types::{
-    AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role,
-    SettlementReceipt, Transaction, ValidatorIndex,
+    AccountId, AccountStatus, Claim, Digest, Genesis, MAX_VALIDATORS, MemberStatus, PublicKey,
+    Role, SettlementReceipt, Transaction, ValidatorIndex,
 };
 
 use crate::{
@@ -34,7 +34,7 @@ use crate::{
 
 /// What all credentials of one member share. Anonymous clients count as one further member.
 pub(crate) struct Member {
-    /// The index in the genesis file, or the number of members.
+    /// The index in the genesis file, or [`MAX_VALIDATORS`].
     pub index: ValidatorIndex,
     pub in_flight_bytes: AtomicUsize,
     /// The credentials that have a transaction in flight.
@@ -281,6 +281,13 @@ impl Authority {
     }
 }
 
+fn check_status(genesis: &Genesis, member: ValidatorIndex) -> Result<(), String> {
+    match genesis.get_member_status(member) {
+        MemberStatus::Active => Ok(()),
+        status => Err(format!("{} is {status}", genesis.validators[member].name)),
+    }
+}
+
 fn check_expiry(grant: &Grant, now_ms: u64) -> Result<(), String> {
     if now_ms >= grant.expires_at_ms {
         let age_s = (now_ms - grant.expires_at_ms) / 1_000;
@@ -300,11 +307,11 @@ pub(crate) enum AuthenticationError {
 }
 
 pub(crate) struct Principals {
-    genesis: Arc<Genesis>,
+    /// Locked before any other field.
+    genesis: RwLock<Arc<Genesis>>,
     chain_id: Digest,
     origin: Instant,
-    /// In genesis order, followed by the anonymous one.
-    members: Vec<Arc<Member>>,
+    members: Mutex<HashMap<usize, Arc<Member>>>,
     authorities: RwLock<Vec<Authority>>,
     /// By member index, the last [`MAX_ADMIN_KEY_COUNT`] administrative keys that this node has seen,
     /// oldest first. They attribute refusals, and grant no access.
@@ -321,42 +328,54 @@ pub(crate) struct Principals {
 
 impl Principals {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        let member_count = genesis.validators.len();
-        let create_member = |index: usize| Member {
-            index: ValidatorIndex::from_usize(index),
-            in_flight_bytes: 0.into(),
-            active_count: 0.into(),
-            absence_permits: AssertionPermits::default(),
-            feed_permits: AssertionPermits::default(),
-            head_permits: AssertionPermits::default(),
-            quota: SubmitterQuota::create_for_member(member_count),
-        };
-        let authorities = genesis.validators.iter().map(|validator| Authority {
-            admin_key: validator.admin_key,
-            status: AccountStatus::Active,
-        });
-        Self {
+        let principals = Self {
             chain_id: genesis.compute_chain_id(),
             origin: Instant::now(),
-            members: (0..=member_count)
-                .map(create_member)
-                .map(Arc::new)
-                .collect(),
-            authorities: RwLock::new(authorities.collect()),
-            admin_key_histories: RwLock::new(
-                genesis
-                    .validators
-                    .iter()
-                    .map(|validator| vec![validator.admin_key])
-                    .collect(),
-            ),
+            members: Mutex::default(),
+            authorities: RwLock::default(),
+            admin_key_histories: RwLock::default(),
             admin_keys_path: None,
             has_unstored_key: false.into(),
             known: Mutex::default(),
             usages: Mutex::default(),
             next_id: 0.into(),
-            genesis,
+            genesis: genesis.clone().into(),
+        };
+        principals.enter_epoch(genesis);
+        principals
+    }
+
+    /// Admits the credentials of new members, and denies those of suspended and removed ones.
+    pub fn enter_epoch(&self, genesis: Arc<Genesis>) {
+        let known_count = self.authorities.read().len();
+        for validator in &genesis.validators[known_count..] {
+            let (admin_key, status) = (validator.admin_key, AccountStatus::Active);
+            self.authorities
+                .write()
+                .push(Authority { admin_key, status });
+            self.admin_key_histories.write().push(vec![admin_key]);
         }
+        *self.genesis.write() = genesis;
+        self.review_credentials();
+    }
+
+    fn open_member(&self, index: usize, member_count: usize) -> Arc<Member> {
+        let create_member = || {
+            Arc::new(Member {
+                index: ValidatorIndex::from_usize(index),
+                in_flight_bytes: 0.into(),
+                active_count: 0.into(),
+                absence_permits: AssertionPermits::default(),
+                feed_permits: AssertionPermits::default(),
+                head_permits: AssertionPermits::default(),
+                quota: SubmitterQuota::create_for_member(member_count),
+            })
+        };
+        self.members
+            .lock()
+            .entry(index)
+            .or_insert_with(create_member)
+            .clone()
     }
 
     /// Loads the former administrative keys from `path`, and stores later ones there. They only attribute
@@ -384,31 +403,37 @@ impl Principals {
     }
 
     pub fn create_anonymous(&self) -> Arc<Principal> {
-        self.create_principal(self.genesis.validators.len(), None)
+        let member_count = self.genesis.read().validators.len();
+        self.create_principal(self.open_member(MAX_VALIDATORS, member_count), None)
     }
 
     fn create_principal(
         &self,
-        member_index: usize,
+        member: Arc<Member>,
         credential: Option<CredentialState>,
     ) -> Arc<Principal> {
         let usage = credential.as_ref().map(|credential| &credential.usage);
         Arc::new(Principal {
             id: usage.map_or_else(|| self.next_id.fetch_add(1, Relaxed), |usage| usage.id),
-            member: self.members[member_index].clone(),
+            member,
             in_flight_bytes: usage.map_or_else(Arc::default, |usage| usage.in_flight_bytes.clone()),
             credential,
             denial: SetOnce::new(),
         })
     }
 
-    fn open_usage(&self, member_index: usize, serial: u64) -> Arc<CredentialUsage> {
+    fn open_usage(
+        &self,
+        member_index: usize,
+        serial: u64,
+        member_count: usize,
+    ) -> Arc<CredentialUsage> {
         let mut usages = self.usages.lock();
         let usage = usages.entry((member_index, serial)).or_insert_with(|| {
             Arc::new(CredentialUsage {
                 id: self.next_id.fetch_add(1, Relaxed),
                 in_flight_bytes: Arc::default(),
-                quota: SubmitterQuota::create_for_credential(self.genesis.validators.len()),
+                quota: SubmitterQuota::create_for_credential(member_count),
             })
         });
         usage.clone()
@@ -434,15 +459,12 @@ impl Principals {
             )));
         }
         check_expiry(grant, get_unix_time_ms()).map_err(Invalid)?;
-        let member_index = self.genesis.find_member(&grant.member).map(usize::from);
+        // Held until the insertion, like `authorities`.
+        let genesis = self.genesis.read();
+        let member_index = genesis.find_member(&grant.member).map(usize::from);
         let member_index =
             member_index.ok_or_else(|| Invalid(format!("{} is not a member", grant.member)))?;
-        let status = self
-            .genesis
-            .get_member_status(ValidatorIndex::from_usize(member_index));
-        if status != MemberStatus::Active {
-            return Err(Invalid(format!("{} is {status}", grant.member)));
-        }
+        check_status(&genesis, ValidatorIndex::from_usize(member_index)).map_err(Invalid)?;
         // Held until the insertion, so that a change of the authority is followed by a check of it.
         let authorities = self.authorities.read();
         let authority = &authorities[member_index];
@@ -450,11 +472,12 @@ impl Principals {
         verification.map_err(|error| WrongSigner(error.to_string()))?;
         authority.check_revocation(grant).map_err(Invalid)?;
         let credential = CredentialState {
-            usage: self.open_usage(member_index, grant.serial),
+            usage: self.open_usage(member_index, grant.serial, genesis.validators.len()),
             certificate,
             verified_key: Mutex::new(authority.admin_key),
         };
-        let principal = self.create_principal(member_index, Some(credential));
+        let member = self.open_member(member_index, genesis.validators.len());
+        let principal = self.create_principal(member, Some(credential));
         Ok(self.known.lock().entry(digest).or_insert(principal).clone())
     }
 
@@ -465,6 +488,7 @@ impl Principals {
             grant.chain_id == self.chain_id
                 && self
                     .genesis
+                    .read()
                     .find_member(&grant.member)
                     .is_some_and(|member| {
                         let admin_keys =
@@ -478,7 +502,8 @@ impl Principals {
 
     /// Copies the members' keys and revocations, and returns whether any has changed.
     pub fn update_authorities(&self, ledger: &Ledger) -> bool {
-        let accounts = self.genesis.validators.iter().map(|validator| {
+        let genesis = self.genesis.read().clone();
+        let accounts = genesis.validators.iter().map(|validator| {
             // Until execution reaches the epoch that added a member, it has no account.
             let account = ledger
                 .find_account(&validator.name)
@@ -542,6 +567,7 @@ impl Principals {
     /// Denies the known credentials that are no longer valid, and forgets those that are unused.
     pub fn review_credentials(&self) {
         let (now, now_ms) = (self.get_time(), get_unix_time_ms());
+        let genesis = self.genesis.read().clone();
         let authorities = self.authorities.read().clone();
         let principals: Vec<_> = self.known.lock().values().cloned().collect();
         for principal in principals {
@@ -550,6 +576,7 @@ impl Principals {
             let check_credential = || {
                 let grant = credential.certificate.get_grant();
                 check_expiry(grant, now_ms)?;
+                check_status(&genesis, principal.member.index)?;
                 authority.check_revocation(grant)?;
                 let key = authority.admin_key;
                 if std::mem::replace(&mut *credential.verified_key.lock(), key) != key {

@@ -43,6 +43,7 @@ const QUOTA_RETRY_AFTER: Duration = Duration::from_millis(250);
 const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 
 const STARTING_MESSAGE: &str = "the validator is starting";
+const FOLLOWER_MESSAGE: &str = "the node is a follower; submit to a validator";
 const STOPPING_MESSAGE: &str = "the validator is stopping";
 const DISK_SHARE_MESSAGE: &str = "the validator's lane has used its share of the disks; submit to another validator, or run vatrena archive on all validators";
 
@@ -99,7 +100,7 @@ impl NodeLoad {
         Self {
             is_lane_ready: context.own_lane.is_ready(),
             connected_count: context.connected_count.get_value().0,
-            quorum: context.committee.get_quorum(),
+            quorum: context.membership.get_value().committee.get_quorum(),
             time_since_finality: api.recent_blocks.get_time_since_finality(),
             unexecuted_block_count: context
                 .finalized_height
@@ -172,7 +173,11 @@ impl AdmissionController {
             ordering_bytes: load.backlog.ordering_bytes,
             bulk_round_trip: load.bulk_round_trip,
         };
-        let (drain, refusal) = (&api.context.drain, load.find_refusal(&api.context.timing));
+        let (drain, membership) = (&api.context.drain, api.context.membership.get_value());
+        let refusal = match membership.role.is_validator() {
+            true => load.find_refusal(&membership.timing),
+            false => Some(refuse_as_unavailable(FOLLOWER_MESSAGE)),
+        };
         let (is_draining, can_settle) = (drain.is_requested(), refusal.is_none());
         *api.admission.limits.write() = Limits {
             refusal: is_draining
@@ -201,7 +206,7 @@ impl Admission {
         let reason = if is_validator {
             STARTING_MESSAGE
         } else {
-            "the node is a follower; submit to a validator"
+            FOLLOWER_MESSAGE
         };
         let limits = Limits {
             refusal: Some(refuse_as_unavailable(reason)),

@@ -35,7 +35,7 @@ pub(crate) async fn read_any_certificate(api: &ApiState) -> Bytes {
             _ => Err(()),
         }
     };
-    if api.context.genesis.get_epoch() > 0 {
+    if api.context.membership.get_value().genesis.get_epoch() > 0 {
         return Bytes::new();
     }
     let certificate = api.any_certificate.get_or_try_init(read_certificate).await;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_client::proto::{CertificateKind, Commit, submit_response::Event};
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Height, Transaction,
-    ValidatorIndex, encode,
+    Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Committee, Height,
+    Parameters, Transaction, ValidatorIndex, encode,
 };
 
 use crate::{
@@ -51,6 +51,16 @@ impl SealedBatches {
         Ok(())
     }
 
+    /// Removes the batches whose signatures a change has invalidated.
+    fn take_invalid_batches(&self, committee: &Committee) -> VecDeque<OwnBatch> {
+        let mut batches = self.0.lock();
+        let invalid;
+        (*batches, invalid) = batches
+            .drain(..)
+            .partition(|own| own.batch.get_signed_header().verify_signature(committee));
+        invalid
+    }
+
     fn has_batch_up_to(&self, lane_height: u64) -> bool {
         self.0
             .lock()
@@ -66,14 +76,19 @@ impl SealedBatches {
 }
 
 pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
-    let own_lane = api.context.role.get_validator_index();
+    let mut membership = api.context.own_lane.get_membership();
+    let own_lane = membership.member;
     // Every own batch that a block up to this height orders has been answered.
     let mut answered_height = api.recent_blocks.get_head_height();
-    let mut admission_controller = AdmissionController::new(&api.context.timing);
+    let mut admission_controller = AdmissionController::new(&membership.timing);
     while !api.context.supervisor.is_stopping() {
         let queue = &api.context.finalized_blocks;
         let has_gap = own_lane.is_some() && answered_height < api.recent_blocks.get_head_height();
-        let first_block = queue.pop_with_timeout(if has_gap {
+        let head = api.recent_blocks.get_head();
+        let is_at_boundary = head.is_some_and(|head| {
+            head.header.ends_epoch() && head.header.height > membership.committee.get_first_height()
+        });
+        let first_block = queue.pop_with_timeout(if has_gap || is_at_boundary {
             GAP_RETRY_INTERVAL
         } else {
             LIMIT_RENEWAL_INTERVAL
@@ -82,12 +97,33 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
             .into_iter()
             .chain(queue.drain_items())
             .for_each(|block| api.recent_blocks.insert_block(block));
+        if api.context.membership.get_value().get_epoch() > membership.get_epoch() {
+            let previous =
+                std::mem::replace(&mut membership, api.context.own_lane.get_membership());
+            let get_intervals = |timing: Parameters| (timing.delta_ms, timing.block_interval_ms);
+            if get_intervals(previous.timing) != get_intervals(membership.timing) {
+                admission_controller = AdmissionController::new(&membership.timing);
+            }
+            if previous.role.get_voting_key() != membership.role.get_voting_key() {
+                requeue_transactions(api, &membership.committee);
+            }
+        }
         if let Some(lane) = own_lane {
             answered_height = answer_blocks(api, lane, answered_height)?;
             admission_controller.renew_limits(api);
         }
     }
     Ok(())
+}
+
+/// Has the transactions of the invalidated batches sealed with the new voting key, or refused without one.
+fn requeue_transactions(api: &ApiState, committee: &Committee) {
+    for OwnBatch { batch, tickets } in api.sealed_batches.take_invalid_batches(committee) {
+        for (transaction, ticket) in batch.get_transactions().iter().zip(tickets) {
+            api.ingress_queue
+                .requeue_transaction(transaction.clone(), ticket);
+        }
+    }
 }
 
 /// Answers the own batches in the blocks above `answered_height`, and returns the new such height.

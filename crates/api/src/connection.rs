@@ -189,7 +189,10 @@ async fn authenticate_client(
     let metrics = api.context.metrics.clone();
     let reason = status.message().to_owned();
     let routes = api.standard_services.routes.clone();
-    let (genesis, handover) = (&api.context.genesis, api.handover.clone());
+    let (genesis, handover) = (
+        &api.context.membership.get_value().genesis.clone(),
+        api.handover.clone(),
+    );
     let readable_epoch = certificate
         .and_then(|der| find_readable_epoch(genesis, &api.context.config.followers, der))
         .map(|epoch| Arc::new(epoch.clone()));
@@ -267,9 +270,9 @@ async fn serve_calls(
     stream: TlsStream<PacedStream>,
 ) -> Result<Option<&'static str>> {
     let server = LedgerServer::new(LedgerService::new(api.clone(), connection.clone()));
-    let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
+    let (caller, context) = (connection.clone(), api.context.clone());
     let routes = api.standard_services.routes.clone();
-    let (epoch, handover) = (api.context.committee.get_epoch(), api.handover.clone());
+    let handover = api.handover.clone();
     let service = service_fn(move |request: Request<RequestBody>| {
         let method = find_method(&request);
         let limit_bytes = if matches!(method, "Submit" | "SubmitBatches" | "GetSettlement") {
@@ -289,8 +292,9 @@ async fn serve_calls(
             let mut server = server.clone().max_decoding_message_size(limit_bytes);
             Either::Right(server.call(request))
         });
-        let metrics = metrics.clone();
+        let context = context.clone();
         async move {
+            let metrics = &context.metrics;
             let mut response: Response<Body> = match call {
                 Ok(call) => call.await?,
                 Err(status) => {
@@ -298,6 +302,8 @@ async fn serve_calls(
                     status.into_http()
                 }
             };
+            // Read after the call, so that this epoch verifies its answer.
+            let epoch = context.membership.get_value().get_epoch();
             if epoch > 0 {
                 response.headers_mut().insert(EPOCH_KEY, epoch.into());
             }

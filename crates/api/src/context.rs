@@ -3,14 +3,14 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use vatrena_network::LinkBudget;
-use vatrena_replica::Role;
+use vatrena_replica::Membership;
 use vatrena_runtime::{
-    QueueReceiver, Supervisor, WatchReader,
+    QueueReceiver, SharedWatch, Supervisor, WatchReader,
     stages::StageLatencies,
     watch::{BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight, FinalizedHeight},
 };
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, FinalizedBlock, Genesis, Parameters, SecretKey};
+use vatrena_types::FinalizedBlock;
 
 use crate::{ApiMetrics, Drain, Freshness, OwnLane, SocketBudget};
 
@@ -33,12 +33,7 @@ pub struct ApiConfig {
 pub struct ApiContext {
     pub supervisor: Supervisor,
     pub config: ApiConfig,
-    pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
-    /// The parameters of `genesis` with the node's lower bounds on Δ and the clock skew.
-    pub timing: Parameters,
-    pub transport_key: SecretKey,
-    pub role: Role,
+    pub membership: SharedWatch<Membership>,
     pub enter_epoch: vatrena_execution::EnterEpoch,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,

@@ -243,7 +243,12 @@ pub(crate) async fn read_page(
     } = listing;
     let permit = reserve_page(&principal.member.feed_permits, principal.id, &mut positions).await;
     let max_entry_count = permit.get_count() * PERMIT_ENTRY_COUNT;
-    let first_height = api.context.committee.get_first_height();
+    let first_height = api
+        .context
+        .membership
+        .get_value()
+        .committee
+        .get_first_height();
     let entry_count = (FeedCursor::iter_ended_blocks(&positions, first_height))
         .nth(MAX_FEED_RANGE_RESULTS)
         .map_or(positions.len(), |(index, _)| index);

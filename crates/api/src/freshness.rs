@@ -18,12 +18,12 @@ use tokio::sync::oneshot;
 use tonic::Status;
 use vatrena_client::get_lease_duration;
 use vatrena_replica::{
-    Peer, Role,
+    Membership,
     freshness::{Action, FreshnessMachine, Input, Lease},
     routing::{BulkInput, Channel, ControlInput},
 };
-use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
-use vatrena_types::{Committee, Digest, HeadProof, Height, Parameters};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
+use vatrena_types::{Digest, HeadProof, Height, Parameters};
 
 pub(crate) const NOT_CAUGHT_UP_MESSAGE: &str = "the node has not caught up since it started";
 /// The inputs after which the thread runs the machine's timers.
@@ -67,12 +67,16 @@ impl Freshness {
     pub fn start_thread(
         self: &Arc<Self>,
         supervisor: &Supervisor,
-        committee: Arc<Committee>,
-        role: &Role,
-        peers: &[Peer],
+        mut updates: SharedWatch<Membership>,
         queues: FreshnessQueues,
     ) -> Result<()> {
-        let mut machine = FreshnessMachine::new(committee, role, peers, &self.lease.read());
+        let Membership {
+            committee,
+            role,
+            peers,
+            ..
+        } = &*updates.take_value();
+        let mut machine = FreshnessMachine::new(committee.clone(), role, peers, &self.lease.read());
         let freshness = self.clone();
         supervisor.spawn_responsive_thread("freshness", move |supervisor| {
             while !supervisor.is_stopping() {
@@ -81,7 +85,13 @@ impl Freshness {
                     .input
                     .pop_with_timeout(timeout.min(STOP_CHECK_INTERVAL));
                 let inputs = first_input.into_iter().chain(queues.input.drain_items());
-                for input in inputs.take(MAX_INPUTS_PER_PASS) {
+                let inputs = Vec::from_iter(inputs.take(MAX_INPUTS_PER_PASS));
+                if let Some(membership) = updates.take_update() {
+                    let mut lease = freshness.lease.write();
+                    lease.set_duration(get_lease_duration(&membership.genesis.parameters));
+                    machine.enter_epoch(&membership, &lease);
+                }
+                for input in inputs {
                     machine.handle_input(read_clock(), input);
                 }
                 machine.handle_timers(read_clock(), || Digest(rand::random()));

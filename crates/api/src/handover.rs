@@ -1,6 +1,6 @@
 //! `OfferChange`, by which a node learns of a change from a validator that it does not know yet.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use hyper::Request;
 use tokio::sync::Mutex;
@@ -10,7 +10,11 @@ use vatrena_client::proto::{
     handover_server::{Handover, HandoverServer},
 };
 use vatrena_execution::EnterEpoch;
+use vatrena_replica::Membership;
+use vatrena_runtime::SharedWatch;
 use vatrena_types::{Genesis, MAX_CHANGE_BYTES, decode};
+
+use crate::ApiContext;
 
 /// The largest change, with the boundary block and the certificate of the largest committee.
 const MAX_OFFER_BYTES: usize = 2 * MAX_CHANGE_BYTES;
@@ -18,26 +22,27 @@ const MAX_OFFER_BYTES: usize = 2 * MAX_CHANGE_BYTES;
 const INVALID_OFFER_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct HandoverService {
-    genesis: Arc<Genesis>,
+    membership: SharedWatch<Membership>,
     enter_epoch: EnterEpoch,
     /// The earliest start of the next verification.
     verification: Mutex<tokio::time::Instant>,
 }
 
 impl HandoverService {
-    pub fn create_server(genesis: Arc<Genesis>, enter_epoch: EnterEpoch) -> HandoverServer<Self> {
+    pub fn create_server(context: &ApiContext) -> HandoverServer<Self> {
         let service = Self {
-            genesis,
-            enter_epoch,
+            membership: context.membership.clone(),
+            enter_epoch: context.enter_epoch.clone(),
             verification: Mutex::new(tokio::time::Instant::now()),
         };
         HandoverServer::new(service).max_decoding_message_size(MAX_OFFER_BYTES)
     }
 
     fn apply_offer(&self, encoded: &[u8]) -> anyhow::Result<()> {
-        let mut genesis = Genesis::clone(&self.genesis);
+        let known = self.membership.get_value();
+        let mut genesis = Genesis::clone(&known.genesis);
         genesis.apply_changes(&[decode(encoded)?])?;
-        anyhow::ensure!(genesis.get_epoch() > self.genesis.get_epoch());
+        anyhow::ensure!(genesis.get_epoch() > known.get_epoch());
         (self.enter_epoch)(genesis);
         Ok(())
     }
@@ -53,7 +58,10 @@ impl Handover for HandoverService {
         &self,
         request: tonic::Request<OfferChangeRequest>,
     ) -> Result<tonic::Response<OfferChangeResponse>, Status> {
-        let (encoded, epoch) = (&request.get_ref().change, self.genesis.get_epoch());
+        let (encoded, epoch) = (
+            &request.get_ref().change,
+            self.membership.get_value().get_epoch(),
+        );
         if !encoded.is_empty() {
             let mut next_start = self.verification.lock().await;
             tokio::time::sleep_until(*next_start).await;

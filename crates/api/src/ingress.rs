@@ -19,7 +19,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_runtime::{STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_types::{
-    Batch, SignatureCheck, Transaction, TransactionError, find_invalid_signatures,
+    Batch, MAX_VALIDATORS, SignatureCheck, Transaction, TransactionError, find_invalid_signatures,
 };
 
 use crate::{
@@ -215,7 +215,7 @@ pub(crate) fn run_ingress_thread(api: &Arc<ApiState>) -> Result<()> {
         .thread_name(|index| format!("ingress-{index}"))
         .build()?;
     let mut entries = Vec::new();
-    let mut screener = Screener::new(api.context.genesis.validators.len());
+    let mut screener = Screener::new(MAX_VALIDATORS);
     while !api.context.supervisor.is_stopping() {
         let has_open_batch = !sealer.transactions.is_empty();
         let intake = api

@@ -113,7 +113,7 @@ pub fn start_threads(
     filter: Option<Arc<dyn ApiFilter>>,
 ) -> Result<()> {
     let runtimes = listener::create_runtimes(context.config.api_threads)?;
-    let config = &context.config;
+    let (config, membership) = (&context.config, context.membership.get_value());
     let connection_limit = config.socket_budget.connection_count;
     context
         .metrics
@@ -123,26 +123,26 @@ pub fn start_threads(
         settlements,
         any_certificate: tokio::sync::OnceCell::new(),
         filter,
-        tls_acceptor: TlsAcceptor::new(&context.transport_key, !config.anonymous_access)?,
-        principals: Principals::new(context.genesis.clone())
+        tls_acceptor: TlsAcceptor::new(context.membership.clone(), !config.anonymous_access)?,
+        principals: Principals::new(membership.genesis.clone())
             .with_admin_keys_file(context.config.admin_keys_path.clone()),
         connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
         buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),
         freshness: context.freshness.clone(),
-        volume_quotas: VolumeQuotas::new(context.genesis.clone(), config.member_quota_mib_s << 20),
+        volume_quotas: VolumeQuotas::new(
+            membership.genesis.clone(),
+            config.member_quota_mib_s << 20,
+        ),
         disk_shortage: DiskShortage::default(),
         read_pool: ReadPool::new(config.api_threads),
-        admission: Admission::new(context.role.is_validator()),
+        admission: Admission::new(membership.role.is_validator()),
         certificate_groups: CertificateGroups::default(),
         recent_blocks: RecentBlocks::new(&context.log)?.into(),
         ingress_queue: IngressQueue::new(config.batch_total_wait),
         sealed_batches: SealedBatches::default(),
         committed_batches: CommittedBatches::default(),
         log_permits: LogPermits::default(),
-        handover: HandoverService::create_server(
-            context.genesis.clone(),
-            context.enter_epoch.clone(),
-        ),
+        handover: HandoverService::create_server(context),
         standard_services: (StandardServices::new().now_or_never())
             .expect("nothing else holds the new reporter's lock")?,
         shards: runtimes
@@ -165,7 +165,7 @@ pub fn start_threads(
             read_pool::run_read_thread(api)
         })?;
     }
-    if context.role.is_validator() {
+    if membership.member.is_some() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;
         spawn_thread("settlements", settlements::run_settlement_thread)?;
     }

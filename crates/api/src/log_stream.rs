@@ -384,6 +384,8 @@ impl Chunk {
 }
 
 struct LogStream {
+    /// At most the one in the metadata of the response.
+    epoch: u64,
     api: Arc<ApiState>,
     connection: Arc<Connection>,
     cursor: Cursor,
@@ -395,6 +397,12 @@ struct LogStream {
 
 impl LogStream {
     fn check_stream(&self) -> Result<(), Status> {
+        if self.api.context.membership.get_value().get_epoch() > self.epoch {
+            return Err(Status::unavailable(format!(
+                "epoch {} has ended; open the stream again",
+                self.epoch
+            )));
+        }
         if self.lease.is_evicted() {
             return Err(Status::resource_exhausted(format!(
                 "the node serves {MAX_LOG_STREAMS} log streams, and has given this one to another client"
@@ -511,6 +519,7 @@ pub(crate) fn open_stream(
         is_certificate_sent: false,
     };
     let stream = LogStream {
+        epoch: api.context.membership.get_value().get_epoch(),
         api,
         cursor,
         chunk: Chunk::default(),

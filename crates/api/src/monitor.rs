@@ -73,10 +73,16 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let mut certified_height = api.settlements.subscribe_height();
     let state_height = api.settlements.subscribe_state_height();
     let mut segment_meter = LocalSegmentMeter::new(&config.batches_directory);
+    let mut updates = api.context.membership.clone();
     let (mut review_at, mut was_serving) = (Instant::now(), false);
     while !api.context.supervisor.is_stopping() {
         // Read first, so that the ledger includes every revocation up to it.
         let height = *certified_height.borrow_and_update();
+        if let Some(membership) = updates.take_update() {
+            api.volume_quotas
+                .enter_epoch(api.principals.get_time(), membership.genesis.clone());
+            api.principals.enter_epoch(membership.genesis.clone());
+        }
         let has_changed = api
             .settlements
             .read_ledger(|ledger| api.principals.update_authorities(ledger));
@@ -115,7 +121,8 @@ fn publish_report(api: &ApiState) -> bool {
     let submission_refusal = api.get_submission_refusal().map(|refusal| refusal.message);
     let read_refusal = api.freshness.check_node().err();
     let is_serving = read_refusal.is_none()
-        && (submission_refusal.is_none() || !api.context.role.is_validator());
+        && (submission_refusal.is_none()
+            || !api.context.membership.get_value().role.is_validator());
     let connection_count = api.connections.get_lease_count() as u64;
     let log_stream_count = api.log_permits.get_stream_count() as u64;
     let credential_expiries = api.principals.list_first_expiries();

@@ -73,9 +73,8 @@ impl Drop for OfferListener {
 async fn serve_offers(context: Arc<ApiContext>) -> Result<()> {
     sleep(START_DELAY).await;
     let mut acceptor = Acceptor::bind_port(&context, MAX_CONNECTION_COUNT)?;
-    let tls_acceptor = Arc::new(TlsAcceptor::new(&context.transport_key, false)?);
-    let handover =
-        HandoverService::create_server(context.genesis.clone(), context.enter_epoch.clone());
+    let tls_acceptor = Arc::new(TlsAcceptor::new(context.membership.clone(), false)?);
+    let handover = HandoverService::create_server(&context);
     let service = service_fn(move |request: Request<Incoming>| {
         if is_handover_call(&request) {
             return Either::Left(handover.clone().call(request));

@@ -12,11 +12,12 @@ use std::{
 use parking_lot::Mutex;
 use vatrena_lanes::{OWN_LANE_QUOTA_BYTES, get_quota_charge};
 use vatrena_load_control::TRANSACTION_OVERHEAD_BYTES;
+use vatrena_replica::Membership;
 use vatrena_runtime::{
     QueueSender,
     stages::{Stage, StageLatencies},
 };
-use vatrena_types::{Batch, BatchId, Signer, Transaction};
+use vatrena_types::{Batch, BatchId, Transaction};
 
 /// The size at which a batch should be sealed before its interval ends. A batch is sent or relayed
 /// as a whole, so larger ones cause bursts on the uplink.
@@ -57,30 +58,36 @@ struct Backlog {
     finalized_bytes: u64,
 }
 
+struct LaneEnd {
+    membership: Arc<Membership>,
+    /// `None` on a follower, and until start-up has found the tip.
+    tip: Option<BatchId>,
+}
+
 /// The API appends to it, and the bulk thread reports its progress.
 pub struct OwnLane {
-    /// `None` on a follower, which has no lane.
-    signer: Option<Signer>,
     /// Leads to the bulk thread.
     sealed_batches: QueueSender<Arc<Batch>>,
     stages: Arc<StageLatencies>,
-    /// `None` until start-up has found the tip. Held while a batch is sealed.
-    tip: Mutex<Option<BatchId>>,
+    /// Held while a batch is sealed.
+    end: Mutex<LaneEnd>,
     backlog: Mutex<Backlog>,
     is_disk_share_exhausted: AtomicBool,
 }
 
 impl OwnLane {
     pub fn new(
-        signer: Option<Signer>,
+        membership: Arc<Membership>,
         sealed_batches: QueueSender<Arc<Batch>>,
         stages: Arc<StageLatencies>,
     ) -> Self {
         Self {
-            signer,
             sealed_batches,
             stages,
-            tip: Mutex::default(),
+            end: Mutex::new(LaneEnd {
+                membership,
+                tip: None,
+            }),
             backlog: Mutex::default(),
             is_disk_share_exhausted: AtomicBool::new(false),
         }
@@ -90,8 +97,8 @@ impl OwnLane {
     ///
     /// The caller has verified their network and signatures, and they fit [`Batch::MAX_BODY_BYTES`].
     pub fn append_batch(&self, transactions: Vec<Transaction>) -> Result<Arc<Batch>, AppendError> {
-        let mut tip = self.tip.lock();
-        let (Some(parent), Some(signer)) = (*tip, &self.signer) else {
+        let mut end = self.end.lock();
+        let (Some(parent), Some(signer)) = (end.tip, end.membership.role.get_signer()) else {
             return Err(AppendError::NotReady);
         };
         if self.backlog.lock().charged_bytes >= OWN_LANE_QUOTA_BYTES {
@@ -118,12 +125,34 @@ impl OwnLane {
             sealed_at: Instant::now(),
             disseminated_at: None,
         });
-        *tip = Some(batch.get_id());
+        end.tip = Some(batch.get_id());
         Ok(batch)
     }
 
+    /// Returns the membership under which batches are sealed. It follows that of the node.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.end.lock().membership.clone()
+    }
+
+    /// If the voting key differs, no block can order the batches above the boundary, and the lane continues there.
+    pub fn enter_epoch(&self, membership: Arc<Membership>) {
+        let mut end = self.end.lock();
+        let previous = std::mem::replace(&mut end.membership, membership.clone());
+        if previous.role.get_voting_key() == membership.role.get_voting_key() {
+            return;
+        }
+        let lane = membership
+            .role
+            .get_validator_index()
+            .filter(|_| previous.role.is_validator());
+        end.tip = lane
+            .zip(membership.committee.get_last_change())
+            .map(|(lane, change)| change.boundary.get_lane_entry(lane).get_tip_id(lane));
+        self.release_finalized(u64::MAX);
+    }
+
     pub fn is_ready(&self) -> bool {
-        self.tip.lock().is_some()
+        self.end.lock().tip.is_some()
     }
 
     pub fn set_disk_share_exhausted(&self, is_exhausted: bool) {
@@ -150,7 +179,7 @@ impl OwnLane {
 
     /// Continues the lane from `new_tip`, unless it is already as long.
     pub fn raise_tip(&self, new_tip: BatchId) {
-        let mut tip = self.tip.lock();
+        let tip = &mut self.end.lock().tip;
         if tip.is_none_or(|tip| tip.height < new_tip.height) {
             *tip = Some(new_tip);
         }

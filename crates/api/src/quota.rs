@@ -11,10 +11,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::{Genesis, Role, ValidatorIndex};
+use vatrena_types::{Genesis, MAX_VALIDATORS, Role, ValidatorIndex};
 
 use crate::admission::refuse_over_quota;
 
@@ -185,7 +185,9 @@ pub(crate) enum Charge {
 /// Every validator executes the same log, so all of them apply these quotas to the same totals.
 /// There is one per member. One more is divided equally among the issuers, so that none exhausts another's.
 pub(crate) struct VolumeQuotas {
-    genesis: Arc<Genesis>,
+    genesis: RwLock<Arc<Genesis>>,
+    /// For a member without a quota of its own.
+    bytes_per_second: u64,
     /// By [`Genesis::get_volume_holder`].
     quotas: Mutex<Vec<VolumeQuota>>,
 }
@@ -193,7 +195,7 @@ pub(crate) struct VolumeQuotas {
 impl VolumeQuotas {
     pub fn new(genesis: Arc<Genesis>, bytes_per_second: u64) -> Self {
         let validator_count = genesis.validators.len() as u64;
-        let create_quota = |index| match index < genesis.validators.len() {
+        let create_quota = |index| match index < MAX_VALIDATORS {
             true => {
                 let mib_s = genesis.get_quota_mib_s(ValidatorIndex::from_usize(index));
                 VolumeQuota::new(
@@ -214,8 +216,25 @@ impl VolumeQuotas {
                     .map(create_quota)
                     .collect(),
             ),
-            genesis,
+            genesis: genesis.into(),
+            bytes_per_second,
         }
+    }
+
+    /// Applies the quotas of `genesis`, and keeps the usage.
+    pub fn enter_epoch(&self, now: Duration, genesis: Arc<Genesis>) {
+        let mut next_quotas = Self::new(genesis.clone(), self.bytes_per_second)
+            .quotas
+            .into_inner()
+            .into_iter();
+        let mut quotas = self.quotas.lock();
+        for (quota, next) in quotas.iter_mut().zip(next_quotas.by_ref()) {
+            quota.share_divisor = next.share_divisor;
+            quota.limiter.set_limit(now, next.limiter.get_limit());
+            quota.copies.set_limit(now, next.copies.get_limit());
+        }
+        quotas.extend(next_quotas);
+        *self.genesis.write() = genesis;
     }
 
     /// Takes the executed bytes since the process started. History that a node executes while it
@@ -277,7 +296,7 @@ impl VolumeQuotas {
 
     /// Each validator assumes that all others have admitted as much, so their sum is within the share.
     fn estimate_unconsumed_bytes(&self, quota: &VolumeQuota) -> f64 {
-        quota.unconsumed_bytes * self.genesis.validators.len() as f64
+        quota.unconsumed_bytes * self.genesis.read().validators.len() as f64
     }
 
     /// Forgets the usage that archiving has removed from the disk, in equal proportion for all members.
@@ -304,7 +323,12 @@ impl VolumeQuotas {
         payer: Role,
         usable_disk_bytes: u64,
     ) -> Option<VolumeExhaustion> {
-        let quota = &self.quotas.lock()[self.genesis.get_volume_holder(payer)];
+        let (quotas, genesis) = (self.quotas.lock(), self.genesis.read());
+        // The ledger has a new issuer shortly before `enter_epoch` is called.
+        if let Role::Issuer { currency } = payer {
+            genesis.find_currency(currency)?;
+        }
+        let quota = &quotas[genesis.get_volume_holder(payer)];
         let used_bytes = quota.recent_bytes + self.estimate_unconsumed_bytes(quota);
         if used_bytes > (usable_disk_bytes / quota.share_divisor) as f64 {
             Some(VolumeExhaustion::DiskShare)
@@ -372,6 +396,10 @@ mod tests {
         TestNetwork::new(member_count).genesis
     }
 
+    fn list_totals(member_bytes: u64, issuer_bytes: &[u64]) -> Vec<u64> {
+        [&[member_bytes][..], &[0; MAX_VALIDATORS - 1], issuer_bytes].concat()
+    }
+
     #[test]
     fn an_issuer_exhausts_only_its_own_part_of_the_issuers_quota() {
         let mut genesis = create_genesis(1);
@@ -383,7 +411,7 @@ mod tests {
             currency: genesis.currencies[index].code,
         });
         let quotas = VolumeQuotas::new(genesis.into(), 1_000);
-        quotas.record_totals(SECOND, &[0, 6_000, 100], true);
+        quotas.record_totals(SECOND, &list_totals(0, &[6_000, 100]), true);
         for (usable_bytes, expected) in [
             (12_000, VolumeExhaustion::Rate),
             (11_999, VolumeExhaustion::DiskShare),
@@ -434,7 +462,7 @@ mod tests {
             assert_eq!(find_exhaustion(member).is_some(), is_exhausted);
             assert_eq!(find_exhaustion(issuer), None);
         }
-        quotas.record_totals(4 * SECOND, &[1_012_000, 20_000], true);
+        quotas.record_totals(4 * SECOND, &list_totals(1_012_000, &[20_000]), true);
         assert_eq!(
             quotas.find_exhaustion(4 * SECOND, issuer, u64::MAX),
             Some(VolumeExhaustion::Rate)

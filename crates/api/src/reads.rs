@@ -252,7 +252,7 @@ fn find_visible_settlement(
         .filter(|submitted| request.answers_transaction && submitted.is_version_6());
     // The payee's member also holds a settled transaction. Once its ids can have been used again, its
     // signature therefore authorizes nothing but its own receipt.
-    let rules = api.context.genesis.get_rules();
+    let rules = api.context.membership.get_value().genesis.get_rules();
     let authorization = submitted.as_ref().filter(|submitted| {
         rules
             .check_business_date(submitted, get_unix_time_ms())
@@ -349,7 +349,7 @@ fn verify_submission(
     if bytes.is_empty() || !principal.has_scope(Scope::Submit) {
         return None;
     }
-    let chain_id = api.context.committee.get_chain_id();
+    let chain_id = api.context.membership.get_value().committee.get_chain_id();
     (Transaction::decode(bytes).ok()).filter(|submitted| {
         submitted.has_claim(claim) && submitted.verify_signature(chain_id).is_ok()
     })

@@ -223,8 +223,12 @@ fn find_exhaustion(
             VolumeExhaustion::Rate => format!(
                 "the payer's member exceeds member_quota_mib_s, which is {}",
                 match payer {
-                    Role::Customer { member, .. } | Role::Member { member } =>
-                        api.context.genesis.get_quota_mib_s(member),
+                    Role::Customer { member, .. } | Role::Member { member } => api
+                        .context
+                        .membership
+                        .get_value()
+                        .genesis
+                        .get_quota_mib_s(member),
                     Role::Issuer { .. } => None,
                 }
                 .map_or(api.context.config.member_quota_mib_s, u64::from)

@@ -214,7 +214,11 @@ impl Ledger for LedgerService {
         request: Request<proto::GetChangesRequest>,
     ) -> Result<Response<proto::GetChangesResponse>, Status> {
         let certificate = crate::changes::read_any_certificate(&self.api).await;
-        let response = list_changes(&self.api.context.genesis, certificate, request.get_ref());
+        let response = list_changes(
+            &self.api.context.membership.get_value().genesis,
+            certificate,
+            request.get_ref(),
+        );
         Ok(Response::new(response))
     }
 
@@ -234,7 +238,14 @@ impl Ledger for LedgerService {
         };
         Ok(Response::new(proto::GetStatusResponse {
             readiness: Some(readiness),
-            chain_id: Bytes::copy_from_slice(&api.context.committee.get_chain_id().0),
+            chain_id: Bytes::copy_from_slice(
+                &api.context
+                    .membership
+                    .get_value()
+                    .committee
+                    .get_chain_id()
+                    .0,
+            ),
             finalized_height: u64::from(api.recent_blocks.get_head_height()),
             stored_height: u64::from(api.context.log.get_assembled_height()),
             settled_height: u64::from(api.settlements.get_certified_height()),

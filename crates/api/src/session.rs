@@ -13,9 +13,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
 use vatrena_client::proto::{
-    CertificateGroupId, CertificateKind, Refusal, SubmitResponse, submit_response::Event,
+    CertificateGroupId, CertificateKind, NewEpoch, Refusal, SubmitResponse, submit_response::Event,
 };
-use vatrena_types::Height;
+use vatrena_types::{Genesis, Height, encode};
 
 use crate::{
     ApiState,
@@ -31,9 +31,22 @@ const MAX_SESSION_UNREAD_BYTES: usize = 32 << 20;
 pub(crate) struct CertificateGroup {
     commit_height: AtomicU64,
     result_height: AtomicU64,
+    epoch: AtomicU64,
 }
 
 impl CertificateGroup {
+    /// Announces the epoch of `genesis`, with its change if the group has not been sent that yet.
+    pub fn announce_epoch(&self, genesis: &Genesis) -> NewEpoch {
+        let epoch = genesis.get_epoch();
+        let change = genesis
+            .get_last_change()
+            .filter(|_| self.epoch.swap(epoch, Relaxed) != epoch);
+        NewEpoch {
+            epoch,
+            change: change.map(encode).unwrap_or_default().into(),
+        }
+    }
+
     /// Returns `certificate` if the group has not been sent it yet. Heights must not decrease.
     pub fn claim_certificate(
         &self,

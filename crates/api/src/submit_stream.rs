@@ -16,7 +16,9 @@ use vatrena_client::Scope;
 use vatrena_client::proto::{
     Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
 };
-use vatrena_types::{Transaction, TransactionError};
+use vatrena_replica::Membership;
+use vatrena_runtime::SharedWatch;
+use vatrena_types::{Digest, Genesis, Transaction, TransactionError};
 
 use crate::{
     ApiState,
@@ -35,6 +37,10 @@ fn decode_detached(bytes: &bytes::Bytes) -> Result<Transaction, TransactionError
     Transaction::decode(bytes::Bytes::copy_from_slice(bytes))
 }
 
+async fn wait_for_update(mut membership: SharedWatch<Membership>) {
+    membership.wait_for_update().await;
+}
+
 pub(crate) struct SubmitStream {
     api: Arc<ApiState>,
     connection: Arc<Connection>,
@@ -42,6 +48,12 @@ pub(crate) struct SubmitStream {
     /// `None` once the client has ended its side, or its credential is no longer valid.
     requests: Option<SubmitRequests>,
     announced_delay_ms: u32,
+    membership: SharedWatch<Membership>,
+    /// Of the epoch that the client has been told.
+    genesis: Arc<Genesis>,
+    chain_id: Digest,
+    /// Wakes an idle stream when a later epoch begins.
+    next_epoch: BoxFuture<'static, ()>,
     /// Wakes an idle stream when its credential is no longer valid.
     denial: BoxFuture<'static, Status>,
     _permit: OwnedSemaphorePermit,
@@ -59,7 +71,13 @@ impl SubmitStream {
         session.charge_outbox(&connection.buffers);
         session.push_response(0, Event::ExpectedDelayMs(announced_delay_ms));
         let principal = connection.principal.clone();
+        let mut membership = api.context.membership.clone();
+        let current = membership.take_value();
         Self {
+            genesis: current.genesis.clone(),
+            chain_id: current.committee.get_chain_id(),
+            next_epoch: wait_for_update(membership.clone()).boxed(),
+            membership,
             api,
             connection,
             session: Arc::new(session),
@@ -95,19 +113,13 @@ impl SubmitStream {
     fn decode_transaction(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
         let transaction = decode_detached(&bytes)
             .map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
-        let network_check = transaction.check_network(self.api.context.committee.get_chain_id());
+        let network_check = transaction.check_network(self.chain_id);
         network_check.map_err(|error| refuse_permanently(RefusalCause::WrongNetwork, error))?;
         let name_check = transaction
-            .check_names(self.api.context.genesis.has_only_checked_ids())
+            .check_names(self.genesis.has_only_checked_ids())
             .map_err(Into::into);
         name_check
-            .and_then(|()| {
-                self.api
-                    .context
-                    .genesis
-                    .get_rules()
-                    .check_version(&transaction)
-            })
+            .and_then(|()| self.genesis.get_rules().check_version(&transaction))
             .map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
         Ok(transaction)
     }
@@ -155,6 +167,15 @@ impl Stream for SubmitStream {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         loop {
+            // Responses are pushed on this thread, so every queued one is of this epoch or an earlier one.
+            if let Some(membership) = self.membership.take_update() {
+                self.genesis = membership.genesis.clone();
+                self.next_epoch = wait_for_update(self.membership.clone()).boxed();
+                let event = Some(Event::NewEpoch(
+                    self.session.certificate_group.announce_epoch(&self.genesis),
+                ));
+                return Poll::Ready(Some(Ok(SubmitResponse { tag: 0, event })));
+            }
             if let Some(response) = self.pop_response() {
                 return Poll::Ready(Some(Ok(response)));
             }
@@ -180,7 +201,9 @@ impl Stream for SubmitStream {
                     return Poll::Ready(validity.err().map(Err));
                 }
                 None | Some(Poll::Pending) => {
-                    if validity.is_ok() && self.denial.poll_unpin(context).is_ready() {
+                    if (validity.is_ok() && self.denial.poll_unpin(context).is_ready())
+                        || self.next_epoch.poll_unpin(context).is_ready()
+                    {
                         continue;
                     }
                     // Responses are pushed on this thread, so none can have arrived since the check.

@@ -10,6 +10,7 @@
 use std::{io, sync::Arc};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{
@@ -31,6 +32,8 @@ use tokio_rustls::{
 };
 use vatrena_client::transport::HTTP2_PROTOCOL;
 use vatrena_network::tls::{Identity, build_server_config};
+use vatrena_replica::Membership;
+use vatrena_runtime::SharedWatch;
 use vatrena_types::SecretKey;
 
 /// The DNS name in the certificate of every node. Nodes are identified by key, not by name.
@@ -42,13 +45,45 @@ const ENDORSEMENT_URI_PREFIX: &str = "vatrena:endorsement:";
 /// rustls keeps a client's certificates for as long as its connection.
 const MAX_CHAIN_BYTES: usize = 8 << 10;
 
+/// Accepts connections with the transport key that is in force.
 pub(crate) struct TlsAcceptor {
+    state: Mutex<(SharedWatch<Membership>, KeyAcceptor)>,
+    requests_credential: bool,
+}
+
+impl TlsAcceptor {
+    pub fn new(mut membership: SharedWatch<Membership>, requests_credential: bool) -> Result<Self> {
+        let acceptor =
+            KeyAcceptor::new(&membership.take_value().transport_key, requests_credential)?;
+        Ok(Self {
+            state: Mutex::new((membership, acceptor)),
+            requests_credential,
+        })
+    }
+
+    pub async fn accept_stream<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> Result<TlsStream<S>> {
+        let acceptor = {
+            let (updates, acceptor) = &mut *self.state.lock();
+            if let Some(membership) = updates.take_update() {
+                *acceptor = KeyAcceptor::new(&membership.transport_key, self.requests_credential)?;
+            }
+            acceptor.clone()
+        };
+        Ok(acceptor.accept_stream(stream).await?)
+    }
+}
+
+#[derive(Clone)]
+struct KeyAcceptor {
     raw_key_config: Arc<ServerConfig>,
     certificate_config: Arc<ServerConfig>,
 }
 
-impl TlsAcceptor {
-    pub fn new(transport_key: &SecretKey, requests_credential: bool) -> Result<Self> {
+impl KeyAcceptor {
+    fn new(transport_key: &SecretKey, requests_credential: bool) -> Result<Self> {
         let mesh_config = build_server_config(&Identity::new(transport_key));
         let provider = CryptoProvider {
             // gRPC's C core offers only P-256 before version 1.83.
@@ -199,7 +234,7 @@ mod tests {
     #[tokio::test]
     async fn a_certificate_is_of_no_use_without_its_key() {
         let node_key = derive_key("validator-0");
-        let acceptor = TlsAcceptor::new(&node_key, true).unwrap();
+        let acceptor = KeyAcceptor::new(&node_key, true).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let grant = Grant::create_unrestricted(Digest::ZERO, parse_account("member-0"));
         let [seen, own] =

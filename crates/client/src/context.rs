@@ -158,10 +158,25 @@ impl GroupContext {
                 .collect(),
         };
         let members: Vec<_> = endpoints.iter().map(Option::is_some).collect();
+        let is_kept = Vec::from_iter(
+            self.endpoints
+                .read()
+                .iter()
+                .zip(&endpoints)
+                .map(|pair| matches!(pair, (Some(old), Some(new)) if old.key == new.key)),
+        );
         // The policy comes first, so that it has an entry for every index below the node count.
         let mut policy = create_policy(genesis, members.len(), self.draw_value(0..=u64::MAX));
         policy.reset_validators(&members);
-        *self.policy.lock() = policy;
+        let get_interval = |genesis: &Genesis| genesis.parameters.block_interval_ms;
+        let mut current = self.policy.lock();
+        let previous = std::mem::replace(&mut *current, policy);
+        if !is_kept.is_empty()
+            && genesis.get_previous_epoch().map(get_interval) == Some(get_interval(genesis))
+        {
+            current.adopt_measurements(previous, &is_kept);
+        }
+        drop(current);
         *self.endpoints.write() = endpoints;
         self.epoch_number.send_replace(genesis.get_epoch());
     }

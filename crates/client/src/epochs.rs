@@ -1,17 +1,25 @@
 //! The epochs that a group has verified, and how it learns later ones from a node.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tonic::metadata::MetadataMap;
+use tokio::time::timeout;
+use tonic::codegen::http::HeaderMap;
 use vatrena_types::{CertifiedChange, ChangeError, Committee, Genesis, decode};
 
 use crate::{
     NodeError,
     context::GroupContext,
-    proto::{EPOCH_KEY, GetChangesRequest},
+    proto::{EPOCH_KEY, GetChangesRequest, NewEpoch},
     transport::RpcClient,
 };
+
+/// How long a change may take to arrive on another connection before it is fetched.
+const CHANGE_FETCH_DELAY: Duration = Duration::from_millis(30);
 
 /// A list that only grows, so that a reference to an epoch lives as long as the group.
 pub(crate) struct KnownEpoch {
@@ -52,29 +60,58 @@ impl KnownEpoch {
     }
 }
 
-/// Follows the changes up to the epoch that a node states in `metadata`. A node closes its connections
-/// when it enters an epoch, so no later answer on this one needs a later committee.
+/// Returns the epoch that a node states in the `headers` of a response.
+pub(crate) fn parse_epoch(headers: &HeaderMap) -> u64 {
+    let epoch = headers
+        .get(EPOCH_KEY)
+        .and_then(|text| text.to_str().ok()?.parse().ok());
+    epoch.unwrap_or(0)
+}
+
+fn apply_encoded_changes(context: &GroupContext, changes: &[Bytes]) -> Result<(), NodeError> {
+    let changes = changes.iter().map(|bytes| decode(bytes));
+    context
+        .apply_changes(&changes.collect::<Result<Vec<_>, _>>()?)
+        .map_err(|error| match error {
+            ChangeError::UnsupportedProtocol { .. } => {
+                NodeError::UnsupportedProtocol(error.to_string())
+            }
+            error => NodeError::create_invalid_answer(error),
+        })
+}
+
+/// Takes the change from `announcement`, from another connection, or from a fetch.
+pub(crate) async fn follow_announcement(
+    context: &GroupContext,
+    rpc_client: &mut RpcClient,
+    NewEpoch { epoch, change }: NewEpoch,
+) -> Result<(), NodeError> {
+    if change.is_empty() {
+        let mut known_epoch = context.epoch_number.subscribe();
+        _ = timeout(
+            CHANGE_FETCH_DELAY,
+            known_epoch.wait_for(|&known| known >= epoch),
+        )
+        .await;
+    } else if epoch == context.get_genesis().get_epoch() + 1 {
+        apply_encoded_changes(context, &[change])?;
+    }
+    follow_changes(context, rpc_client, epoch).await
+}
+
+/// Fetches and verifies the changes up to `stated_epoch`.
 pub(crate) async fn follow_changes(
     context: &GroupContext,
     rpc_client: &mut RpcClient,
-    metadata: &MetadataMap,
+    stated_epoch: u64,
 ) -> Result<(), NodeError> {
-    let stated_epoch = (metadata.get(EPOCH_KEY)).and_then(|text| text.to_str().ok()?.parse().ok());
     while let after_epoch = context.get_genesis().get_epoch()
-        && Some(after_epoch) < stated_epoch
+        && after_epoch < stated_epoch
     {
         let response = rpc_client
             .get_changes(GetChangesRequest { after_epoch })
             .await?;
-        let changes = response.get_ref().changes.iter().map(|bytes| decode(bytes));
-        (context.apply_changes(&changes.collect::<Result<Vec<_>, _>>()?)).map_err(|error| {
-            match error {
-                ChangeError::UnsupportedProtocol { .. } => {
-                    NodeError::UnsupportedProtocol(error.to_string())
-                }
-                error => NodeError::create_invalid_answer(error),
-            }
-        })?;
+        apply_encoded_changes(context, &response.get_ref().changes)?;
         if context.get_genesis().get_epoch() == after_epoch {
             let reason =
                 format!("no change after epoch {after_epoch}, although it states a later one");

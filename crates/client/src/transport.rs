@@ -20,6 +20,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpStream, lookup_host},
+    sync::watch,
     time::sleep,
 };
 use tokio_rustls::TlsConnector;
@@ -33,6 +34,7 @@ use vatrena_types::PublicKey;
 use crate::{
     Credential, NodeError,
     call_stream::CallStream,
+    epochs::parse_epoch,
     proto::{CertificateGroupId, handover_client::HandoverClient, ledger_client::LedgerClient},
 };
 
@@ -147,6 +149,22 @@ impl Endpoint {
         ))
     }
 
+    /// Like [`Self::connect`]. The answer to a read waits until `known_epoch` has reached the epoch that it
+    /// states, which the connection's `Submit` stream causes.
+    pub(crate) async fn connect_group(
+        &self,
+        known_epoch: watch::Receiver<u64>,
+    ) -> Result<RpcClient, NodeError> {
+        let channel = Http2Channel {
+            known_epoch: Some(known_epoch),
+            ..self.open_channel().await?
+        };
+        Ok(LedgerClient::with_origin(
+            channel,
+            http::Uri::from_static(ORIGIN),
+        ))
+    }
+
     /// Like [`Self::connect`], for the service by which validators pass changes on.
     pub async fn connect_handover(&self) -> Result<HandoverClient<Http2Channel>, NodeError> {
         Ok(HandoverClient::with_origin(
@@ -195,6 +213,7 @@ impl Endpoint {
         Ok(Http2Channel {
             sender,
             has_new_call,
+            known_epoch: None,
         })
     }
 }
@@ -204,6 +223,7 @@ impl Endpoint {
 pub struct Http2Channel {
     sender: SendRequest<Body>,
     has_new_call: Arc<AtomicBool>,
+    known_epoch: Option<watch::Receiver<u64>>,
 }
 
 impl Service<http::Request<Body>> for Http2Channel {
@@ -217,7 +237,19 @@ impl Service<http::Request<Body>> for Http2Channel {
 
     fn call(&mut self, request: http::Request<Body>) -> Self::Future {
         self.has_new_call.store(true, Relaxed);
-        Box::pin(self.sender.send_request(request))
+        // The handler of the `Submit` stream makes these calls itself.
+        let method = request.uri().path().strip_prefix("/vatrena.v1.Ledger/");
+        let is_read = !matches!(method, Some("Submit" | "GetChanges" | "GetCertificate"));
+        let known_epoch = self.known_epoch.clone().filter(|_| is_read);
+        let response = self.sender.send_request(request);
+        Box::pin(async move {
+            let response = response.await?;
+            if let Some(mut known_epoch) = known_epoch {
+                let epoch = parse_epoch(response.headers());
+                _ = known_epoch.wait_for(|&known| known >= epoch).await;
+            }
+            Ok(response)
+        })
     }
 }
 

@@ -65,6 +65,8 @@ pub enum Input {
     RequestHeader(Digest),
     /// Execution has found the change with this digest approved, so the epoch must end.
     ChangeApproved(Digest),
+    /// The node durably holds the log up to the boundary block at this height.
+    HandoverFinished(Height),
     /// Asks for the read index (C10). The numbers ascend; `Consensus::take_read_index` has the answer.
     RequestReadIndex(u64),
 }

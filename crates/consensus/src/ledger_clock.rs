@@ -13,7 +13,7 @@ const CONFIRMATION_DIVISOR: u32 = 100;
 /// After an outage of up to this length, a starting validator does not doubt its wall clock.
 pub(crate) const ORDINARY_OUTAGE_MS: u64 = 600_000;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct LedgerClock {
     /// The greatest credible Unix time at `updated_at`.
     limit: Duration,

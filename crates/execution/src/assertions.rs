@@ -11,6 +11,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use vatrena_replica::{
+    Role,
     assertions::{
         Action, Collector, MAX_MESSAGE_BYTES, MAX_MESSAGE_ITEMS, Message, Progress, Query, Request,
         SEND_INTERVAL, WitnessQueue, address_payload,
@@ -142,7 +143,8 @@ impl Settlements {
         if FeedCursor::hash_positions(positions) == digest {
             return Ok(true);
         }
-        let blocks = FeedCursor::iter_ended_blocks(positions, self.shared.first_height);
+        let first_height = self.membership.get_value().committee.get_first_height();
+        let blocks = FeedCursor::iter_ended_blocks(positions, first_height);
         let mut results = Vec::new();
         for (_, height) in blocks.take(MAX_FEED_RANGE_RESULTS + 1) {
             match self.get_block(height)? {
@@ -169,6 +171,8 @@ impl Settlements {
             }
             Predicate::ClaimUnused { claim, .. } => {
                 let horizon = self
+                    .membership
+                    .get_value()
                     .genesis
                     .find_horizon(assertion.height, assertion.timestamp_ms);
                 let found = self.list_positions(claim, horizon)?;
@@ -218,16 +222,15 @@ pub fn start_threads(
     bulk: QueueSender<BulkInput>,
 ) -> Result<()> {
     let outbox = Outbox {
-        own_index: context.role.get_validator_index().map(PeerIndex::from),
+        own_index: context.membership.get_value().member.map(PeerIndex::from),
         own_queue: settlements.shared.assertions.clone(),
         bulk,
     };
     let (witness, requests) = (context.supervisor).create_queue("witness", WITNESS_QUEUE_BYTES);
-    if context.role.is_validator() {
+    if outbox.own_index.is_some() {
         let (settlements, outbox) = (settlements.clone(), outbox.clone());
         context.spawn_thread("witness", move |context| {
-            let signer = context.role.get_signer().expect("a validator signs");
-            run_witness(context, signer, &settlements, &requests, &outbox);
+            run_witness(context, &settlements, &requests, &outbox);
             Ok(())
         })?;
     }
@@ -243,15 +246,16 @@ fn run_collector(
     witness: &QueueSender<(PeerIndex, Bytes)>,
     outbox: &Outbox,
 ) {
-    let mut collector = Collector::new(context.committee.clone(), &context.role, &context.peers);
-    if let Some(member) = context.retired_member {
-        collector.enable_direct_collection(member);
-    }
+    let mut updates = context.membership.clone();
+    let mut collector = Collector::from_membership(&updates.take_value());
     let origin = Instant::now();
     while !context.is_stopping() {
         let timeout = (collector.get_next_deadline()).saturating_sub(origin.elapsed());
         let input = inputs.pop_with_timeout(timeout.min(STOP_CHECK_INTERVAL));
         let now = origin.elapsed();
+        if let Some(membership) = updates.take_update() {
+            collector.enter_epoch(now, &membership);
+        }
         match input {
             Some(AssertionInput::Local(request, reply)) => {
                 collector.handle_request(now, request, reply)
@@ -281,23 +285,40 @@ fn run_collector(
     }
 }
 
+/// Returns `None` on a follower, or when the node stops. Requests wait meanwhile, since no collector repeats one.
+fn wait_for_signer(context: &ExecutionContext) -> Option<Arc<Signer>> {
+    while !context.is_stopping() {
+        let Role::Validator(signer) = context.membership.get_value().role.clone() else {
+            break;
+        };
+        // Until then, `finalized_height` may be below a committed block, or the epoch may have ended.
+        if context.is_finality_restored.get_value().0
+            && context.finalized_height.get_value().0 >= signer.get_committee().get_first_height()
+        {
+            return Some(signer);
+        }
+        std::thread::sleep(SEND_INTERVAL);
+    }
+    None
+}
+
 /// Works in passes of at most [`SEND_INTERVAL`], after each of which it sends the signatures.
 fn run_witness(
     context: &ExecutionContext,
-    signer: &Signer,
+
     settlements: &Settlements,
     requests: &QueueReceiver<(PeerIndex, Bytes)>,
     outbox: &Outbox,
 ) {
-    // Until then, `finalized_height` may be below a block that an earlier run had finalized. The requests
-    // wait, since no collector repeats one.
-    while !context.is_finality_restored.get_value().0 && !context.is_stopping() {
-        std::thread::sleep(SEND_INTERVAL);
-    }
-    let mut queue = WitnessQueue::new(context.committee.get_size());
+    let mut queue = WitnessQueue::new(0);
     let (origin, mut timeout) = (Instant::now(), Duration::ZERO);
     while !context.is_stopping() {
         let first_request = requests.pop_with_timeout(timeout);
+        let Some(signer) = wait_for_signer(context) else {
+            timeout = STOP_CHECK_INTERVAL;
+            continue;
+        };
+        queue.set_validator_count(signer.get_committee().get_size());
         let now = origin.elapsed();
         let progress = Progress {
             indexed_height: settlements.shared.feed_index.get_last_height(),

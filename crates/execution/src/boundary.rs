@@ -1,21 +1,19 @@
 //! The execution of a boundary block (E4 and E5 of `docs/epochs.md`).
 
-use std::{
-    sync::{Arc, Once},
-    time::Duration,
-};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use vatrena_ledger::Ledger;
 use vatrena_replica::routing::ControlInput;
 use vatrena_runtime::QueueSender;
-use vatrena_types::{BlockHeader, CertifiedChange, Change, Genesis};
+use vatrena_storage::FinalizedLog;
+use vatrena_types::{BlockHeader, CertifiedChange, Change, Digest, Genesis, Height};
 
-use crate::{ExecutionContext, Shared};
+use crate::{ExecutionContext, Settlements, Shared};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Stops the node's threads, so that they start again in the epoch of the argument.
+/// Returns once the node has stored the changes of the argument and entered its epoch, or is stopping.
 pub type EnterEpoch = Arc<dyn Fn(Genesis) + Send + Sync>;
 
 /// Returns the approved change of `ledger`, which must be the one that `boundary` names.
@@ -29,16 +27,44 @@ pub(crate) fn check_boundary<'a>(ledger: &'a Ledger, boundary: &BlockHeader) -> 
     Ok(change.expect("a boundary block names a change"))
 }
 
+/// Returns whether a node that has executed the block at `height` can supply the whole log up to it. It has the
+/// body of each block that it has executed or has a record of. The records up to its snapshot are synced, and
+/// it computes the later ones again after a restart.
+fn holds_log(shared: &Shared, log: &FinalizedLog, height: Height) -> bool {
+    shared
+        .results
+        .get_height_store()
+        .contains_prefix(shared.resumed_height.min(height - 1))
+        && log.get_block_store().get_contiguous_height() >= height
+}
+
+impl Settlements {
+    /// Returns whether a validator that has executed the block at `executed_height` may commit-vote after the
+    /// boundary at `height` (E5), once its block store is synced.
+    pub fn has_finished_handover(&self, height: Height, executed_height: Height) -> bool {
+        // The epoch's first block follows from the boundary without a vote.
+        executed_height > height + 1
+            || (executed_height >= height && holds_log(&self.shared, &self.log, height))
+    }
+}
+
 pub(crate) struct EpochEnd {
     pub context: Arc<ExecutionContext>,
     pub shared: Arc<Shared>,
     pub control: QueueSender<ControlInput>,
-    pub log_approval: Once,
+    /// The last approved change that was logged.
+    pub logged_digest: Cell<Option<Digest>>,
 }
 
 impl EpochEnd {
     fn is_in_current_epoch(&self, block: &BlockHeader) -> bool {
-        block.height > self.context.committee.get_first_height()
+        block.height
+            > self
+                .context
+                .membership
+                .get_value()
+                .committee
+                .get_first_height()
     }
 
     /// Returns false if the node stops first.
@@ -59,11 +85,15 @@ impl EpochEnd {
             // It is repeated with every block, since a full queue drops it.
             if let Some(change) = ledger.get_approved_change()
                 && self.is_in_current_epoch(block)
-                && self.context.role.is_validator()
+                && self.context.membership.get_value().role.is_validator()
             {
                 let digest = change.compute_digest();
-                (self.log_approval).call_once(|| tracing::info!(%digest, "a change is approved"));
-                (self.control).push_or_drop(ControlInput::ChangeApproved(digest), 0);
+                if self.logged_digest.replace(Some(digest)) != Some(digest) {
+                    tracing::info!(%digest, "a change is approved");
+                }
+                let epoch = change.epoch;
+                self.control
+                    .push_or_drop(ControlInput::ChangeApproved { epoch, digest }, 0);
             }
             return Ok(true);
         }
@@ -71,32 +101,24 @@ impl EpochEnd {
         drop(ledger);
         if self.is_in_current_epoch(block) {
             tracing::info!(height = block.height.0, "the boundary block is executed");
-            let blocks = self.context.log.get_block_store();
-            let has_epoch = || {
-                self.shared
-                    .results
-                    .get_height_store()
-                    .contains_prefix(block.height - 1)
-                    && blocks.get_contiguous_height() >= block.height
-            };
-            if !self.wait_until(has_epoch) {
+            let log = &self.context.log;
+            if !self.wait_until(|| {
+                holds_log(&self.shared, log, block.height) || !self.is_in_current_epoch(block)
+            }) {
                 return Ok(false);
             }
-            blocks.sync_blocks()?;
-            self.shared.results.sync_records()?;
+            log.get_block_store().sync_blocks()?;
         }
         Ok(true)
     }
 
-    /// Call it after passing `boundary` to the certifier. The executor passes the boundary of an earlier
-    /// epoch; that of the current one stops the node's threads once it is certified.
+    /// Call it after passing `boundary` to the certifier. Unless the node is already in a later epoch, it waits
+    /// for the certificate, and enters the next one.
     pub fn cross_boundary(&self, boundary: &BlockHeader) -> Result<()> {
-        if !self.is_in_current_epoch(boundary) {
-            self.shared.ledger.write().begin_epoch(boundary);
-            return Ok(());
-        }
         let results = &self.shared.results;
-        if self.wait_until(|| results.get_certified_height() >= boundary.height)
+        let has_passed = || !self.is_in_current_epoch(boundary);
+        if self.wait_until(|| has_passed() || results.get_certified_height() >= boundary.height)
+            && !has_passed()
             && let Some(block) = results.get_block(boundary.height)?
         {
             let certified = CertifiedChange {
@@ -104,10 +126,11 @@ impl EpochEnd {
                 boundary: boundary.clone(),
                 certificate: block.get_certificate().clone(),
             };
-            let mut genesis = Genesis::clone(&self.context.genesis);
+            let mut genesis = Genesis::clone(&self.context.get_genesis());
             genesis.apply_changes(&[Arc::new(certified)])?;
             (self.context.enter_epoch)(genesis);
         }
+        self.shared.ledger.write().begin_epoch(boundary);
         Ok(())
     }
 }

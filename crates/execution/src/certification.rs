@@ -9,13 +9,16 @@ use anyhow::Result;
 use crossbeam_utils::sync::Parker;
 use vatrena_ledger::{BatchResults, Certificates, ResultRecord};
 use vatrena_replica::{
+    Membership,
     certification::{
         Action, Certifier, CertifierError, Config, Input, LogProgress, OrderedLog, RecordStore,
         Request, ResultServer,
     },
     routing::{BulkInput, ChainInput, HeapSize},
 };
-use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
+use vatrena_runtime::{
+    QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, stages::Stage,
+};
 use vatrena_storage::{FinalizedLog, ResultStore, StorageError};
 use vatrena_types::{Batch, BlockHeader, Height, PeerIndex, ValidatorIndex};
 
@@ -65,6 +68,7 @@ impl OrderedLog for StoredLog<'_> {
 
 struct CertifierThread {
     shared: Arc<Shared>,
+    membership: SharedWatch<Membership>,
     certifier: Certifier,
     queues: ExecutionQueues,
     /// What this node computed. It has a queue of its own, so that no peer can displace it.
@@ -80,12 +84,8 @@ pub fn start_threads(
     local_inputs: QueueReceiver<Input>,
     state_hasher: QueueSender<StateInput>,
 ) -> Result<()> {
-    let config = Config {
-        committee: context.committee.clone(),
-        parameters: context.genesis.parameters,
-        role: context.role.clone(),
-        peers: context.peers.clone(),
-    };
+    let mut membership = context.membership.clone();
+    let config = Config::from(&*membership.take_value());
     let (request_sender, requests) = context
         .supervisor
         .create_queue("result_requests", REQUEST_QUEUE_BYTES);
@@ -95,8 +95,9 @@ pub fn start_threads(
     })?;
     let mut thread = CertifierThread {
         shared: shared.clone(),
-        certifier: Certifier::new(config, shared.results.get_certified_height())
-            .with_recertification(context.result_signer.as_deref()),
+        membership,
+        certifier: Certifier::new(config.clone(), shared.results.get_certified_height())
+            .with_recertification(config.role.get_signer()),
         queues,
         local_inputs,
         state_hasher,
@@ -127,20 +128,28 @@ impl CertifierThread {
         let shared = self.shared.clone();
         let mut store = StoredRecords(&shared.results);
         let origin = Instant::now();
-        let mut first_input = None;
+        let (mut first_input, mut inputs) = (None, Vec::new());
         while !context.is_stopping() {
             let now = origin.elapsed();
-            let mut peer_input_count = 0;
-            for input in self.queues.input.drain_items().take(MAX_INPUTS_PER_PASS) {
-                self.certifier
-                    .handle_input(now, Input::Peer(input), &store)?;
-                peer_input_count += 1;
+            inputs.extend(
+                self.queues
+                    .input
+                    .drain_items()
+                    .take(MAX_INPUTS_PER_PASS)
+                    .map(Input::Peer),
+            );
+            let peer_input_count = inputs.len();
+            inputs.extend(
+                first_input
+                    .take()
+                    .into_iter()
+                    .chain(self.local_inputs.drain_items()),
+            );
+            if let Some(membership) = self.membership.take_update() {
+                let result = self.certifier.enter_epoch(Config::from(&*membership));
+                result.map_err(CertifierError::<StorageError>::from)?;
             }
-            for input in first_input
-                .take()
-                .into_iter()
-                .chain(self.local_inputs.drain_items())
-            {
+            for input in inputs.drain(..) {
                 self.certifier.handle_input(now, input, &store)?;
             }
             let progress = LogProgress {

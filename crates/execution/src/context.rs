@@ -5,28 +5,21 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use vatrena_replica::{
-    Peer, Role,
+    Membership,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
 use vatrena_runtime::{
-    GaugeWriter, QueueReceiver, QueueSender, Supervisor, WatchReader, WatchWriter,
+    GaugeWriter, QueueReceiver, QueueSender, SharedWatch, Supervisor, WatchReader, WatchWriter,
     stages::StageLatencies,
     watch::{ExecutedHeight, FinalizedHeight, IsFinalityRestored},
 };
 use vatrena_storage::{FinalizedLog, NodeDirectory, sequence_index::IndexReport};
-use vatrena_types::{Committee, Genesis, Signer};
+use vatrena_types::Genesis;
 
 pub struct ExecutionContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
-    pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
-    pub role: Role,
-    /// Signs the results of earlier epochs that no peer has, also while the validator is a follower.
-    pub result_signer: Option<Arc<Signer>>,
-    /// The member whose current transport key this node has, if it lacks the voting key.
-    pub retired_member: Option<vatrena_types::ValidatorIndex>,
-    pub peers: Arc<[Peer]>,
+    pub membership: SharedWatch<Membership>,
     /// The most blocks between two snapshots.
     pub snapshot_interval_blocks: u64,
     /// The memory for the filters of the payment ids.
@@ -69,6 +62,11 @@ impl ExecutionContext {
     ) -> Result<()> {
         let context = self.clone();
         self.supervisor.spawn_thread(name, move |_| body(&context))
+    }
+
+    /// Returns the network in the latest known epoch.
+    pub(crate) fn get_genesis(&self) -> Arc<Genesis> {
+        self.membership.get_value().genesis.clone()
     }
 
     pub(crate) fn is_stopping(&self) -> bool {

@@ -78,14 +78,14 @@ pub fn start_thread(
         context: context.clone(),
         shared: shared.clone(),
         control,
-        log_approval: std::sync::Once::new(),
+        logged_digest: Default::default(),
     };
     let mut executor = Executor {
         context: context.clone(),
         shared: shared.clone(),
         certifier,
         state_hasher,
-        schedule: CheckpointSchedule::start_after(&context.genesis, checkpoint_timestamp_ms),
+        schedule: CheckpointSchedule::start_after(&context.get_genesis(), checkpoint_timestamp_ms),
         total_transaction_count: 0,
         batches: Vec::new(),
         index_entries: Vec::new(),
@@ -145,7 +145,7 @@ impl Executor {
         };
         while !self.context.is_stopping() {
             if let Some(entries) = self.shared.index.finish_search(&mut search)? {
-                BlockClaims::from_header(&self.context.genesis, &chunk.block)
+                BlockClaims::from_header(&self.context.get_genesis(), &chunk.block)
                     .load_entries(&mut self.used_ids, entries);
                 return Ok(true);
             }
@@ -179,19 +179,21 @@ impl Executor {
         let (timestamp_ms, used_ids) = (block.timestamp_ms, &mut self.used_ids);
         let executions =
             checked.execute_transactions(&mut ledger, certified_outcomes, timestamp_ms, used_ids);
+        let genesis = self.context.get_genesis();
         let mut executed_bytes = self.shared.executed_bytes.lock();
+        executed_bytes.resize(genesis.count_volume_holders(), 0);
         for (transaction, execution) in transactions.iter().zip(&executions) {
             // Any validator can order further copies of a payment, so duplicates are not its member's volume.
             if let Some(index) = execution.consumer
                 && !execution.outcome.is_duplicate()
             {
                 let role = ledger.get_accounts()[index as usize].role;
-                executed_bytes[self.context.genesis.get_volume_holder(role)] +=
+                executed_bytes[genesis.get_volume_holder(role)] +=
                     transaction.get_bytes().len() as u64;
             }
         }
         drop((executed_bytes, ledger));
-        let claims = BlockClaims::from_header(&self.context.genesis, block);
+        let claims = BlockClaims::from_header(&genesis, block);
         for (transaction, execution) in transactions.iter().zip(&executions) {
             if let Some(account) = execution.consumer {
                 self.index_entries.extend(claims.iter_entries(
@@ -210,7 +212,7 @@ impl Executor {
         // The accounts are still in this core's cache.
         (self.postings).add_batch(&self.shared.ledger.read(), transactions, &outcomes);
         // Clients of this validator expect a proof for every transaction of its own lane.
-        let is_own_lane = self.context.role.get_validator_index() == Some(batch.get_id().lane);
+        let is_own_lane = self.context.membership.get_value().member == Some(batch.get_id().lane);
         self.batches
             .push(BatchResults::new(batch, outcomes, is_own_lane));
     }

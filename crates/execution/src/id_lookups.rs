@@ -102,6 +102,8 @@ impl Settlements {
             return Err(LookupError::Unavailable("sequence index"));
         }
         let horizon = self
+            .membership
+            .get_value()
             .genesis
             .find_horizon(header.height, header.timestamp_ms);
         let mut holders = Vec::new();

@@ -133,7 +133,7 @@ fn read_entries(
         return Ok(None);
     };
     let timestamp_ms = block.get_certificate().statement.timestamp_ms;
-    let claims = BlockClaims::new(&context.genesis, height, timestamp_ms);
+    let claims = BlockClaims::new(&context.get_genesis(), height, timestamp_ms);
     let (mut entries, mut ordinal) = (Vec::new(), 0);
     for results in block.get_batches() {
         let batch = match context

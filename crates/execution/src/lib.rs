@@ -69,8 +69,9 @@ const BACKLOG_QUEUE_BYTES: usize = 16 << 20;
 
 /// What the execution threads and the [`Settlements`] handles share.
 struct Shared {
-    /// That of the node's epoch.
-    first_height: Height,
+    /// The height of the snapshot from which execution has started.
+    resumed_height: Height,
+
     /// The newest executed state. The executor locks it for one batch at a time.
     ledger: RwLock<Ledger>,
     index: SequenceIndex,
@@ -94,6 +95,7 @@ pub fn start_threads(
     assertions: AssertionQueue,
 ) -> Result<Settlements> {
     let context = &Arc::new(context);
+    let membership = context.membership.get_value();
     let results = ResultStore::open_with_segment_bytes(
         &context.directory.get_results_directory(),
         context.segment_bytes,
@@ -106,7 +108,7 @@ pub fn start_threads(
     let snapshot_directory = context.directory.get_snapshot_directory();
     let snapshot = load_snapshot(
         &snapshot_directory,
-        &context.committee,
+        &membership.committee,
         results.get_stored_height(),
     );
     let (mut ledger, accounts, tree, certificate) = match snapshot {
@@ -117,7 +119,7 @@ pub fn start_threads(
             Some(snapshot.certificate),
         ),
         None => {
-            let ledger = load_genesis_ledger(&context.genesis, &context.directory)?;
+            let ledger = load_genesis_ledger(&membership.genesis, &context.directory)?;
             let tree = StateTree::new(ledger.get_accounts());
             let accounts = ledger.get_accounts().to_vec();
             (ledger, accounts, tree, None)
@@ -129,7 +131,7 @@ pub fn start_threads(
             certificate.statement.timestamp_ms,
         )
     });
-    ledger.set_network(context.genesis.find_epoch(height));
+    ledger.set_network(membership.genesis.find_epoch(height));
     tracing::info!(
         height = height.0,
         account_count = ledger.get_accounts().len(),
@@ -143,12 +145,13 @@ pub fn start_threads(
 
     let disk_budget = context.log.get_disk_budget();
     let shared = Arc::new(Shared {
-        first_height: context.committee.get_first_height(),
+        resumed_height: height,
+
         index: SequenceIndex::open(
             disk_budget.limit_path(context.directory.get_sequence_index_directory()),
             (
                 height + 1,
-                context.genesis.find_horizon(height, timestamp_ms),
+                membership.genesis.find_horizon(height, timestamp_ms),
             ),
             context.id_filter_bytes,
         )?,
@@ -161,7 +164,7 @@ pub fn start_threads(
         backlog: Backlog::default(),
         is_snapshot_requested: AtomicBool::new(false),
         needs_result_records: AtomicBool::new(false),
-        executed_bytes: Mutex::new(vec![0; context.genesis.count_volume_holders()]),
+        executed_bytes: Mutex::new(vec![0; membership.genesis.count_volume_holders()]),
         certified_state: RwLock::new(CertifiedState::new(accounts, tree.clone(), certificate)),
         certified_state_height: watch::Sender::new(height),
         ledger: RwLock::new(ledger),

@@ -107,7 +107,7 @@ fn send_block(
     let Some(header) = wait_for_data(context, read_header)? else {
         return Ok(false);
     };
-    let claims = BlockClaims::from_header(&context.genesis, &header);
+    let claims = BlockClaims::from_header(&context.get_genesis(), &header);
     let (mut outcomes, mut sent_count) = (None, 0);
     let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
         let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());

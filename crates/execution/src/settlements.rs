@@ -8,13 +8,13 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vatrena_ledger::{AccountIndex, BatchProver, Ledger, SettledBlock, UsedIds};
+use vatrena_replica::Membership;
+use vatrena_runtime::SharedWatch;
 use vatrena_storage::{
     FinalizedLog, LanePosition, LogError, ResultStore,
     sequence_index::{Key, Position, SequenceIndex},
 };
-use vatrena_types::{
-    AccountProof, Batch, Claim, Day, Genesis, Height, SettlementReceipt, Transaction,
-};
+use vatrena_types::{AccountProof, Batch, Claim, Day, Height, SettlementReceipt, Transaction};
 
 use super::{ExecutionContext, Shared, claims::BlockClaims};
 
@@ -59,7 +59,7 @@ impl ClaimPositions {
 pub struct Settlements {
     pub(super) log: Arc<FinalizedLog>,
     pub(super) shared: Arc<Shared>,
-    pub(super) genesis: Arc<Genesis>,
+    pub(super) membership: SharedWatch<Membership>,
     /// The batches of the latest lookups, newest first.
     provers: Arc<Mutex<VecDeque<(LanePosition, CachedProver)>>>,
 }
@@ -68,7 +68,7 @@ impl Settlements {
     pub(super) fn new(context: &ExecutionContext, shared: Arc<Shared>) -> Self {
         Self {
             log: context.log.clone(),
-            genesis: context.genesis.clone(),
+            membership: context.membership.clone(),
             shared,
             provers: Arc::default(),
         }
@@ -169,7 +169,11 @@ impl Settlements {
         transactions: impl IntoIterator<Item = &'a Transaction>,
         timestamp_ms: u64,
     ) -> UsedIds {
-        let claims = BlockClaims::new(&self.genesis, Height::MAX, timestamp_ms);
+        let claims = BlockClaims::new(
+            &self.membership.get_value().genesis,
+            Height::MAX,
+            timestamp_ms,
+        );
         let entries = self
             .shared
             .index
@@ -228,7 +232,7 @@ impl Settlements {
         self.shared
             .certified_state
             .read()
-            .get_horizon(&self.genesis)
+            .get_horizon(&self.membership.get_value().genesis)
     }
 
     /// Lists, in log order, where executed blocks have made the claims on `claim` that are in force at

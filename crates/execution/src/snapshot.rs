@@ -77,7 +77,10 @@ pub fn start_thread(
     };
     context.metrics.snapshot_height.set(u64::from(last_height));
     context.spawn_thread("snapshot-writer", move |context| {
-        let mut previous_horizon = shared.certified_state.read().get_horizon(&context.genesis);
+        let mut previous_horizon = shared
+            .certified_state
+            .read()
+            .get_horizon(&context.get_genesis());
         while let Some((header, contents)) = receive_item(context, &snapshots) {
             if !free_snapshot_space(&directory, contents.len() as u64)? {
                 let (height, size_bytes) = (header.height.0, contents.len());
@@ -93,11 +96,11 @@ pub fn start_thread(
             shared.results.sync_records()?;
             write_snapshot(&directory, &contents, || context.is_stopping())?;
             // A restart may fall back on the previous snapshot, and then needs the claims of its horizon.
-            shared
-                .index
-                .release_expired_entries(context.genesis.find_holder_horizon(previous_horizon));
+            shared.index.release_expired_entries(
+                context.get_genesis().find_holder_horizon(previous_horizon),
+            );
             previous_horizon = context
-                .genesis
+                .get_genesis()
                 .find_horizon(header.height, header.timestamp_ms);
             context
                 .metrics

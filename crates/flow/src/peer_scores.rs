@@ -60,6 +60,15 @@ impl PeerScores {
         }
     }
 
+    /// Replaces the argument of [`Self::new`] with one that is at least as long.
+    pub fn set_sources(&mut self, sources: &[bool]) {
+        self.peers.resize(sources.len(), Peer::default());
+        for (peer, &is_source) in self.peers.iter_mut().zip(sources) {
+            peer.is_source = is_source;
+        }
+        self.sorted_round_trips.take();
+    }
+
     /// Returns a copy for a machine with another time origin, at which `now` is `other_now`.
     pub fn copy_for_origin(&self, now: Duration, other_now: Duration) -> Self {
         let mut copy = self.clone();

@@ -28,6 +28,12 @@ impl<K: Ord + Copy> RequestTracker<K> {
         }
     }
 
+    /// `peer_count` must not decrease.
+    pub fn set_peer_count(&mut self, peer_count: usize) {
+        self.requests.resize_with(peer_count, BTreeMap::new);
+        self.peer_weights.resize(peer_count, 0);
+    }
+
     /// Adds a request, and replaces any of `peer` for `key`.
     pub fn add_request(&mut self, peer: PeerIndex, key: K, deadline: Duration, weight: u64) {
         self.remove_request(peer, key);

@@ -48,6 +48,12 @@ impl ServingBudget {
         }
     }
 
+    /// Replaces the argument of [`Self::new`].
+    pub fn set_sources(&mut self, sources: &[bool]) {
+        let next = Self::new(sources, self.max_rate / LINK_SHARE);
+        (self.peers, self.min_spare_rate) = (next.peers, next.min_spare_rate);
+    }
+
     /// Lowers the total to what the transport currently sends of such answers.
     pub fn set_max_rate(&mut self, now: Duration, bytes_per_second: f64) {
         self.total

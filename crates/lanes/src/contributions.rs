@@ -54,6 +54,17 @@ impl Contributions {
         }
     }
 
+    /// A new source starts with the full credit.
+    pub fn set_sources(&mut self, previous: &[bool], sources: &[bool], link_bytes_per_second: f64) {
+        let earlier = std::mem::replace(self, Self::new(sources, link_bytes_per_second));
+        self.total_rate = earlier.total_rate;
+        for peer in (0..previous.len()).filter(|&peer| previous[peer] == sources[peer]) {
+            self.rates[peer] = earlier.rates[peer];
+            self.activity_times[peer] = earlier.activity_times[peer];
+            self.credit_bytes[peer] = earlier.credit_bytes[peer];
+        }
+    }
+
     /// The `owner` of a hot lane delivers through relays, so it is a contributor too, without credit.
     pub fn record_delivery(
         &mut self,

@@ -77,6 +77,12 @@ impl DiskShares {
         }
     }
 
+    pub fn set_counts(&mut self, lane_count: usize, active_count: usize, fault_limit: usize) {
+        self.lanes.resize(lane_count, LaneUsage::default());
+        self.active_count = active_count;
+        self.round_robin.set_counts(lane_count, fault_limit);
+    }
+
     /// Charges the next batch of the log to `lane`.
     pub fn add_bytes(&mut self, lane: ValidatorIndex, size_bytes: u64) {
         self.round_robin.add_batch(lane, size_bytes);

@@ -74,6 +74,14 @@ impl Intake {
         }
     }
 
+    /// Lifts the bans, since a batch of the new epoch was invalid in the old one.
+    pub fn enter_epoch(&mut self, peer_count: usize) {
+        self.item_limiters
+            .resize(peer_count, RateLimiter::new(ITEM_LIMIT));
+        self.peer_bytes.resize(peer_count, 0);
+        self.bans.clear();
+    }
+
     /// Returns whether a message with `item_count` list items is within the peer's rate.
     pub fn admit_message(&mut self, now: Duration, peer: PeerIndex, item_count: usize) -> bool {
         self.item_limiters[peer].try_consume_tokens(now, 1 + item_count as u64)

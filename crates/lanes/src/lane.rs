@@ -397,6 +397,30 @@ impl<L: Copy> Lane<L> {
         self.progress.assembled_height = height;
     }
 
+    /// Forgets the batches above `height`, which is at least the finalized one, and returns their deliveries.
+    pub fn truncate_batches(&mut self, height: u64) -> Vec<Delivery> {
+        self.charged_bytes -= self
+            .iter_stored(height + 1..=u64::MAX)
+            .map(get_quota_charge)
+            .sum::<usize>();
+        self.gaps.retain(|key| key.0 <= height);
+        self.progress.held_height = self.progress.held_height.min(height);
+        self.fork_height = self.fork_height.min(height);
+        let entries = self.entries.split_off(&(height + 1, Digest::ZERO));
+        let list_deliveries = |entry: Entry<L>| match entry.state {
+            BatchState::Verifying { deliveries, .. } => deliveries,
+            BatchState::Stored { .. } => Vec::new(),
+        };
+        entries.into_values().flat_map(list_deliveries).collect()
+    }
+
+    /// Iterates over the held batches above the finalized height, lowest first.
+    pub fn iter_held_ids(&self) -> impl Iterator<Item = BatchId> {
+        (self.progress.finalized_height + 1..=self.progress.held_height)
+            .flat_map(|height| self.iter_height(height))
+            .filter_map(|(id, entry)| entry.is_held().then_some(id))
+    }
+
     /// Counts stored bytes that no block will order.
     pub fn record_abandoned(&mut self, now: Duration, size_bytes: u64) {
         self.abandoned_bytes.consume_tokens(now, size_bytes);

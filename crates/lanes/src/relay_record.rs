@@ -42,6 +42,13 @@ impl RelayRecord {
         }
     }
 
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        self.failure_rates.resize(validator_count, Vec::new());
+        for rates in &mut self.failure_rates {
+            rates.resize(validator_count, None);
+        }
+    }
+
     pub fn add_routes(&mut self, height: u64, routes: &[Route]) {
         let relayed_routes = routes.iter().filter(|route| !route.1.is_empty());
         self.recent_batches.push_back(SentBatch {

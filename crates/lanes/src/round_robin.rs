@@ -49,6 +49,11 @@ impl RoundRobin {
         }
     }
 
+    pub fn set_counts(&mut self, lane_count: usize, fault_limit: usize) {
+        self.lanes.resize(lane_count, LaneHistory::default());
+        self.fault_limit = fault_limit;
+    }
+
     /// Records the next batch of the log.
     pub fn add_batch(&mut self, lane: ValidatorIndex, size_bytes: u64) {
         let lane = &mut self.lanes[lane];

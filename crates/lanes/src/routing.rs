@@ -85,6 +85,13 @@ impl Router {
         }
     }
 
+    pub fn set_counts(&mut self, validator_count: usize, quorum: usize) {
+        (self.validator_count, self.quorum) = (validator_count, quorum);
+        self.relay_idle_times
+            .resize(validator_count, Duration::ZERO);
+        self.record.set_validator_count(validator_count);
+    }
+
     /// Returns the routes of a new batch, in sending order.
     pub fn plan_routes(
         &mut self,

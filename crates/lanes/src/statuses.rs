@@ -65,6 +65,11 @@ impl Statuses {
         }
     }
 
+    pub fn set_counts(&mut self, lane_count: usize, peer_count: usize) {
+        self.peers.resize(peer_count, Peer::default());
+        self.subscriptions.resize(lane_count, Default::default());
+    }
+
     pub fn set_connected(&mut self, now: Duration, peer: PeerIndex, is_connected: bool) {
         let peer = &mut self.peers[peer];
         (peer.heard_at, peer.due_at) = (now, is_connected.then_some(now));

@@ -220,6 +220,12 @@ impl Uplink {
         }
     }
 
+    pub fn set_sources(&mut self, sources: &[bool], lane_count: usize) {
+        self.congested_at.resize(sources.len(), None);
+        self.recent_ids.resize(lane_count, VecDeque::new());
+        self.budget.set_sources(sources);
+    }
+
     pub fn set_rates(&mut self, now: Duration, rates: PacedRates) {
         self.paced_rate = rates.egress;
         (self.relay_limiter).set_limit(now, create_relay_limit(rates.egress));

@@ -164,6 +164,23 @@ impl Windows {
         }
     }
 
+    /// `lane_heights` are the finalized ones. A node that was a follower has tracked no window.
+    pub fn enter_epoch(&mut self, lane_heights: &[u64], committee: &Committee, was_follower: bool) {
+        let next = Self::new(lane_heights, committee, self.link_bytes_per_second);
+        if was_follower {
+            self.lanes.clear();
+            self.blocks.clear();
+        }
+        let known_count = self.lanes.len();
+        self.lanes.extend(next.lanes.into_iter().skip(known_count));
+        (self.quorum, self.starvation) = (next.quorum, next.starvation);
+        self.disk_shares.set_counts(
+            lane_heights.len(),
+            committee.get_voter_count(),
+            committee.get_fault_limit(),
+        );
+    }
+
     /// Blocks that only a quorum has reported count as spread at a share of this rate.
     pub fn set_paced_rate(&mut self, bytes_per_second: f64) {
         self.paced_bytes_per_second = bytes_per_second;

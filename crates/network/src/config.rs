@@ -31,7 +31,7 @@ impl fmt::Display for Plane {
 }
 
 /// One entry of the peer list. Its index in the list identifies the peer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerConfig {
     /// The key that the peer must prove in the TLS handshake.
     pub key: PublicKey,
@@ -73,6 +73,8 @@ pub struct MeshConfig {
     pub published_addresses: Vec<(usize, String)>,
     /// Largest frame in either direction. Reassembly holds at most three frames per peer.
     pub max_frame_bytes: usize,
+    /// Replaces `max_frame_bytes` for input, if a peer may be reconfigured with a higher limit before this node.
+    pub max_received_frame_bytes: Option<usize>,
     /// Capacity of each peer's send queue, indexed by [`Priority`](crate::Priority). An empty
     /// queue accepts any valid frame. Peers share the memory of a frame sent to several of them.
     pub queue_capacity_bytes: [usize; PRIORITY_COUNT],
@@ -146,6 +148,7 @@ impl MeshConfig {
             peers,
             published_addresses: Vec::new(),
             max_frame_bytes: MAX_BULK_FRAME_BYTES,
+            max_received_frame_bytes: None,
             queue_capacity_bytes: [16 << 20, 8 << 20, 8 << 20],
             turn_budget_bytes: 256 << 10,
             poll_budget_bytes: 2 << 20,

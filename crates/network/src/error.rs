@@ -11,7 +11,7 @@ use crate::preface::Refusal;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
-/// Each epoch starts a new mesh. For this long, a peer with another chain id is probably about to enter that epoch.
+/// For this long after a new peer list, a peer that expects or has another key is probably about to get that list too.
 const EPOCH_ENTRY_PERIOD: Duration = Duration::from_secs(5);
 
 /// Why [`Mesh::bind`](crate::Mesh::bind) failed.
@@ -102,10 +102,12 @@ impl ConnectionError {
         }
     }
 
-    pub(crate) fn get_redial_delay(&self, mesh_age: Duration) -> Duration {
+    pub(crate) fn get_redial_delay(&self, peer_list_age: Duration) -> Duration {
         match self {
             Self::RefusedByPeer(Refusal::DuplicateKey | Refusal::TooFrequent) => REDIAL_DELAY,
-            Self::RefusedByPeer(Refusal::WrongChain) if mesh_age < EPOCH_ENTRY_PERIOD => {
+            Self::RefusedByPeer(Refusal::UnknownKey) | Self::Tls(_)
+                if peer_list_age < EPOCH_ENTRY_PERIOD =>
+            {
                 REDIAL_DELAY
             }
             _ if self.is_rejection() => REDIAL_DELAY_AFTER_REJECTION,

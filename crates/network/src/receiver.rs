@@ -57,7 +57,12 @@ impl Receiver {
             buffer: Vec::new(),
             unprocessed: 0..0,
             records,
-            decoder: Decoder::new(config.max_frame_bytes, config.chain_id),
+            decoder: Decoder::new(
+                config
+                    .max_received_frame_bytes
+                    .unwrap_or(config.max_frame_bytes),
+                config.chain_id,
+            ),
             is_frame_prepaid: false,
             received_bytes: 0,
             handled_bytes: 0,

@@ -14,16 +14,16 @@ use std::{
 
 use anyhow::Result;
 use vatrena_replica::{
-    Peer, Role,
+    Membership,
     header_sync::{
         Action, HeaderStore, HeaderSync, Server,
         message::{Request, get_chunk_length},
     },
     routing::{BulkInput, ChainInput, ControlInput, HeapSize},
 };
-use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{BlockStore, FinalizedLog, NodeDirectory, StorageError};
-use vatrena_types::{Committee, FinalizedBlock, Height, HeightSet, PeerIndex};
+use vatrena_types::{FinalizedBlock, Height, HeightSet, PeerIndex};
 
 use crate::{finality::FinalityPublisher, fork::record_fork};
 
@@ -33,9 +33,7 @@ const SMALL_QUEUE_BYTES: usize = 1 << 20;
 pub(crate) struct ChainContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
-    pub committee: Arc<Committee>,
-    pub role: Role,
-    pub peers: Arc<[Peer]>,
+    pub membership: SharedWatch<Membership>,
     pub log: Arc<FinalizedLog>,
 }
 
@@ -90,14 +88,14 @@ struct ChainThread {
     queues: ChainQueues,
     server: QueueSender<(PeerIndex, Request)>,
     syncer: QueueSender<Option<ControlInput>>,
-    finality: Option<FinalityPublisher>,
+    finality: Arc<FinalityPublisher>,
 }
 
-/// Starts the three threads. A follower passes `finality`; on a validator, consensus publishes it.
+/// Starts the three threads. Only a follower uses `finality`; on a validator, consensus does.
 pub(crate) fn start_threads(
     context: ChainContext,
     queues: ChainQueues,
-    finality: Option<FinalityPublisher>,
+    finality: Arc<FinalityPublisher>,
 ) -> Result<()> {
     let supervisor = context.supervisor.clone();
     let context = Arc::new(context);
@@ -128,29 +126,36 @@ pub(crate) fn start_threads(
 impl ChainThread {
     fn run_loop(&self) -> Result<()> {
         let ChainContext {
-            supervisor,
-            committee,
-            role,
-            peers,
-            log,
-            ..
+            supervisor, log, ..
         } = &*self.context;
+        let mut updates = self.context.membership.clone();
         let mut store = StoredHeaders(log.get_block_store().clone());
         let origin = Instant::now();
-        let mut machine = HeaderSync::new(
-            Duration::ZERO,
-            committee.clone(),
-            role,
-            peers,
-            rand::random(),
-        );
+        let mut machine = {
+            let Membership {
+                committee,
+                role,
+                peers,
+                ..
+            } = &*updates.take_value();
+            HeaderSync::new(
+                Duration::ZERO,
+                committee.clone(),
+                role,
+                peers,
+                rand::random(),
+            )
+        };
         while !supervisor.is_stopping() {
             let now = origin.elapsed();
-            if let Some(input) = self
+            let input = self
                 .queues
                 .input
-                .pop_with_timeout(machine.get_next_deadline(now).saturating_sub(now))
-            {
+                .pop_with_timeout(machine.get_next_deadline(now).saturating_sub(now));
+            if let Some(membership) = updates.take_update() {
+                machine.enter_epoch(&membership);
+            }
+            if let Some(input) = input {
                 machine.handle_input(origin.elapsed(), input, &mut store)?;
             }
             machine.handle_timers(origin.elapsed(), &store);
@@ -166,22 +171,15 @@ impl ChainThread {
             Action::Bulk(input) => push_bulk(&self.queues.bulk, input),
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),
             Action::Serve(peer, request) => self.server.push_or_drop((peer, request), 0),
-            Action::Finalized(block) => {
-                let finality = self
-                    .finality
-                    .as_ref()
-                    .expect("only a follower's machine emits finality");
-                finality.publish_block(&block);
-            }
+            Action::Finalized(block) => _ = self.finality.publish_block(&block),
             Action::SyncStore(report) => self.syncer.push_or_drop(report, 0),
             Action::Halt(evidence) => {
                 // The other threads stop first: nothing more may be signed or answered.
                 self.context.supervisor.request_stop();
-                let ChainContext {
-                    directory,
-                    committee,
-                    ..
-                } = &*self.context;
+                let (directory, committee) = (
+                    &self.context.directory,
+                    &self.context.membership.get_value().committee,
+                );
                 return Err(record_fork(directory, committee, *evidence));
             }
         }
@@ -196,7 +194,7 @@ fn run_server(
 ) {
     let store = StoredHeaders(context.log.get_block_store().clone());
     let origin = Instant::now();
-    let mut server = Server::new(get_chunk_length(&context.committee));
+    let mut server = Server::new(get_chunk_length(&context.membership.get_value().committee));
     while !context.supervisor.is_stopping() {
         let now = origin.elapsed();
         let timeout = server
@@ -204,9 +202,11 @@ fn run_server(
             .map_or(STOP_CHECK_INTERVAL, |deadline| deadline.saturating_sub(now));
         let first_request = requests.pop_with_timeout(timeout);
         let now = origin.elapsed();
+        let membership = context.membership.get_value();
+        server.set_chunk_length(get_chunk_length(&membership.committee));
         for (peer, request) in first_request
             .into_iter()
-            .chain(requests.drain_items().take(context.peers.len()))
+            .chain(requests.drain_items().take(membership.peers.len()))
         {
             server.handle_request(now, peer, request);
         }

@@ -20,16 +20,18 @@ use vatrena_client::{
     proto::{GetChangesRequest, OfferChangeRequest},
     transport::Endpoint,
 };
+use vatrena_replica::Membership;
 use vatrena_runtime::{
-    Supervisor, WatchReader,
+    WatchReader,
     watch::{ConnectedValidatorCount, FinalizedHeight},
 };
 use vatrena_types::{ChangeError, Genesis, SecretKey, Validator, ValidatorIndex, decode, encode};
 
 use crate::{
     config::NodeDirectory,
-    epochs::Restart,
-    identity::{Identity, has_unused_key, list_transport_keys},
+    epoch_switch::EpochSwitch,
+    identity::{has_unused_key, list_transport_keys},
+    upstream_poller::poll_upstreams,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,77 +44,73 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const OFFER_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn start_thread(
-    supervisor: &Supervisor,
-    identity: &Identity,
+    epochs: Arc<EpochSwitch>,
     connected_count: WatchReader<ConnectedValidatorCount>,
     finalized_height: WatchReader<FinalizedHeight>,
-    restart: Restart,
 ) -> Result<()> {
-    let Some(own_member) = identity.member else {
-        return Ok(());
-    };
-    let (genesis, directory) = (Arc::clone(&identity.genesis), identity.directory.clone());
-    let (committee, transport_key) = (identity.committee.clone(), identity.transport_key.clone());
-    let poll_validators = async move {
-        let peers: Vec<_> = (genesis.iter_active_members())
-            .filter(|&(member, _)| member != own_member)
-            .collect();
-        let (mut height, mut finalized_at) = (finalized_height.get_value(), Instant::now());
-        let mut offers = HashMap::new();
-        for &(member, validator) in peers.iter().cycle() {
-            let offer_at = Instant::now() + OFFER_INTERVAL;
-            loop {
-                tokio::time::sleep(POLL_INTERVAL).await;
-                if std::mem::replace(&mut height, finalized_height.get_value()) != height {
-                    finalized_at = Instant::now();
-                }
-                let count = connected_count.get_value().0;
-                let is_due = finalized_at.elapsed() >= STALL_TIMEOUT
-                    || (genesis.get_epoch() > 0 && Instant::now() >= offer_at);
-                if (count < committee.get_voter_count() && is_due)
-                    || (count < committee.get_quorum() && has_unused_key(&directory, &genesis))
-                {
-                    break;
-                }
-            }
-            // A slow peer must not delay the calls to the others.
-            if offers.get(&member).is_none_or(JoinHandle::is_finished) {
-                let offer = offer_change(genesis.clone(), member);
-                offers.insert(
-                    member,
-                    tokio::spawn(tokio::time::timeout(OFFER_TIMEOUT, offer)),
-                );
-            }
-            let request = fetch_changes(&genesis, validator, &transport_key);
-            if let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
-                && next.get_epoch() > genesis.get_epoch()
-            {
-                return restart.request_restart(next);
+    epochs.supervisor.clone().spawn_async_thread("change-poller", async move {
+        let mut updates = epochs.membership.clone();
+        loop {
+            let membership = updates.take_value();
+            tokio::select! {
+                Some(next) = poll_validators(&epochs.directory, &membership, &connected_count, &finalized_height) => epochs.enter_epoch(next),
+                Some(next) = poll_upstreams(&epochs.config, &membership, &finalized_height) => epochs.enter_epoch(next),
+                _ = updates.wait_for_update() => {}
             }
         }
-    };
-    spawn_poller(supervisor, poll_validators)
+    })
 }
 
-/// Runs `poll_validators` on a thread of its own, until it ends or the node stops.
-pub(crate) fn spawn_poller(
-    supervisor: &Supervisor,
-    poll_validators: impl Future<Output = ()> + Send + 'static,
-) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    supervisor.spawn_thread("change-poller", move |supervisor| {
-        runtime.block_on(async {
-            tokio::select! {
-                () = poll_validators => {}
-                () = supervisor.wait_for_stop() => {}
+async fn poll_validators(
+    directory: &NodeDirectory,
+    membership: &Membership,
+    connected_count: &WatchReader<ConnectedValidatorCount>,
+    finalized_height: &WatchReader<FinalizedHeight>,
+) -> Option<Genesis> {
+    let Membership {
+        genesis,
+        committee,
+        transport_key,
+        ..
+    } = membership;
+    let own_member = membership.member?;
+    let peers: Vec<_> = (genesis.iter_active_members())
+        .filter(|&(member, _)| member != own_member)
+        .collect();
+    let (mut height, mut finalized_at) = (finalized_height.get_value(), Instant::now());
+    let mut offers = HashMap::new();
+    for &(member, validator) in peers.iter().cycle() {
+        let offer_at = Instant::now() + OFFER_INTERVAL;
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if std::mem::replace(&mut height, finalized_height.get_value()) != height {
+                finalized_at = Instant::now();
             }
-        });
-        // A pending DNS lookup must not delay the stop.
-        runtime.shutdown_background();
-        Ok(())
-    })
+            let count = connected_count.get_value().0;
+            let is_due = finalized_at.elapsed() >= STALL_TIMEOUT
+                || (genesis.get_epoch() > 0 && Instant::now() >= offer_at);
+            if (count < committee.get_voter_count() && is_due)
+                || (count < committee.get_quorum() && has_unused_key(directory, genesis))
+            {
+                break;
+            }
+        }
+        // A slow peer must not delay the calls to the others.
+        if offers.get(&member).is_none_or(JoinHandle::is_finished) {
+            let offer = offer_change(genesis.clone(), member);
+            offers.insert(
+                member,
+                tokio::spawn(tokio::time::timeout(OFFER_TIMEOUT, offer)),
+            );
+        }
+        let request = fetch_changes(genesis, validator, transport_key);
+        if let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
+            && next.get_epoch() > genesis.get_epoch()
+        {
+            return Some(next);
+        }
+    }
+    None
 }
 
 /// Gives the validator of `member` its next change, if it is in an earlier epoch and proves its key of that one.

@@ -1,16 +1,12 @@
-//! The changes that a node has stored, and its passage from one epoch to the next.
+//! The changes that a node has stored, and their comparison with its log.
 
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context as _, Result, ensure};
-use parking_lot::Mutex;
-use vatrena_execution::Settlements;
 use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
-use vatrena_runtime::Supervisor;
 use vatrena_storage::{
     BlockStore, StorageError, read_checksummed, sync_directory, write_checksummed,
 };
@@ -22,11 +18,9 @@ use crate::{
     chain::StoredHeaders,
     config::{NodeConfig, NodeDirectory, read_genesis},
     fork::record_fork,
-    identity::has_finished_handover,
 };
 
 pub(crate) const CHANGES_FILE_VERSION: u32 = 1;
-const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The node needs a change that none of its files has.
 #[derive(Debug, thiserror::Error)]
@@ -202,56 +196,4 @@ pub(crate) fn store_last_boundary(store: &BlockStore, committee: &Committee) -> 
         }
     }
     Ok(())
-}
-
-/// Lets any thread stop the node's threads, so that they start again with another committee or role.
-#[derive(Clone)]
-pub(crate) struct Restart {
-    supervisor: Supervisor,
-    genesis: Arc<Mutex<Option<Genesis>>>,
-}
-
-impl Restart {
-    pub fn new(supervisor: Supervisor) -> Self {
-        Self {
-            supervisor,
-            genesis: Arc::default(),
-        }
-    }
-
-    /// Of several requests, that with the latest epoch counts.
-    pub fn request_restart(&self, genesis: Genesis) {
-        let mut slot = self.genesis.lock();
-        if (slot.as_ref()).is_none_or(|other| other.get_epoch() < genesis.get_epoch()) {
-            *slot = Some(genesis);
-        }
-        self.supervisor.request_stop();
-    }
-
-    /// Starts a thread that requests a restart once the node may vote.
-    pub fn wait_for_previous_epoch(
-        &self,
-        genesis: Arc<Genesis>,
-        settlements: Settlements,
-    ) -> Result<()> {
-        let height = (genesis.get_last_change()).map_or(Height(0), |change| change.boundary.height);
-        tracing::info!(
-            height = height.0,
-            "following the log up to the last boundary block before voting"
-        );
-        let restart = self.clone();
-        self.supervisor.spawn_thread("handover", move |supervisor| {
-            while !supervisor.is_stopping() {
-                if has_finished_handover(settlements.get_stores().0.get_height_store(), height) {
-                    restart.request_restart(Genesis::clone(&genesis));
-                }
-                std::thread::sleep(HANDOVER_POLL_INTERVAL);
-            }
-            Ok(())
-        })
-    }
-
-    pub fn take_request(&self) -> Option<Genesis> {
-        self.genesis.lock().take()
-    }
 }

@@ -11,7 +11,7 @@ use vatrena_types::FinalizedBlock;
 
 use crate::status::Status;
 
-/// Owned by the thread that learns of finality: control on a validator, and chain on a follower.
+/// Used by the thread that learns of finality: control on a validator, and chain on a follower.
 pub(crate) struct FinalityPublisher {
     pub receipts: QueueSender<FinalizedBlock>,
     pub bulk: QueueSender<BulkInput>,
@@ -23,14 +23,19 @@ pub(crate) struct FinalityPublisher {
 }
 
 impl FinalityPublisher {
-    pub fn mark_finality_restored(&self) {
-        (self.is_finality_restored).set_value(IsFinalityRestored(true));
+    pub fn set_finality_restored(&self, is_restored: bool) {
+        self.is_finality_restored
+            .set_value(IsFinalityRestored(is_restored));
     }
 
     /// Returns whether the chain thread's queue accepted `block`.
     pub fn publish_block(&self, block: &FinalizedBlock) -> bool {
         let header = &block.header;
         let heap_bytes = block.get_heap_bytes();
+        if header.ends_epoch() {
+            // The next committee may finalize blocks before this node has entered its epoch.
+            self.set_finality_restored(false);
+        }
         self.finalized_height
             .set_value(FinalizedHeight(header.height));
         self.status.finalized_height.set(u64::from(header.height));

@@ -8,27 +8,21 @@ use std::{
     io::ErrorKind,
     os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
 };
 
 use anyhow::{Context as _, Result};
 use vatrena_consensus::WalRecord;
-use vatrena_runtime::{Supervisor, WatchReader, get_unix_time_ms, watch::FinalizedHeight};
+use vatrena_replica::Membership;
+use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{BlockStore, sync_directory};
 use vatrena_types::Height;
 
 use crate::{
     config::{NodeDirectory, read_genesis},
     epochs::apply_stored_changes,
-    identity::{Identity, read_wal_records},
+    identity::read_wal_records,
     setup::confirm_first_start,
 };
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 fn get_record_path(directory: &NodeDirectory) -> PathBuf {
     directory.0.join("unused-key")
@@ -87,42 +81,44 @@ pub fn has_finalized_block(directory: &NodeDirectory) -> Result<bool> {
             && BlockStore::open(&path)?.get_heights().get_highest_height() > Height(0)))
 }
 
-/// Returns a flag that is set while the node of an inactive member lacks the mark.
+/// The mark that the node of an inactive member lacks.
 ///
-/// Such a node runs no consensus, so a thread writes the mark once a block of this epoch is dated after
+/// Such a node runs no consensus, so it writes the mark once a block of this epoch is dated after
 /// the node's start. No earlier process can then have voted in a later epoch.
-pub(crate) fn mark_inactive_member(
-    supervisor: &Supervisor,
-    identity: &Identity,
-    blocks: BlockStore,
-    finalized_height: WatchReader<FinalizedHeight>,
-) -> Result<Arc<AtomicBool>> {
-    let directory = identity.directory.clone();
-    let is_inactive =
-        (identity.member).is_some_and(|member| !identity.genesis.is_active_member(member));
-    let is_unmarked = is_inactive && WalRecord::shows_lost_data(&read_wal_records(&directory)?);
-    let has_lost_data = Arc::new(AtomicBool::new(is_unmarked));
-    if !is_unmarked {
-        return Ok(has_lost_data);
+pub(crate) struct InactiveMemberMark<'a> {
+    directory: &'a NodeDirectory,
+    membership: &'a Membership,
+    started_at_ms: u64,
+}
+
+impl<'a> InactiveMemberMark<'a> {
+    pub fn find_missing_mark(
+        directory: &'a NodeDirectory,
+        membership: &'a Membership,
+    ) -> Result<Option<Self>> {
+        let is_inactive = membership
+            .member
+            .is_some_and(|member| !membership.genesis.is_active_member(member));
+        let is_missing = is_inactive && WalRecord::shows_lost_data(&read_wal_records(directory)?);
+        Ok(is_missing.then(|| Self {
+            directory,
+            membership,
+            started_at_ms: get_unix_time_ms(),
+        }))
     }
-    let (started_at_ms, skew_ms) = (get_unix_time_ms(), identity.timing.max_clock_skew_ms);
-    let (first_height, flag) = (identity.committee.get_first_height(), has_lost_data.clone());
-    supervisor.spawn_thread("first-start", move |supervisor| {
-        while !supervisor.is_stopping() {
-            let height = finalized_height.get_value().0;
-            // In a log that is dated ahead, an old block may have a timestamp after the start.
-            let timestamps_ms = started_at_ms + skew_ms..=get_unix_time_ms() + skew_ms;
-            if height > first_height
-                && let Ok(Some(block)) = blocks.get_block(height)
-                && timestamps_ms.contains(&block.header.timestamp_ms)
-            {
-                confirm_first_start(&directory)?;
-                flag.store(false, Relaxed);
-                break;
-            }
-            std::thread::sleep(POLL_INTERVAL);
+
+    /// Returns whether the finalized block at `height` has permitted the mark.
+    pub fn try_write_mark(&self, blocks: &BlockStore, height: Height) -> Result<bool> {
+        let skew_ms = self.membership.timing.max_clock_skew_ms;
+        // In a log that is dated ahead, an old block may have a timestamp after the start.
+        let timestamps_ms = self.started_at_ms + skew_ms..=get_unix_time_ms() + skew_ms;
+        if height > self.membership.committee.get_first_height()
+            && let Ok(Some(block)) = blocks.get_block(height)
+            && timestamps_ms.contains(&block.header.timestamp_ms)
+        {
+            confirm_first_start(self.directory)?;
+            return Ok(true);
         }
-        Ok(())
-    })?;
-    Ok(has_lost_data)
+        Ok(false)
+    }
 }

@@ -1,4 +1,4 @@
-//! What a node is in one epoch: its files, its key, its role and its peers.
+//! Derives what a node is in one epoch from its key files and its settings.
 
 use std::{
     path::{Path, PathBuf},
@@ -7,12 +7,9 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::WalRecord;
-use vatrena_replica::{Peer, Role};
+use vatrena_replica::{Membership, Peer, Role};
 use vatrena_storage::HeightStore;
-use vatrena_types::{
-    Committee, Genesis, Height, MemberStatus, Parameters, SecretKey, Signer, Validator,
-    ValidatorIndex,
-};
+use vatrena_types::{Genesis, MemberStatus, SecretKey, Signer, Validator, ValidatorIndex};
 
 use crate::{
     config::{NodeConfig, NodeDirectory},
@@ -21,133 +18,94 @@ use crate::{
     key_file::read_secret_key,
 };
 
-pub(crate) struct Identity {
-    pub directory: NodeDirectory,
-    pub config: NodeConfig,
-    pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
-    /// Authenticates connections. Only `role` has the voting key.
-    pub transport_key: SecretKey,
-    /// The member that runs this node. It is a follower unless that member is active.
-    pub member: Option<ValidatorIndex>,
-    pub role: Role,
-    /// A change has replaced a key of `member`, and the node does not have the new one.
-    pub lacks_key: bool,
-    /// The parameters of `genesis` with the lower bounds of `config`. They set timers, and never a result.
-    pub timing: Parameters,
-    /// The validator is a follower until [`has_finished_handover`] holds.
-    pub awaits_handover: bool,
-    /// Present also while `awaits_handover`, to sign the results that no peer has.
-    pub signer: Option<Arc<Signer>>,
-    pub peers: Arc<[Peer]>,
+/// Returns what the node in `directory` is when it starts in the epoch of `genesis`, the last known one.
+pub(crate) fn read_first_membership(
+    directory: &NodeDirectory,
+    config: &NodeConfig,
+    genesis: Genesis,
+) -> Result<Membership> {
+    let known_epoch = genesis.get_epoch();
+    let lacks_previous_epoch = lacks_previous_results(directory, &genesis)?;
+    let membership = read_membership(directory, config, genesis, lacks_previous_epoch, 0)?;
+    ensure!(
+        WalRecord::find_epoch(&read_wal_records(directory)?) <= known_epoch,
+        MissingChange { known_epoch }
+    );
+    Ok(membership)
 }
 
-impl Identity {
-    /// `genesis` is that of `directory`, in the last known epoch.
-    pub fn read_directory(
-        directory: &NodeDirectory,
-        config: NodeConfig,
-        genesis: Genesis,
-    ) -> Result<Self> {
-        for path in [directory.get_key_path(), directory.get_transport_key_path()] {
-            read_later_keys_with(&path, |error| {
-                tracing::warn!(error = format!("{error:#}"), "ignoring a key file");
-            })?;
+/// With `lacks_previous_epoch`, a validator also fetches from the nodes that the last change has retired.
+pub(crate) fn read_membership(
+    directory: &NodeDirectory,
+    config: &NodeConfig,
+    genesis: Genesis,
+    lacks_previous_epoch: bool,
+    min_peer_count: usize,
+) -> Result<Membership> {
+    for path in [directory.get_key_path(), directory.get_transport_key_path()] {
+        read_later_keys_with(&path, |error| {
+            tracing::warn!(error = format!("{error:#}"), "ignoring a key file");
+        })?;
+    }
+    let committee = Arc::new(genesis.build_committee());
+    let (member, secret_key, transport_key) = match read_own_keys(directory, &genesis, config) {
+        Err(error) if has_unused_later_key(directory, &genesis) => {
+            return Err(error.context(MissingChange {
+                known_epoch: genesis.get_epoch(),
+            }));
         }
-        let committee = Arc::new(genesis.build_committee());
-        let missing_change = MissingChange {
-            known_epoch: genesis.get_epoch(),
-        };
-        let (member, secret_key, transport_key) = match read_own_keys(directory, &genesis, &config)
-        {
-            Err(error) if has_unused_later_key(directory, &genesis) => {
-                return Err(error.context(missing_change));
-            }
-            result => result?,
-        };
-        ensure!(
-            WalRecord::find_epoch(&read_wal_records(directory)?) <= genesis.get_epoch(),
-            missing_change
+        result => result?,
+    };
+    let validator = member.map(|member| &genesis.validators[member]);
+    let has_retired_transport_key =
+        validator.is_some_and(|entry| entry.get_transport_key() != transport_key.get_public_key());
+    let lacks_key = has_retired_transport_key
+        || validator.is_some_and(|entry| entry.key != secret_key.get_public_key());
+    if let Some(validator) = validator.filter(|_| lacks_key) {
+        tracing::warn!(
+            voting_key = %validator.key,
+            transport_key = %validator.get_transport_key(),
+            "a change has replaced a key of this node, so it only hands its log over; to vote, \
+             it needs these keys, in files named node-NAME.key and transport-NAME.key"
         );
-        let validator = member.map(|member| &genesis.validators[member]);
-        let has_retired_transport_key = validator
-            .is_some_and(|entry| entry.get_transport_key() != transport_key.get_public_key());
-        let lacks_key = has_retired_transport_key
-            || validator.is_some_and(|entry| entry.key != secret_key.get_public_key());
-        if let Some(validator) = validator.filter(|_| lacks_key) {
-            tracing::warn!(
-                voting_key = %validator.key,
-                transport_key = %validator.get_transport_key(),
-                "a change has replaced a key of this node, so it only hands its log over; to vote, \
-                 it needs these keys, in files named node-NAME.key and transport-NAME.key"
-            );
-        }
-        let signer = Signer::new(committee.clone(), secret_key)
-            .filter(|_| !has_retired_transport_key)
-            .map(Arc::new);
-        let (lacks_previous_epoch, awaits_handover) = match signer {
-            Some(_) => inspect_handover(directory, &committee)?,
-            None => (false, false),
-        };
-        let role =
-            (signer.clone().filter(|_| !awaits_handover)).map_or(Role::Follower, Role::Validator);
-        let mut peers = list_members(&genesis, member, &transport_key, lacks_previous_epoch);
-        if has_retired_transport_key {
-            peers.iter_mut().for_each(|peer| peer.is_source = false);
-        }
-        if let Some(member) = member.filter(|_| lacks_previous_epoch) {
-            add_replaced_nodes(&mut peers, &genesis, member);
-        }
-        add_other_peers(&mut peers, &genesis, &config);
-        Ok(Self {
-            peers: peers.into(),
-            timing: config.apply_lower_bounds(genesis.parameters),
-            genesis: Arc::new(genesis),
-            directory: directory.clone(),
-            config,
-            committee,
-            transport_key,
-            member,
-            role,
-            lacks_key,
-            awaits_handover,
-            signer,
-        })
     }
-
-    /// Returns false if a change has replaced the voting key or the transport key of this node.
-    pub fn has_current_keys(&self) -> bool {
-        self.member.is_none_or(|member| {
-            let validator = &self.genesis.validators[member];
-            validator.get_transport_key() == self.transport_key.get_public_key()
-                && (self.signer.is_some() || !self.genesis.is_active_member(member))
-        })
+    let signer = Signer::new(committee.clone(), secret_key).filter(|_| !has_retired_transport_key);
+    let lacks_previous_epoch = lacks_previous_epoch && signer.is_some();
+    let mut peers = list_members(&genesis, member, &transport_key, lacks_previous_epoch);
+    if has_retired_transport_key {
+        peers.iter_mut().for_each(|peer| peer.is_source = false);
     }
+    if let Some(member) = member.filter(|_| lacks_previous_epoch) {
+        add_replaced_nodes(&mut peers, &genesis, member);
+    }
+    add_other_peers(&mut peers, &genesis, config);
+    let unused_peer = Peer {
+        key: transport_key.get_public_key(),
+        bulk_address: None,
+        is_source: false,
+    };
+    peers.resize(peers.len().max(min_peer_count), unused_peer);
+    Ok(Membership {
+        peers: peers.into(),
+        timing: config.apply_lower_bounds(genesis.parameters),
+        genesis: Arc::new(genesis),
+        role: signer.map_or(Role::Follower, |signer| Role::Validator(signer.into())),
+        committee,
+        transport_key,
+        member,
+        lacks_key,
+    })
 }
 
-/// Returns whether the node lacks the results, and so the bodies, of a block before the last boundary,
-/// and whether that keeps it from voting.
-fn inspect_handover(directory: &NodeDirectory, committee: &Committee) -> Result<(bool, bool)> {
-    let Some(change) = committee.get_last_change() else {
-        return Ok((false, false));
+/// Returns whether a stopped node lacks the results, and so the bodies, of a block before the last boundary.
+fn lacks_previous_results(directory: &NodeDirectory, genesis: &Genesis) -> Result<bool> {
+    let Some(change) = genesis.get_last_change() else {
+        return Ok(false);
     };
     // Only the writable store recovers from every state, but it must not create the directory.
-    let (path, boundary_height) = (directory.get_results_directory(), change.boundary.height);
-    if !contains_path(&path, "segments")? {
-        return Ok((true, true));
-    }
-    let results = HeightStore::open(&path)?;
-    Ok((
-        !results.contains_prefix(boundary_height - 1),
-        !has_finished_handover(&results, boundary_height),
-    ))
-}
-
-/// Returns whether a validator may vote after the boundary (E5): it holds the earlier log, or a quorum
-/// that does has finalized a block. The epoch's first block follows from the boundary without a vote.
-pub(crate) fn has_finished_handover(results: &HeightStore, boundary_height: Height) -> bool {
-    results.contains_prefix(boundary_height - 1)
-        || results.get_heights().get_highest_height() > boundary_height + 1
+    let path = directory.get_results_directory();
+    Ok(!contains_path(&path, "segments")?
+        || !HeightStore::open(&path)?.contains_prefix(change.boundary.height - 1))
 }
 
 /// Reads the write-ahead log of a node that runs no consensus. It creates no log.

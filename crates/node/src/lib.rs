@@ -8,6 +8,7 @@ mod chain;
 mod change_poller;
 pub mod config;
 pub mod control;
+mod epoch_switch;
 pub mod epochs;
 pub mod evidence_file;
 mod finality;

@@ -1,10 +1,6 @@
 //! Start-up and shutdown of a node.
 
-use std::{
-    path::Path,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use tokio::{
@@ -12,12 +8,13 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use vatrena_api::{Drain, SocketBudget};
-use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
+use vatrena_replica::Membership;
+use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{
     BatchStore, BlockStore, DiskBudget, FinalizedLog, StorageError, disk::PinnedDirectories,
     read_checksummed, set_archive_timeout, write_checksummed,
 };
-use vatrena_types::{Digest, Genesis};
+use vatrena_types::{Digest, Genesis, MAX_VALIDATORS};
 
 use crate::{
     Hooks,
@@ -25,12 +22,12 @@ use crate::{
     change_poller::fetch_later_epoch,
     config::{NodeConfig, NodeDirectory},
     epochs::{
-        MissingChange, Restart, check_boundary_blocks, check_protocol, check_stored_lane_count,
+        MissingChange, check_boundary_blocks, check_protocol, check_stored_lane_count,
         ensure_changes_recorded, read_known_genesis, store_boundary_blocks, store_changes,
     },
     first_start::consume_unused_key_record,
     fork::{ChainForked, ensure_no_fork},
-    identity::Identity,
+    identity::read_first_membership,
     lost_disk::mark_lost_stores,
     planned_stop::drain_clients,
     signals::StopSignals,
@@ -50,11 +47,9 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Node {
     supervisor: Supervisor,
     status: Arc<Status>,
-    identity: Identity,
-    restart: Restart,
+    membership: SharedWatch<Membership>,
     drain: Arc<Drain>,
-    log: Weak<FinalizedLog>,
-    blocks: BlockStore,
+
     pinned_directories: Arc<PinnedDirectories>,
 }
 
@@ -65,21 +60,19 @@ impl Node {
         let config = NodeConfig::read_file(&directory.get_config_path())?;
         let genesis = read_known_genesis(&directory)?;
         check_protocol(&config, &genesis)?;
-        Self::start_in_epoch(&directory, config, genesis, hooks)
+        Self::start_in_epoch(&directory, &config, genesis, hooks)
     }
 
     fn start_in_epoch(
         directory: &NodeDirectory,
-        config: NodeConfig,
+        config: &NodeConfig,
         genesis: Genesis,
         hooks: Hooks,
     ) -> Result<Self> {
         ensure_no_fork(directory)?;
-        let identity = Identity::read_directory(directory, config, genesis)?;
-        let socket_budget = SocketBudget::reserve_descriptors(
-            identity.config.max_api_connections,
-            identity.peers.len(),
-        )?;
+        let membership = read_first_membership(directory, config, genesis)?;
+        let socket_budget =
+            SocketBudget::reserve_descriptors(config.max_api_connections, membership.peers.len())?;
         if let Err(error) = consume_unused_key_record(directory) {
             tracing::warn!(
                 error = format!("{error:#}"),
@@ -90,38 +83,36 @@ impl Node {
         let pinned_directories = PinnedDirectories::pin_tree(&directory.get_data_directory())?;
         // A volume may have been mounted since the first check.
         ensure_no_fork(directory)?;
-        let stores = open_stores(&identity)?;
+        let stores = open_stores(directory, config, &membership)?;
+        let committee = membership.committee.clone();
         let supervisor = Supervisor::default();
         let mut node = Self {
             drain: Arc::default(),
-            status: Arc::new(Status::new(identity.committee.get_size())),
-            restart: Restart::new(supervisor.clone()),
-            log: Arc::downgrade(&stores.log),
-            blocks: stores.log.get_block_store().clone(),
+            status: Arc::new(Status::new(MAX_VALIDATORS)),
             pinned_directories: Arc::new(pinned_directories),
             supervisor,
-            identity,
+            membership: SharedWatch::new(membership),
         };
         node.watch_directories()?;
-        let identity = &node.identity;
+
         match start_subsystems(
             &node.supervisor,
             &node.status,
-            identity,
+            (directory, config),
+            &node.membership,
             stores,
             socket_budget,
             hooks,
-            &node.restart,
         ) {
             Ok(drain) => node.drain = drain,
             Err(error) => return node.stop_threads().and(Err(error)),
         }
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
-            chain_id = %identity.committee.get_chain_id(),
-            epoch = identity.committee.get_epoch(),
-            api_address = %identity.config.api_listen,
-            status_page = %format_args!("http://{}/", identity.config.operator_listen),
+            chain_id = %committee.get_chain_id(),
+            epoch = committee.get_epoch(),
+            api_address = %config.api_listen,
+            status_page = %format_args!("http://{}/", config.operator_listen),
             "the node has started"
         );
         Ok(node)
@@ -144,6 +135,10 @@ impl Node {
         &self.status
     }
 
+    pub fn get_membership(&self) -> &SharedWatch<Membership> {
+        &self.membership
+    }
+
     /// Tells every thread to stop, without waiting for it.
     pub fn request_stop(&self) {
         self.supervisor.request_stop();
@@ -151,40 +146,17 @@ impl Node {
 
     /// Stops every thread, and returns the failure that stopped the node earlier, if any.
     pub fn stop_threads(self) -> Result<()> {
-        self.finish_run().map(drop)
-    }
-
-    /// Like [`Self::stop_threads`]. Returns the next epoch if the threads stopped in order to start again.
-    fn finish_run(self) -> Result<Option<Genesis>> {
         self.request_stop();
-        let result = self.supervisor.join_threads();
-        let Some(genesis) = self.restart.take_request() else {
-            return result.map(|()| None);
-        };
-        // This may be the only copy of the change, so it is stored even if a thread has failed.
-        let directory = &self.identity.directory;
-        let store_result = ensure_no_fork(directory)
-            .and_then(|()| {
-                check_boundary_blocks(directory, &self.blocks, &genesis.build_committee())
-            })
-            .and_then(|()| store_changes(directory, &genesis));
-        result.and(store_result)?;
-        tracing::info!(epoch = genesis.get_epoch(), "entering an epoch");
-        // A read of the operator's thread, which nothing joins, may still lock the stores.
-        while self.log.strong_count() > 0 {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        Ok(Some(genesis))
+        self.supervisor.join_threads()
     }
 }
 
-fn open_stores(identity: &Identity) -> Result<Stores> {
-    let Identity {
-        directory,
-        config,
-        committee,
-        ..
-    } = identity;
+fn open_stores(
+    directory: &NodeDirectory,
+    config: &NodeConfig,
+    membership: &Membership,
+) -> Result<Stores> {
+    let committee = &membership.committee;
     mark_lost_stores(directory)?;
     mark_empty_log(directory, committee.get_epoch())?;
     let blocks = BlockStore::open_with_segment_bytes(
@@ -196,9 +168,9 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
     if committee.get_epoch() > 0 {
         check_boundary_blocks(directory, &blocks, committee)?;
         // The genesis file may have later changes, and an audit does not read that file.
-        store_changes(directory, &identity.genesis)?;
-        if identity.signer.is_some() {
-            ensure_changes_recorded(directory, &identity.genesis)?;
+        store_changes(directory, &membership.genesis)?;
+        if membership.role.is_validator() {
+            ensure_changes_recorded(directory, &membership.genesis)?;
         }
         store_boundary_blocks(&blocks, committee)?;
     }
@@ -256,18 +228,18 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
 fn start_node(
     directory: &NodeDirectory,
     config: &NodeConfig,
-    mut next_epoch: Option<Genesis>,
+
     create_hooks: &impl Fn() -> Hooks,
     runtime: &Runtime,
     signals: &mut StopSignals,
 ) -> Result<Option<Node>> {
     let (mut fetched_changes, mut has_warned) = (Vec::new(), false);
     loop {
-        let mut genesis = (next_epoch.take()).map_or_else(|| read_known_genesis(directory), Ok)?;
+        let mut genesis = read_known_genesis(directory)?;
         genesis.apply_changes(&fetched_changes)?;
         check_protocol(config, &genesis)?;
         let start_in_epoch =
-            || Node::start_in_epoch(directory, config.clone(), genesis.clone(), create_hooks());
+            || Node::start_in_epoch(directory, config, genesis.clone(), create_hooks());
         let error = match start_with_archive(runtime, signals, start_in_epoch) {
             Err(error) if !error.is::<ChainForked>() => error,
             result => return result,
@@ -284,10 +256,9 @@ fn start_node(
         if next.is_none()
             && error.is::<MissingChange>()
             && !config.upstreams.is_empty()
-            && let Ok(identity) =
-                Identity::read_directory(directory, config.clone(), genesis.clone())
+            && let Ok(membership) = read_first_membership(directory, config, genesis.clone())
         {
-            next = fetch_upstream_epoch(&identity)?;
+            next = fetch_upstream_epoch(&membership)?;
         }
         if let Some(next) = next {
             tracing::info!(epoch = next.get_epoch(), "a peer has supplied changes");
@@ -308,8 +279,7 @@ fn start_node(
 
 /// Runs the node in `directory` until SIGINT, SIGTERM, [`Node::request_stop`] or a failure.
 /// `handle_start` is called once all threads run. A signal during start-up takes effect after it.
-///
-/// All threads start again in each epoch, with new hooks.
+/// `create_hooks` is called for each attempt to start.
 pub fn run_node(
     directory: &Path,
     create_hooks: impl Fn() -> Hooks,
@@ -320,49 +290,36 @@ pub fn run_node(
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
-    let (directory, mut handle_start) = (NodeDirectory(directory.to_owned()), Some(handle_start));
-    // An unfinished edit of a file must not stop the node at a change, so it keeps what it has read.
-    let (config, mut next_epoch) = (NodeConfig::read_file(&directory.get_config_path())?, None);
-    while let Some(node) = start_node(
-        &directory,
-        &config,
-        next_epoch,
-        &create_hooks,
-        &runtime,
-        &mut signals,
-    )? {
-        if let Some(handle_start) = handle_start.take() {
-            handle_start(&node);
+    let directory = NodeDirectory(directory.to_owned());
+    let config = NodeConfig::read_file(&directory.get_config_path())?;
+    let Some(node) = start_node(&directory, &config, &create_hooks, &runtime, &mut signals)? else {
+        return Ok(());
+    };
+    handle_start(&node);
+    let is_signaled = runtime.block_on(async {
+        let ignore_hangups = async {
+            while hangups.recv().await.is_some() {
+                tracing::info!("ignoring SIGHUP; a change to node.toml needs a restart");
+            }
+        };
+        tokio::select! {
+            () = ignore_hangups => false,
+            () = signals.wait_for_signal() => {
+                tracing::info!("stopping on a signal");
+                true
+            }
+            () = node.supervisor.wait_for_stop() => false,
         }
-        let is_signaled = runtime.block_on(async {
-            let ignore_hangups = async {
-                while hangups.recv().await.is_some() {
-                    tracing::info!("ignoring SIGHUP; a change to node.toml needs a restart");
-                }
-            };
+    });
+    if is_signaled {
+        runtime.block_on(async {
             tokio::select! {
-                () = ignore_hangups => false,
-                () = signals.wait_for_signal() => {
-                    tracing::info!("stopping on a signal");
-                    true
-                }
-                () = node.supervisor.wait_for_stop() => false,
+                () = drain_clients(&node.drain) => {}
+                () = node.supervisor.wait_for_stop() => {}
             }
         });
-        if is_signaled {
-            runtime.block_on(async {
-                tokio::select! {
-                    () = drain_clients(&node.drain) => {}
-                    () = node.supervisor.wait_for_stop() => {}
-                }
-            });
-        }
-        let stop = signals.run_stop(is_signaled, move || node.finish_run());
-        let is_signaled;
-        (next_epoch, is_signaled) = runtime.block_on(stop)?;
-        if next_epoch.is_none() || is_signaled {
-            break;
-        }
     }
-    Ok(())
+    runtime
+        .block_on(signals.run_stop(is_signaled, move || node.stop_threads()))
+        .map(drop)
 }

@@ -9,10 +9,11 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vatrena_api::OwnLane;
 use vatrena_execution::Settlements;
-use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
-use vatrena_types::{Genesis, ProtocolVersion, Signer};
+use vatrena_replica::Membership;
+use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
+use vatrena_types::{Genesis, ProtocolVersion};
 
-use crate::{config::NodeConfig, identity::Identity, status::Status};
+use crate::{config::NodeConfig, status::Status};
 
 /// The release of this program.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -76,19 +77,23 @@ impl std::fmt::Display for ProtocolReport {
 
 /// Publishes the validators' declarations, and keeps the own one equal to what this process supports.
 pub(crate) struct ReadinessDeclarer {
-    genesis: Arc<Genesis>,
-    /// `None` on a follower.
-    signer: Option<Signer>,
+    config: NodeConfig,
+    membership: SharedWatch<Membership>,
     own_lane: Arc<OwnLane>,
     status: Arc<Status>,
 }
 
 impl ReadinessDeclarer {
-    pub fn new(identity: &Identity, own_lane: Arc<OwnLane>, status: Arc<Status>) -> Self {
-        *status.protocol.lock() = ProtocolReport::new(&identity.config, &identity.genesis);
+    pub fn new(
+        config: NodeConfig,
+        membership: SharedWatch<Membership>,
+        own_lane: Arc<OwnLane>,
+        status: Arc<Status>,
+    ) -> Self {
+        *status.protocol.lock() = ProtocolReport::new(&config, &membership.get_value().genesis);
         Self {
-            genesis: identity.genesis.clone(),
-            signer: identity.role.get_signer().cloned(),
+            config,
+            membership,
             own_lane,
             status,
         }
@@ -109,20 +114,25 @@ impl ReadinessDeclarer {
     }
 
     fn publish_declarations(&self, settlements: &Settlements) {
-        let version = self.genesis.get_rules().protocol_version;
+        let genesis = &self.membership.get_value().genesis;
+        let version = genesis.get_rules().protocol_version;
         let validators = settlements.read_ledger(|ledger| {
-            let members = self.genesis.iter_active_members();
+            let members = genesis.iter_active_members();
             Vec::from_iter(members.map(|(member, validator)| ValidatorReadiness {
                 name: validator.name,
                 ready_version: ledger.get_readiness(member).version.max(version),
             }))
         });
-        self.status.protocol.lock().validators = validators;
+        *self.status.protocol.lock() = ProtocolReport {
+            validators,
+            ..ProtocolReport::new(&self.config, genesis)
+        };
     }
 
     /// Returns `None` if no declaration is due, or the lane does not accept it yet.
     fn send_declaration(&self, settlements: &Settlements) -> Option<()> {
-        let signer = self.signer.as_ref()?;
+        let membership = self.membership.get_value();
+        let signer = membership.role.get_signer()?;
         // A stalled lane would collect one declaration per attempt, and an earlier epoch has other rules.
         if self.own_lane.get_backlog().oldest_age >= RETRY_INTERVAL
             || self.status.executed_height.get() <= signer.get_committee().get_first_height().0
@@ -131,12 +141,12 @@ impl ReadinessDeclarer {
         }
         let (member, version) = (
             signer.get_index(),
-            self.status.protocol.lock().ready_version,
+            ProtocolReport::new(&self.config, &membership.genesis).ready_version,
         );
         let declaration =
             settlements.read_ledger(|ledger| ledger.find_missing_declaration(member, version))?;
         let transaction =
-            declaration.sign_transaction(self.genesis.validators[member].name, signer);
+            declaration.sign_transaction(membership.genesis.validators[member].name, signer);
         self.own_lane.append_batch(vec![transaction]).ok()?;
         tracing::info!(%version, "declaring the protocol version that this validator is ready for");
         Some(())

@@ -4,23 +4,21 @@
 //! command knows the next committee and its bounds.
 
 use std::{
-    sync::{
-        Arc, OnceLock, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use vatrena_client::proto::{MemberLink, Readiness};
-use vatrena_runtime::latency::LatencyStatistics;
+use vatrena_replica::Membership;
+use vatrena_runtime::{SharedWatch, latency::LatencyStatistics};
 use vatrena_types::{MemberStatus, ValidatorIndex};
 
 use crate::{
     config::NodeConfig,
-    identity::Identity,
     operator::{FindingCode, MemberReport, ProbeResult, StatusCollector, StatusReport},
     protocol::ProtocolReport,
+    status::Status,
 };
 
 /// Limits how often clients can cause a diagnosis.
@@ -29,39 +27,37 @@ const CACHE_LIFETIME: Duration = Duration::from_millis(20);
 /// The source of every field but `has_complete_log`, `is_caught_up` and `lacks_disk_space`, which the API fills in.
 pub(crate) struct ReadinessReader {
     collector: OnceLock<Weak<StatusCollector>>,
-    /// The members that a [`StatusReport`] lists, in its order.
-    voters: Vec<ValidatorIndex>,
-    suspended_members: Vec<ValidatorIndex>,
-    own_member: Option<ValidatorIndex>,
-    is_unmarked: Arc<AtomicBool>,
-    constant_fields: Readiness,
+    config: NodeConfig,
+    membership: SharedWatch<Membership>,
+    status: Arc<Status>,
     cache: Mutex<Option<(Instant, Readiness)>>,
 }
 
 impl ReadinessReader {
-    pub fn new(identity: &Identity, config: &NodeConfig, is_unmarked: Arc<AtomicBool>) -> Self {
-        let suspended_members = ValidatorIndex::enumerate(&identity.genesis.validators)
-            .map(|(member, _)| member)
-            .filter(|&member| {
-                identity.genesis.get_member_status(member) == MemberStatus::Suspended
-            });
-        let protocol = ProtocolReport::new(config, &identity.genesis);
+    pub fn new(
+        config: NodeConfig,
+        membership: SharedWatch<Membership>,
+        status: Arc<Status>,
+    ) -> Self {
         Self {
             collector: OnceLock::new(),
-            voters: identity.committee.get_voters().iter().collect(),
-            suspended_members: suspended_members.collect(),
-            own_member: identity.member,
-            is_unmarked,
-            constant_fields: Readiness {
-                lacks_key: identity.lacks_key,
-                release: protocol.release,
-                protocol_version: protocol.version.0.into(),
-                ready_protocol_version: protocol.ready_version.0.into(),
-                min_delta_ms: config.min_delta_ms.unwrap_or(0),
-                min_clock_skew_ms: config.min_clock_skew_ms.unwrap_or(0),
-                ..Readiness::default()
-            },
+            config,
+            membership,
+            status,
             cache: Mutex::default(),
+        }
+    }
+
+    fn describe_settings(&self, membership: &Membership) -> Readiness {
+        let protocol = ProtocolReport::new(&self.config, &membership.genesis);
+        Readiness {
+            lacks_key: membership.lacks_key,
+            release: protocol.release,
+            protocol_version: protocol.version.0.into(),
+            ready_protocol_version: protocol.ready_version.0.into(),
+            min_delta_ms: self.config.min_delta_ms.unwrap_or(0),
+            min_clock_skew_ms: self.config.min_clock_skew_ms.unwrap_or(0),
+            ..Readiness::default()
         }
     }
 
@@ -74,7 +70,7 @@ impl ReadinessReader {
         let Some(collector) = self.collector.get().and_then(Weak::upgrade) else {
             return Readiness {
                 blocking_findings: vec![FindingCode::Starting.to_string()],
-                ..self.constant_fields.clone()
+                ..self.describe_settings(&self.membership.get_value())
             };
         };
         let mut cache = self.cache.lock();
@@ -89,7 +85,15 @@ impl ReadinessReader {
     fn derive_readiness(&self, collector: &StatusCollector) -> Readiness {
         // This is read first, so that `report` has the result that it refers to.
         let has_recent_archive_check = collector.has_recent_archive_check();
-        let report = &collector.diagnose_memory();
+        let epoch = collector.get_epoch_status();
+        let Membership {
+            genesis,
+            committee,
+            member: own_member,
+            ..
+        } = &*epoch.membership;
+        let report = &collector.diagnose_memory(&epoch);
+        let voters = committee.get_voters();
         let faults = (report.control.as_ref())
             .map(|control| control.storage_faults)
             .unwrap_or_default();
@@ -97,15 +101,21 @@ impl ReadinessReader {
         let is_upstream = |member: &MemberReport| {
             (report.upstreams.iter()).any(|upstream| upstream.name == member.name)
         };
-        let links = (self.voters.iter().enumerate())
-            .filter(|&(_, &voter)| Some(voter) != self.own_member)
+        let links = voters
+            .iter()
+            .enumerate()
+            .filter(|&(_, voter)| Some(voter) != *own_member)
             .filter(|&(index, _)| report.control.is_some() || is_upstream(&report.members[index]))
-            .map(|(index, &voter)| (voter, describe_link(report, index, voter)));
-        let suspended_links = (self.suspended_members.iter())
-            .filter(|&&member| self.own_member.is_some_and(|own| own != member))
-            .map(|&member| (member, describe_suspended_link(collector, member)));
+            .map(|(index, voter)| (voter, describe_link(report, index, voter)));
+        let suspended_links = committee
+            .iter_validators()
+            .filter(|&member| {
+                genesis.get_member_status(member) == MemberStatus::Suspended
+                    && own_member.is_some_and(|own| own != member)
+            })
+            .map(|member| (member, describe_suspended_link(collector, member)));
         let links = links.chain(suspended_links).map(|(member, mut link)| {
-            match collector.control_probe.get_result(member) {
+            match epoch.control_probe.get_result(member) {
                 Some(ProbeResult::Unreachable) => link.lacks_control = true,
                 Some(ProbeResult::Reachable { round_trip }) => {
                     link.delay_ms = round_trip.as_micros().div_ceil(2_000) as u64;
@@ -120,7 +130,7 @@ impl ReadinessReader {
                 .map(|code| code.to_string())
                 .collect(),
             has_blocked_storage: faults.is_wal_blocked || report.find_blocked_sync().is_some(),
-            has_lost_data: self.is_unmarked.load(Relaxed)
+            has_lost_data: self.status.lacks_first_start_mark.load(Relaxed)
                 || report.get_finding(FindingCode::DataLost).is_some(),
             has_unreadable_blocks: report.has_lost_records
                 || report.scan.has_unrepaired_blocks()
@@ -130,7 +140,7 @@ impl ReadinessReader {
                 || !has_recent_archive_check
                 || !report.unavailable_archives.is_empty(),
             links: links.collect(),
-            ..self.constant_fields.clone()
+            ..self.describe_settings(&epoch.membership)
         }
     }
 }

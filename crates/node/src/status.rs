@@ -74,10 +74,13 @@ pub struct Status {
     pub finalized_view: Gauge,
     /// Whether the validator had not recovered from a lost disk when the node started.
     pub has_lost_data: AtomicBool,
+    /// Whether the node of an inactive member would count as having lost its disk if it were resumed.
+    pub lacks_first_start_mark: AtomicBool,
     /// `None` on a follower. The control thread never waits for this lock.
     pub control: Mutex<Option<Arc<ControlReport>>>,
 
     // Bulk thread.
+    /// One per possible member.
     pub lanes: Vec<LaneStatus>,
     /// The height up to which the node stores every block with its body.
     pub assembled_height: Gauge,

@@ -7,57 +7,62 @@ use std::time::Instant;
 
 use anyhow::Result;
 use vatrena_network::{Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority};
-use vatrena_replica::change_sync::{Action, ChangeSync};
-use vatrena_runtime::{Supervisor, WatchReader, watch::FinalizedHeight};
+use vatrena_replica::{
+    Membership,
+    change_sync::{Action, ChangeSync},
+};
+use vatrena_runtime::{WatchReader, watch::FinalizedHeight};
 use vatrena_types::{Genesis, PeerIndex};
 
 use crate::{
-    change_poller::{REQUEST_TIMEOUT, STALL_TIMEOUT, fetch_changes, spawn_poller},
-    epochs::Restart,
-    identity::Identity,
+    change_poller::{REQUEST_TIMEOUT, STALL_TIMEOUT, fetch_changes},
+    config::NodeConfig,
 };
 
-pub(crate) fn start_thread(
-    supervisor: &Supervisor,
-    identity: &Identity,
-    finalized_height: WatchReader<FinalizedHeight>,
-    restart: Restart,
-) -> Result<()> {
-    let (genesis, transport_key) = (identity.genesis.clone(), identity.transport_key.clone());
-    let upstreams = identity.config.upstreams.iter();
-    let members = Vec::from_iter(upstreams.filter_map(|entry| genesis.find_key_owner(&entry.key)));
-    if members.is_empty() {
-        return Ok(());
-    }
-    spawn_poller(supervisor, async move {
-        for &member in members.iter().cycle() {
-            let height = finalized_height.get_value();
-            tokio::time::sleep(STALL_TIMEOUT).await;
-            let request = fetch_changes(&genesis, &genesis.validators[member], &transport_key);
-            if finalized_height.get_value() == height
-                && let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
-                && next.get_epoch() > genesis.get_epoch()
-            {
-                return restart.request_restart(next);
-            }
+pub(crate) async fn poll_upstreams(
+    config: &NodeConfig,
+    membership: &Membership,
+    finalized_height: &WatchReader<FinalizedHeight>,
+) -> Option<Genesis> {
+    let Membership {
+        genesis,
+        transport_key,
+        ..
+    } = membership;
+    let members = Vec::from_iter(
+        config
+            .upstreams
+            .iter()
+            .filter_map(|entry| genesis.find_key_owner(&entry.key)),
+    );
+    for &member in members.iter().cycle() {
+        let height = finalized_height.get_value();
+        tokio::time::sleep(STALL_TIMEOUT).await;
+        let request = fetch_changes(genesis, &genesis.validators[member], transport_key);
+        if finalized_height.get_value() == height
+            && let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
+            && next.get_epoch() > genesis.get_epoch()
+        {
+            return Some(next);
         }
-    })
+    }
+    None
 }
 
 /// Connects to the upstreams of a follower whose threads do not run. Returns the first later epoch that one
 /// of them proves within [`STALL_TIMEOUT`], which includes a repetition of its announcement.
-pub(crate) fn fetch_upstream_epoch(identity: &Identity) -> Result<Option<Genesis>> {
-    let upstreams = identity.peers.iter().filter(|peer| peer.is_source);
+pub(crate) fn fetch_upstream_epoch(membership: &Membership) -> Result<Option<Genesis>> {
+    let upstreams = membership.peers.iter().filter(|peer| peer.is_source);
     let peers = upstreams.map(|peer| PeerConfig {
         key: peer.key,
         dial_address: peer.bulk_address.clone(),
     });
-    let chain_id = identity
+    let chain_id = membership
         .committee
-        .derive_peer_network_id(identity.committee.get_chain_id());
-    let config = MeshConfig::new_bulk(chain_id, &identity.transport_key, None, peers.collect());
+        .derive_peer_network_id(membership.committee.get_chain_id());
+    let config = MeshConfig::new_bulk(chain_id, &membership.transport_key, None, peers.collect());
     let mut mesh = Mesh::bind(config, MeshHooks::default())?;
-    let mut change_sync = ChangeSync::new(identity.genesis.clone(), mesh.get_peer_count());
+    let mut change_sync = ChangeSync::new(membership.genesis.clone(), mesh.get_peer_count());
     let (started_at, mut events) = (Instant::now(), Vec::new());
     while let Some(timeout) = STALL_TIMEOUT.checked_sub(started_at.elapsed()) {
         mesh.poll_events(timeout, &mut events);

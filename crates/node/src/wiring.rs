@@ -8,30 +8,26 @@ use vatrena_api::{
 };
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::{LinkBudget, UsageMeter};
-use vatrena_replica::Role;
-use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor, watch::create_watch};
+use vatrena_replica::Membership;
+use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor, watch::create_watch};
 use vatrena_storage::{BatchWriter, DiskBudget, FinalizedLog, LogGap, Recovered};
-use vatrena_types::Signer;
+use vatrena_types::Genesis;
 
 use crate::{
     Hooks,
     bulk::{self, BulkContext, BulkQueues, BulkWatches},
     chain::{self, ChainContext, ChainQueues},
     change_poller,
-    config::NodeConfig,
+    config::{NodeConfig, NodeDirectory},
     control::{self, ControlContext, ControlQueues},
-    epochs::Restart,
+    epoch_switch::EpochSwitch,
     finality::FinalityPublisher,
-    first_start::mark_inactive_member,
-    identity::Identity,
-    lost_disk::track_lost_disk,
     operator::{self, OperatorContext},
     protocol::ReadinessDeclarer,
     readiness::ReadinessReader,
     scan::{self, ScanContext},
     status::Status,
     transfer::{self, TransferContext},
-    upstream_poller,
 };
 
 const MIB: usize = 1 << 20;
@@ -75,22 +71,16 @@ fn start_disk_budget(supervisor: &Supervisor, budget: DiskBudget) -> Result<()> 
 pub(crate) fn start_subsystems(
     supervisor: &Supervisor,
     status: &Arc<Status>,
-    identity: &Identity,
+    (directory, config): (&NodeDirectory, &NodeConfig),
+    membership: &SharedWatch<Membership>,
     stores: Stores,
     socket_budget: SocketBudget,
     hooks: Hooks,
-    restart: &Restart,
 ) -> Result<Arc<Drain>> {
-    let Identity {
-        directory,
-        config,
-        genesis,
-        committee,
-        transport_key,
-        role,
-        peers,
-        ..
-    } = identity;
+    let first_membership = membership.get_value();
+    let Membership {
+        genesis, member, ..
+    } = &*first_membership;
     let log = &stores.log;
 
     let (to_control, control_inputs) = supervisor.create_queue("control", 64 * MIB);
@@ -115,26 +105,39 @@ pub(crate) fn start_subsystems(
     }
     let tiered_settlements = crate::store::start_thread(
         supervisor,
-        identity,
+        (directory, config),
+        &first_membership,
         &link_budget,
         log.clone(),
         status.clone(),
     )?;
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
+    let epochs = Arc::new(EpochSwitch {
+        supervisor: supervisor.clone(),
+        directory: directory.clone(),
+        config: config.clone(),
+        membership: membership.clone(),
+        log: log.clone(),
+        executed_height: executed_height.clone(),
+        control: to_control.clone(),
+        bulk: to_bulk.clone(),
+        settlements: Default::default(),
+        stored_genesis: Genesis::clone(genesis).into(),
+    });
     let freshness = Freshness::new(&genesis.parameters, to_freshness.clone());
     let freshness_queues = FreshnessQueues {
         input: freshness_inputs,
         control: to_control.clone(),
         bulk: to_bulk.clone(),
     };
-    freshness.start_thread(supervisor, committee.clone(), role, peers, freshness_queues)?;
+    freshness.start_thread(supervisor, membership.clone(), freshness_queues)?;
     let own_lane = Arc::new(OwnLane::new(
-        role.get_signer().cloned(),
+        first_membership.clone(),
         own_batch_sender,
         status.stages.clone(),
     ));
-    let finality = FinalityPublisher {
+    let finality = Arc::new(FinalityPublisher {
         receipts: to_receipts,
         freshness: to_freshness.clone(),
         bulk: to_bulk.clone(),
@@ -142,44 +145,33 @@ pub(crate) fn start_subsystems(
         finalized_height: finalized_height_writer,
         is_finality_restored: restoration_writer,
         status: status.clone(),
-    };
-    let (control, follower_finality) = match role {
-        Role::Follower => (None, Some(finality)),
-        Role::Validator(signer) => {
-            track_lost_disk(supervisor, directory, status.clone())?;
-            let context = ControlContext {
-                supervisor: supervisor.clone(),
-                directory: directory.clone(),
-                config: config.clone(),
-                genesis: genesis.clone(),
-                committee: committee.clone(),
-                transport_key: transport_key.clone(),
-                timing: identity.timing,
-                signer: Signer::clone(signer),
-                log: log.clone(),
-                queues: ControlQueues {
-                    control: control_inputs,
-                    bulk: to_bulk.clone(),
-                    bulk_shares: share_sender,
-                    chain: to_chain.clone(),
-                    execution: to_execution.clone(),
-                    freshness: to_freshness.clone(),
-                },
-                finality,
-                bulk_usage: bulk_usage.clone(),
-                status: status.clone(),
-            };
-            (Some(context), None)
-        }
+    });
+    let control = ControlContext {
+        supervisor: supervisor.clone(),
+        directory: directory.clone(),
+        config: config.clone(),
+        membership: membership.clone(),
+        finalized_height: finalized_height.clone(),
+        log: log.clone(),
+        queues: ControlQueues {
+            control: control_inputs,
+            bulk: to_bulk.clone(),
+            bulk_shares: share_sender,
+            chain: to_chain.clone(),
+            execution: to_execution.clone(),
+            freshness: to_freshness.clone(),
+        },
+        finality: finality.clone(),
+        bulk_usage: bulk_usage.clone(),
+        waker: Arc::default(),
+        status: status.clone(),
     };
 
     chain::start_threads(
         ChainContext {
             supervisor: supervisor.clone(),
             directory: directory.clone(),
-            committee: committee.clone(),
-            role: role.clone(),
-            peers: peers.clone(),
+            membership: membership.clone(),
             log: log.clone(),
         },
         ChainQueues {
@@ -187,19 +179,15 @@ pub(crate) fn start_subsystems(
             control: to_control.clone(),
             bulk: to_bulk.clone(),
         },
-        follower_finality,
+        finality,
     )?;
     bulk::start_threads(
         BulkContext {
             supervisor: supervisor.clone(),
             directory: directory.clone(),
             config: config.clone(),
-            committee: committee.clone(),
-            genesis: genesis.clone(),
-            restart: restart.clone(),
-            transport_key: transport_key.clone(),
-            role: role.clone(),
-            peers: peers.clone(),
+            membership: membership.clone(),
+            epochs: epochs.clone(),
             log: log.clone(),
             own_lane: own_lane.clone(),
             status: status.clone(),
@@ -224,21 +212,14 @@ pub(crate) fn start_subsystems(
         (stores.batch_writer, stores.recovered),
         hooks.bulk,
     )?;
-    if let Some(context) = control {
-        control::start_threads(&Arc::new(context), hooks.control)?;
+    if member.is_some() {
+        control::start_thread(Arc::new(control), hooks.control)?;
+        epochs.clone().start_handover_thread()?;
     }
     let execution_context = ExecutionContext {
         supervisor: supervisor.clone(),
         directory: directory.clone(),
-        genesis: genesis.clone(),
-        committee: committee.clone(),
-        role: role.clone(),
-        peers: peers.clone(),
-        result_signer: identity.signer.clone(),
-        retired_member: identity.member.filter(|&member| {
-            let transport_key = genesis.validators[member].get_transport_key();
-            identity.signer.is_none() && transport_key == identity.transport_key.get_public_key()
-        }),
+        membership: membership.clone(),
         segment_bytes: config.segment_mib << 20,
         id_filter_bytes: config.id_filter_mib << 20,
         snapshot_interval_blocks: config.snapshot_interval_blocks,
@@ -247,8 +228,8 @@ pub(crate) fn start_subsystems(
         is_finality_restored,
         executed_height: executed_height_writer,
         enter_epoch: Arc::new({
-            let restart = restart.clone();
-            move |genesis| restart.request_restart(genesis)
+            let epochs = epochs.clone();
+            move |genesis| epochs.enter_epoch(genesis)
         }),
         metrics: ExecutionMetrics {
             executed_height: status.executed_height.create_writer(),
@@ -272,21 +253,15 @@ pub(crate) fn start_subsystems(
     };
     let (scan_config, scan_status) = (config.clone(), status.clone());
     change_poller::start_thread(
-        supervisor,
-        identity,
+        epochs.clone(),
         connected_count.clone(),
         finalized_height.clone(),
-        restart.clone(),
     )?;
-    upstream_poller::start_thread(
-        supervisor,
-        identity,
-        finalized_height.clone(),
-        restart.clone(),
-    )?;
-    let blocks = log.get_block_store().clone();
-    let is_unmarked = mark_inactive_member(supervisor, identity, blocks, finalized_height.clone())?;
-    let readiness_reader = Arc::new(ReadinessReader::new(identity, config, is_unmarked));
+    let readiness_reader = Arc::new(ReadinessReader::new(
+        config.clone(),
+        membership.clone(),
+        status.clone(),
+    ));
     let drain = Arc::<Drain>::default();
     let api_context = Arc::new(ApiContext {
         drain: drain.clone(),
@@ -305,11 +280,7 @@ pub(crate) fn start_subsystems(
             api_buffer_mib: config.api_buffer_mib,
             batch_interval: config.get_batch_interval(genesis),
         },
-        genesis: genesis.clone(),
-        committee: committee.clone(),
-        timing: identity.timing,
-        transport_key: transport_key.clone(),
-        role: role.clone(),
+        membership: membership.clone(),
         log: log.clone(),
         own_lane: own_lane.clone(),
         link_budget: link_budget.clone(),
@@ -326,25 +297,28 @@ pub(crate) fn start_subsystems(
             move || reader.read_readiness()
         }),
     });
-    let offer_listener = (identity.member.is_some() && log.get_gap() == LogGap::Undecided)
+    let offer_listener = (member.is_some() && log.get_gap() == LogGap::Undecided)
         .then(|| OfferListener::start_thread(&api_context))
         .transpose()?;
     let scan_directory = directory.clone();
-    let handover = identity.awaits_handover.then(|| restart.clone());
-    let declarer = ReadinessDeclarer::new(identity, own_lane.clone(), status.clone());
+    let chain_id = first_membership.committee.get_chain_id();
+    let declarer = ReadinessDeclarer::new(
+        config.clone(),
+        membership.clone(),
+        own_lane.clone(),
+        status.clone(),
+    );
     let start_execution = move || {
         let settlements =
             vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
-        if let Some(restart) = handover {
-            restart.wait_for_previous_epoch(api_context.genesis.clone(), settlements.clone())?;
-        }
+        epochs.settlements.get_or_init(|| settlements.clone());
         tiered_settlements.get_or_init(|| settlements.clone());
         scan::start_threads(ScanContext {
             supervisor: api_context.supervisor.clone(),
             directory: scan_directory,
             config: scan_config,
-            chain_id: api_context.committee.get_chain_id(),
-            genesis: api_context.genesis.clone(),
+            chain_id,
+            epochs,
             log: api_context.log.clone(),
             settlements: settlements.clone(),
             status: scan_status,
@@ -359,9 +333,7 @@ pub(crate) fn start_subsystems(
         TransferContext {
             supervisor: supervisor.clone(),
             directory: directory.clone(),
-            genesis: genesis.clone(),
-            committee: committee.clone(),
-            peers: peers.clone(),
+            membership: membership.clone(),
             log: log.clone(),
             bulk: to_bulk,
             status: status.clone(),
@@ -373,13 +345,7 @@ pub(crate) fn start_subsystems(
         supervisor: supervisor.clone(),
         directory: directory.clone(),
         config: config.clone(),
-        genesis: genesis.clone(),
-        committee: committee.clone(),
-        role: role.clone(),
-        member: identity.member,
-        has_current_keys: identity.has_current_keys(),
-        transport_key: transport_key.clone(),
-        peers: peers.clone(),
+        membership: membership.clone(),
         log: log.clone(),
         own_lane,
         link_budget,

@@ -33,18 +33,29 @@ enum Message {
 pub enum Action {
     /// Sends a whole frame.
     Send(PeerIndex, Bytes),
-    /// Store the network's changes, and start all machines again in its epoch.
+    /// Store the network's changes, and enter its epoch before handling the peer's next frame.
     EnterEpoch(Box<Genesis>),
     /// A verified change other than the node's own began this committee's epoch. Compare its boundary
     /// with the stored chain.
     CheckConflict(Arc<Committee>),
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug)]
 struct Link {
     /// `None` while the peer is disconnected, or known not to be behind.
     announce_at: Option<Duration>,
+    is_connected: bool,
     limiter: RateLimiter,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            announce_at: None,
+            is_connected: false,
+            limiter: RateLimiter::new(MESSAGE_LIMIT),
+        }
+    }
 }
 
 pub struct ChangeSync {
@@ -55,14 +66,24 @@ pub struct ChangeSync {
 
 impl ChangeSync {
     pub fn new(genesis: Arc<Genesis>, peer_count: usize) -> Self {
-        let link = Link {
-            announce_at: None,
-            limiter: RateLimiter::new(MESSAGE_LIMIT),
-        };
         Self {
             genesis,
-            links: vec![link; peer_count],
+            links: std::iter::repeat_with(Link::default)
+                .take(peer_count)
+                .collect(),
             actions: VecDeque::new(),
+        }
+    }
+
+    /// Sends the new changes to every connected peer, ahead of any batch that only they make valid.
+    pub fn enter_epoch(&mut self, now: Duration, genesis: Arc<Genesis>, peer_count: usize) {
+        let previous_epoch = std::mem::replace(&mut self.genesis, genesis).get_epoch();
+        self.links.resize_with(peer_count, Link::default);
+        for peer in PeerIndex::iter_below(peer_count) {
+            if self.links[peer].is_connected {
+                self.links[peer].announce_at = Some(now + ANNOUNCEMENT_INTERVAL);
+                self.send_changes(peer, previous_epoch + 1);
+            }
         }
     }
 
@@ -71,12 +92,14 @@ impl ChangeSync {
     }
 
     pub fn handle_connection(&mut self, now: Duration, peer: PeerIndex) {
+        self.links[peer].is_connected = true;
         if self.genesis.get_epoch() > 0 {
             self.announce_epoch(now, peer);
         }
     }
 
     pub fn handle_disconnection(&mut self, peer: PeerIndex) {
+        self.links[peer].is_connected = false;
         self.links[peer].announce_at = None;
     }
 
@@ -95,6 +118,8 @@ impl ChangeSync {
                     self.send_changes(peer, epoch);
                 }
             }
+            // Every peer sends the last change, each with another certificate.
+            Some(Ok(Message::Changes(changes))) if self.ends_with_own_change(&changes) => {}
             Some(Ok(Message::Changes(changes))) => {
                 let mut genesis = Genesis::clone(&self.genesis);
                 if let Err(error) = genesis.apply_changes(&changes) {
@@ -121,6 +146,11 @@ impl ChangeSync {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
+    }
+
+    fn ends_with_own_change(&self, changes: &[Arc<CertifiedChange>]) -> bool {
+        let pair = changes.last().zip(self.genesis.get_last_change());
+        pair.is_some_and(|(other, own)| other.boundary == own.boundary)
     }
 
     /// Both chains are in the previous epoch up to the lower boundary, so the node with the higher one

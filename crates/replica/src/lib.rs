@@ -22,4 +22,4 @@ pub mod routing;
 mod sources;
 pub mod state_transfer;
 
-pub use role::{Peer, Role};
+pub use role::{Membership, Peer, Role};

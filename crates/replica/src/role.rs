@@ -1,8 +1,53 @@
-//! Whether a node votes, and who its peers are.
+//! What a node is in one epoch: whether it votes, and who its peers are.
 
 use std::sync::Arc;
 
-use vatrena_types::{PublicKey, Signer, ValidatorIndex};
+use vatrena_types::{Committee, Genesis, Parameters, PublicKey, SecretKey, Signer, ValidatorIndex};
+
+/// Everything that a change can alter for a node. A thread that keeps a part of it must look for an update
+/// after it has received an input, and before it handles that: the sender may already be in the next epoch.
+#[derive(Debug, Clone)]
+pub struct Membership {
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    /// The parameters of `genesis` with the node's lower bounds. They set timers, and never a result.
+    pub timing: Parameters,
+    /// The member that runs this node. It is a follower unless that member is active.
+    pub member: Option<ValidatorIndex>,
+    pub role: Role,
+    /// A change has replaced a key of `member`, and the node does not have the new one.
+    pub lacks_key: bool,
+    /// Authenticates connections. Only `role` has the voting key.
+    pub transport_key: SecretKey,
+    /// Never shorter than in an earlier epoch of the same process, so every queued index stays valid.
+    pub peers: Arc<[Peer]>,
+}
+
+impl Membership {
+    pub fn get_epoch(&self) -> u64 {
+        self.genesis.get_epoch()
+    }
+
+    /// Returns, for each peer, whether it may be asked for data.
+    pub fn list_sources(&self) -> Vec<bool> {
+        self.peers.iter().map(|peer| peer.is_source).collect()
+    }
+
+    /// Returns `member`, unless a change has replaced the transport key of this node.
+    pub fn get_connectable_member(&self) -> Option<ValidatorIndex> {
+        let own_key = self.transport_key.get_public_key();
+        self.member
+            .filter(|&member| self.genesis.validators[member].get_transport_key() == own_key)
+    }
+
+    /// Returns false if a change has replaced a key that this node needs.
+    pub fn has_current_keys(&self) -> bool {
+        self.member.is_none_or(|member| {
+            self.get_connectable_member().is_some()
+                && (self.role.is_validator() || !self.genesis.is_active_member(member))
+        })
+    }
+}
 
 #[derive(Debug, Clone)]
 pub enum Role {
@@ -23,6 +68,11 @@ impl Role {
     /// Returns the validator's index, which is also the index of its lane.
     pub fn get_validator_index(&self) -> Option<ValidatorIndex> {
         self.get_signer().map(Signer::get_index)
+    }
+
+    pub fn get_voting_key(&self) -> Option<&PublicKey> {
+        let signer = self.get_signer()?;
+        signer.get_committee().get_key(signer.get_index())
     }
 
     pub fn is_validator(&self) -> bool {

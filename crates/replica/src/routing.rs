@@ -29,6 +29,10 @@ pub enum ControlInput {
     /// The batch and its ancestors above the lane's finalized height are verified and synced. If the queue
     /// is full, the bulk plane repeats it.
     Held(BatchId),
+    /// The following [`Self::Held`] are valid in this epoch, and cover every unordered batch. It is repeated like them.
+    HoldingsReset { epoch: u64 },
+    /// The node durably holds the log up to this boundary block, or has certified results of the next epoch.
+    HandoverFinished(Height),
     /// The block store durably holds every header up to `contiguous_height`, and every
     /// [`ChainInput::Finalized`] up to `received_height`.
     LogStored {
@@ -42,8 +46,8 @@ pub enum ControlInput {
     BroadcastExecution(Bytes),
     /// The faults that this validator has found in itself, for the monitoring of its peers.
     BroadcastFaults(Bytes),
-    /// The digest of the change that a quorum of members has approved in this epoch.
-    ChangeApproved(Digest),
+    /// The digest of the change that a quorum of members has approved, and the epoch that it begins.
+    ChangeApproved { epoch: u64, digest: Digest },
     /// A message of [`freshness`](crate::freshness), sent lazily.
     SendFreshness(ValidatorSet, Bytes),
     /// The answer goes to [`ControlIo::publish_read_index`](crate::control_plane::ControlIo).

@@ -11,6 +11,7 @@ use crate::routing::{BulkInput, PeerEvent};
 /// connection event that a full queue has dropped.
 #[derive(Debug)]
 pub(crate) struct Sources {
+    sources: Vec<bool>,
     scores: PeerScores,
     unreported_outcomes: Vec<BulkInput>,
 }
@@ -19,9 +20,15 @@ impl Sources {
     /// `sources` has, for each peer, whether it may be asked.
     pub fn new(sources: &[bool]) -> Self {
         Self {
+            sources: sources.to_vec(),
             scores: PeerScores::new(sources),
             unreported_outcomes: Vec::new(),
         }
+    }
+
+    pub fn set_sources(&mut self, sources: &[bool]) {
+        self.sources = sources.to_vec();
+        self.scores.set_sources(sources);
     }
 
     pub fn get_scores(&self) -> &PeerScores {
@@ -32,7 +39,11 @@ impl Sources {
         match event {
             &PeerEvent::Connected(peer) => self.scores.set_connected(peer, true),
             &PeerEvent::Disconnected(peer) => self.scores.set_connected(peer, false),
-            PeerEvent::Scores(scores, time) => self.scores = scores.copy_for_origin(*time, now),
+            PeerEvent::Scores(scores, time) => {
+                self.scores = scores.copy_for_origin(*time, now);
+                // The copy may be of the previous epoch.
+                self.scores.set_sources(&self.sources);
+            }
             PeerEvent::Message(..) => {}
         }
     }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`Supervisor`] | The stop signal, the first failure, and the statistics of every queue |
 //! | [`QueueSender`], [`QueueReceiver`] | Items from thread to thread, bounded in bytes |
-//! | [`WatchWriter`], [`WatchReader`] | The latest value of something that another thread acts on |
+//! | [`WatchWriter`], [`WatchReader`], [`SharedWatch`] | The latest value of something that another thread acts on |
 //! | [`Gauge`], [`stages::StageLatencies`] | Metrics, on which no thread acts |
 
 mod gauge;
@@ -25,7 +25,7 @@ pub use queue::{QueueFull, QueueReceiver, QueueSender, QueueStatistics};
 pub use scheduling::lower_thread_priority;
 pub use supervisor::{STOP_CHECK_INTERVAL, Supervisor};
 pub use thread::{ThreadHandle, spawn_thread};
-pub use watch::{WatchReader, WatchWriter};
+pub use watch::{SharedWatch, WatchReader, WatchWriter};
 
 /// Returns the wall clock as Unix time.
 pub fn get_unix_time_ms() -> u64 {

@@ -58,6 +58,28 @@ impl Supervisor {
         })
     }
 
+    /// Like [`Self::spawn_thread`], for a `task` that is cancelled when the node stops.
+    pub fn spawn_async_thread(
+        &self,
+        name: &str,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        self.spawn_thread(name, move |supervisor| {
+            let result = runtime.block_on(async {
+                tokio::select! {
+                    result = task => result,
+                    () = supervisor.wait_for_stop() => Ok(()),
+                }
+            });
+            // A pending DNS lookup must not delay the stop.
+            runtime.shutdown_background();
+            result
+        })
+    }
+
     /// Creates a queue that [`Self::list_queue_statistics`] reports under `name`.
     pub fn create_queue<T>(
         &self,
@@ -65,7 +87,10 @@ impl Supervisor {
         capacity_bytes: usize,
     ) -> (QueueSender<T>, QueueReceiver<T>) {
         let account = Arc::new(QueueAccount::new(name, capacity_bytes));
-        self.0.queues.lock().push(account.clone());
+        let mut queues = self.0.queues.lock();
+        // The ends of these have been dropped.
+        queues.retain(|queue| Arc::strong_count(queue) > 1);
+        queues.push(account.clone());
         create_ends(account)
     }
 

@@ -116,7 +116,7 @@ fn read_plausible_checkpoint(
     checkpoint.advance_to(evicted.clone());
     checkpoint.check_lane_count(segments, lane_count)?;
     checkpoint.lane_heights.resize(lane_count, 0);
-    let index = index.with_stream_count(lane_count);
+    index.set_stream_count(lane_count);
     for (lane, &lane_height) in checkpoint.lane_heights.iter().enumerate() {
         // A single damaged entry is restored by a `BatchSearch` from its predecessor's segment on.
         let may_be_absent = |height| {
@@ -598,6 +598,15 @@ impl BatchReader {
                 .index
                 .get_entry(lane.into(), lane_height)
                 .is_ok()
+    }
+
+    /// `lane_count` must not decrease.
+    pub(crate) fn set_lane_count(&self, lane_count: usize) {
+        self.shared.index.set_stream_count(lane_count);
+        self.shared
+            .assembled_lane_heights
+            .lock()
+            .resize(lane_count, 0);
     }
 
     /// Returns each lane's height at the last checkpoint.

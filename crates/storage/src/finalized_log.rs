@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, FinalizedBlock, Height, LaneEntry, SignedBatchHeader,
+    Batch, BatchId, BlockHeader, Committee, FinalizedBlock, Height, LaneEntry, SignedBatchHeader,
     ValidatorIndex,
 };
 
@@ -384,6 +384,27 @@ impl FinalizedLog {
         }
     }
 
+    /// Adds the new lanes of `committee`, and evicts the cached batches that need another key than in `previous`:
+    /// their owner may sign the same content again.
+    pub fn enter_epoch(&self, previous: &Committee, committee: &Committee) {
+        self.batches.set_lane_count(committee.get_size());
+        let BatchCache {
+            entries,
+            insertion_order,
+            size_bytes,
+            ..
+        } = &mut *self.cache.lock();
+        insertion_order.retain(|&(_, position @ (lane, height))| {
+            let is_valid = committee
+                .find_key_replacement(previous, lane)
+                .is_none_or(|last_height| height <= last_height);
+            if !is_valid && let Some(entry) = entries.remove(&position) {
+                *size_bytes -= entry.batch.get_memory_bytes();
+            }
+            is_valid
+        });
+    }
+
     pub fn cache_batch(&self, batch: Arc<Batch>, now: Instant) {
         // The evicted batches are freed after the lock is released.
         let _evicted = self.cache.lock().insert_batch(batch, now);
@@ -400,9 +421,9 @@ impl FinalizedLog {
             self.batches.mark_ordered(id.lane, id.height, *location);
         }
         let mut cache = self.cache.lock();
-        for id in ids {
+        for (id, (signed, _)) in ids.iter().zip(batches) {
             if let Some(entry) = cache.entries.get_mut(&(id.lane, id.height)) {
-                entry.is_ordered = entry.batch.get_id() == id;
+                entry.is_ordered = entry.batch.get_signed_header() == signed;
             }
         }
         cache

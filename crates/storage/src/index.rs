@@ -16,6 +16,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crc_fast::crc32_iscsi;
 use parking_lot::Mutex;
@@ -63,7 +64,7 @@ struct Run {
 #[derive(Debug)]
 pub(crate) struct LocationIndex {
     pub(crate) files: FileCache,
-    stream_count: usize,
+    stream_count: AtomicUsize,
     interleaved_count: usize,
     unflushed: Mutex<BTreeMap<Key, Location>>,
 }
@@ -73,18 +74,15 @@ impl LocationIndex {
         let directory = &directory.into();
         Self {
             files: FileCache::new(directory, "index"),
-            stream_count,
+            stream_count: stream_count.into(),
             interleaved_count: stream_count,
             unflushed: Mutex::default(),
         }
     }
 
     /// Adds streams up to `stream_count` to the interleaved ones of [`Self::new`].
-    pub(crate) fn with_stream_count(self, stream_count: usize) -> Self {
-        Self {
-            stream_count,
-            ..self
-        }
+    pub(crate) fn set_stream_count(&self, stream_count: usize) {
+        self.stream_count.store(stream_count, Relaxed);
     }
 
     /// Returns the `stream_count` of [`Self::new`], which the owner stores since it defines the layout.
@@ -94,9 +92,9 @@ impl LocationIndex {
 
     pub(crate) fn insert_entry(&self, stream: usize, height: u64, location: Location) {
         assert!(
-            stream < self.stream_count,
+            stream < self.stream_count.load(Relaxed),
             "stream {stream} is not below {}",
-            self.stream_count
+            self.stream_count.load(Relaxed)
         );
         self.unflushed.lock().insert((stream, height), location);
     }

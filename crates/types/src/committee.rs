@@ -49,6 +49,8 @@ pub struct Committee {
     keys: Vec<Option<PublicKey>>,
     /// Has each voter once.
     leader_schedule: Vec<ValidatorIndex>,
+    /// The active members whose keys and addresses the last change has kept.
+    pub(crate) unchanged_members: ValidatorSet,
     /// See [`Self::extend_to_earlier_blocks`].
     signs_earlier_blocks: bool,
     pub(crate) recovery: Option<Arc<crate::RecoveryPoint>>,
@@ -106,6 +108,7 @@ impl Committee {
             origin: None,
             keys,
             leader_schedule,
+            unchanged_members: ValidatorSet::default(),
             signs_earlier_blocks: false,
             recovery: None,
             #[cfg(feature = "simulation")]
@@ -156,11 +159,6 @@ impl Committee {
     /// Returns the height of the epoch's genesis block.
     pub fn get_first_height(&self) -> Height {
         (self.get_last_change()).map_or(Height(0), |change| change.boundary.height + 1)
-    }
-
-    /// Returns the chain id in epoch 0, and later a value that no other epoch has.
-    pub fn get_epoch_id(&self) -> Digest {
-        (self.get_last_change()).map_or(self.chain_id, |change| change.boundary.get_hash())
     }
 
     /// Iterates from this committee back to that of epoch 0.
@@ -229,6 +227,34 @@ impl Committee {
         (self.get_voter_count() >= MIN_SIZE_FOR_DEDICATED_LEADER).then(|| self.get_leader(view))
     }
 
+    /// Returns the voters that the last change has added or resumed, or has given another key or address.
+    pub fn list_joining_voters(&self) -> ValidatorSet {
+        let is_joining = |&voter: &ValidatorIndex| {
+            self.origin.as_ref().is_some_and(|(_, previous)| {
+                previous.get_key(voter).is_none() || !self.unchanged_members.contains(voter)
+            })
+        };
+        self.get_voters().iter().filter(is_joining).collect()
+    }
+
+    /// Returns the view in which every validator begins this epoch, if a change began it. No earlier view has a
+    /// lock, so it needs no view change. The boundary block's leader leads it, unless the change affects that one.
+    pub fn get_first_view(&self) -> Option<u64> {
+        let (certified, previous) = self.origin.as_ref()?;
+        // Earlier releases have begun the epochs of version 1 with an election, and so does a recovery.
+        if self.protocol_version < ProtocolVersion::PAYMENT_IDS
+            || certified.boundary.view < self.get_start_view()
+        {
+            return None;
+        }
+        let is_unaffected = |&leader: &ValidatorIndex| self.unchanged_members.contains(leader);
+        let views = (certified.boundary.view..=u64::MAX).take(previous.get_voter_count());
+        let leader = views
+            .map(|view| previous.get_leader(view))
+            .find(is_unaffected)?;
+        Some(self.find_led_view(self.get_term(self.get_start_view()), leader))
+    }
+
     /// Returns the term of `view`. A term is an election view, and then one view per validator.
     pub fn get_term(&self, view: u64) -> u64 {
         view / (self.get_voter_count() as u64 + 1)
@@ -262,6 +288,27 @@ impl Committee {
     /// Returns `None` unless `validator` votes in this epoch.
     pub fn get_key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
         self.keys.get(usize::from(validator))?.as_ref()
+    }
+
+    /// Returns the height above which the batches of `lane` need another key than they had in `previous`.
+    /// Those of a suspended member are kept, since they are valid again if it resumes with its key.
+    pub fn find_key_replacement(&self, previous: &Self, lane: ValidatorIndex) -> Option<u64> {
+        let last_key = previous
+            .iter_epochs()
+            .find_map(|epoch| epoch.get_key(lane))?;
+        let later_epochs = self
+            .iter_epochs()
+            .take_while(|epoch| epoch.get_epoch() > previous.get_epoch());
+        let first_epoch = later_epochs
+            .filter(|epoch| epoch.get_key(lane).is_some_and(|key| key != last_key))
+            .last()?;
+        Some(
+            first_epoch
+                .get_last_change()?
+                .boundary
+                .get_lane_entry(lane)
+                .height,
+        )
     }
 
     pub fn find_validator(&self, key: &PublicKey) -> Option<ValidatorIndex> {

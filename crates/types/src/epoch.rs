@@ -506,7 +506,11 @@ impl Genesis {
         next.apply_boundary(self, change, boundary);
         let keys = ValidatorIndex::enumerate(&next.validators)
             .map(|(member, validator)| next.is_active_member(member).then_some(validator.key));
-        let committee = committee.create_successor(certified.clone(), keys.collect());
+        let unchanged_members = self
+            .iter_unchanged_members(&next, change)
+            .map(|(member, _)| member);
+        let mut committee = committee.create_successor(certified.clone(), keys.collect());
+        committee.unchanged_members = unchanged_members.collect();
         next.epoch.history = Some(Arc::new(History {
             previous: self.clone(),
             change: certified.clone(),

@@ -423,11 +423,11 @@ impl Genesis {
     }
 
     pub fn count_volume_holders(&self) -> usize {
-        self.validators.len() + self.currencies.len()
+        MAX_VALIDATORS + self.currencies.len()
     }
 
     /// Returns the index under which the transactions of a payer with `role` are counted: that of its
-    /// member or, after all members, that of the currency that it issues.
+    /// member or, after all possible members, that of the currency that it issues. No change alters it.
     pub fn get_volume_holder(&self, role: Role) -> usize {
         match role {
             Role::Customer { member, .. } | Role::Member { member } => member.into(),
@@ -436,7 +436,7 @@ impl Genesis {
                     .currencies
                     .iter()
                     .position(|entry| entry.code == currency);
-                self.validators.len() + index.expect("the genesis file lists every issuer")
+                MAX_VALIDATORS + index.expect("the genesis file lists every issuer")
             }
         }
     }

@@ -146,12 +146,12 @@ fn unusable_staged_files_do_not_stop_a_node_at_a_change() {
         fs::write(path, "an unfinished edit").unwrap();
     }
     apply_change(&cluster, "--quota member-0=32");
-    super::harness::wait_until("every validator starts in epoch 1", || {
+    super::harness::wait_until("every validator enters epoch 1", || {
         let mut outputs = cluster
             .processes
             .values()
             .map(|process| process.read_output());
-        outputs.all(|output| output.matches("the node has started").count() >= 2)
+        outputs.all(|output| output.contains("entering an epoch"))
     });
     assert!(
         cluster.processes["validator-0"]

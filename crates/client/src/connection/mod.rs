@@ -18,7 +18,7 @@ use tonic::metadata::MetadataValue;
 use crate::{
     NodeError, NodeIndex,
     context::GroupContext,
-    epochs::follow_changes,
+    epochs::{follow_changes, parse_epoch},
     proto::{CERTIFICATE_GROUP_KEY, SubmitRequest},
     transport::{Endpoint, RpcClient},
 };
@@ -231,7 +231,7 @@ async fn run_stream(
     rpc_sender: &watch::Sender<Option<Result<RpcClient, NodeError>>>,
 ) -> Result<std::convert::Infallible, NodeError> {
     // The handshake's state is large, and would otherwise stay allocated as part of this task.
-    let mut rpc_client = Box::pin(endpoint.connect()).await?;
+    let mut rpc_client = Box::pin(endpoint.connect_group(context.epoch_number.subscribe())).await?;
     let mut request = tonic::Request::new(futures_util::stream::poll_fn({
         let copies = copies.clone();
         move |context| copies.lock().poll_request(context)
@@ -241,8 +241,8 @@ async fn run_stream(
         .metadata_mut()
         .insert_bin(CERTIFICATE_GROUP_KEY, certificate_group);
     let (metadata, mut stream, _) = rpc_client.submit(request).await?.into_parts();
-    Box::pin(follow_changes(context, &mut rpc_client, &metadata)).await?;
-    drop(metadata);
+    let epoch = parse_epoch(&metadata.into_headers());
+    Box::pin(follow_changes(context, &mut rpc_client, epoch)).await?;
 
     let handler = responses::ResponseHandler {
         context,

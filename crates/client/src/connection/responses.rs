@@ -18,6 +18,7 @@ use crate::{
     Committed, NodeError, NodeIndex, Settled,
     certificates::{CertificateCache, HeightStatement},
     context::GroupContext,
+    epochs::follow_announcement,
     proto::{self, CertificateKind, GetCertificateRequest, SubmitResponse, submit_response},
     receipts::check_settlement,
     transport::RpcClient,
@@ -92,6 +93,10 @@ impl ResponseHandler<'_> {
                 let mut policy = self.context.policy.lock();
                 policy.record_expected_delay(self.validator_index, delay, now);
                 return Ok(());
+            }
+            (submit_response::Event::NewEpoch(announcement), _) => {
+                let rpc_client = &mut self.rpc_client.clone();
+                return Box::pin(follow_announcement(self.context, rpc_client, announcement)).await;
             }
             (event, None) => return self.keep_certificate(event),
             (submit_response::Event::Commit(commit), Some(inbox)) => Event::Committed(Box::new(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::{BlockHeader, Digest, VoteSetting};
+use vatrena_types::{BlockHeader, Digest, ValidatorSet, VoteSetting};
 
 use super::Consensus;
 
@@ -11,6 +11,8 @@ use super::Consensus;
 pub(super) struct ApprovedChange {
     digest: Digest,
     pub known_since: Duration,
+    /// At that time.
+    pub connected_peers: ValidatorSet,
 }
 
 impl Consensus {
@@ -18,12 +20,26 @@ impl Consensus {
         self.approved_change.get_or_insert(ApprovedChange {
             digest,
             known_since: self.clock.now,
+            connected_peers: self.peers.get_connected(),
         });
     }
 
     /// Returns whether the boundary block is final. The machine then only serves its peers.
     pub(super) fn has_epoch_ended(&self) -> bool {
         self.finality.tip.ends_epoch()
+    }
+
+    /// Returns whether the next epoch may already have committed a block, as far as the known headers show.
+    pub(super) fn may_epoch_have_ended(&self) -> bool {
+        let mut blocks = self
+            .get_locked_block()
+            .into_iter()
+            .chain([self.finality.get_committed_block()]);
+        self.has_epoch_ended()
+            || blocks.any(|block| {
+                self.find_header(&block.hash)
+                    .is_some_and(|header| header.ends_epoch())
+            })
     }
 
     /// Returns the marker that an own child of `parent` has, if it ends the epoch.

@@ -46,7 +46,7 @@ impl Consensus {
         self.wal.register_write()
     }
 
-    fn build_checkpoint(&self) -> Vec<WalRecord> {
+    pub(super) fn build_checkpoint(&self) -> Vec<WalRecord> {
         let tip = &self.finality.tip;
         let mut records = vec![match self.has_lost_data {
             true => WalRecord::DataLost,

@@ -12,6 +12,7 @@ mod commit_voting;
 mod complaint;
 mod durability;
 mod election;
+mod epoch_entry;
 mod finalization;
 mod leader;
 mod leader_complaints;
@@ -99,6 +100,7 @@ pub struct Consensus {
     finality: Finality,
     read_index: read_index::ReadIndexRequests,
     approved_change: Option<ApprovedChange>,
+    history: epoch_entry::EpochHistory,
     /// Set with [`Action::SafetyViolation`].
     has_forked: bool,
     catch_up: CatchUp,
@@ -160,6 +162,7 @@ impl Consensus {
             finality: Finality::new(&committee, now.monotonic),
             read_index: read_index::ReadIndexRequests::default(),
             approved_change: None,
+            history: epoch_entry::EpochHistory::default(),
             has_forked: false,
             catch_up: CatchUp::new(settings.validator_count),
             headers: HeaderStore::default(),
@@ -333,6 +336,7 @@ impl Consensus {
             }
             Input::RequestReadIndex(number) => self.request_read_index(number),
             Input::ChangeApproved(digest) => self.record_approved_change(digest),
+            Input::HandoverFinished(height) => self.history.handover_height = height,
             Input::RequestHeader(hash) => self.recover_header(hash),
         }
     }
@@ -425,7 +429,9 @@ impl Consensus {
         self.confirm_locks();
         self.cast_fast_vote();
         self.cast_votes();
-        self.cast_commit_votes();
+        if self.may_commit_vote() {
+            self.cast_commit_votes();
+        }
         if self.has_epoch_ended() {
             return;
         }

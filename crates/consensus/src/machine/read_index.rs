@@ -29,7 +29,7 @@ impl Consensus {
     pub(super) fn answer_read_index(&mut self) {
         let wait = self.settings.get_view_change_wait() / 2;
         while self.recovery.is_none()
-            && !self.has_epoch_ended()
+            && !self.may_epoch_have_ended()
             && let Some((number, _)) = self
                 .read_index
                 .pending

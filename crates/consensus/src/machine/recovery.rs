@@ -139,6 +139,7 @@ impl Consensus {
     }
 
     fn has_sufficient_answers(&mut self) -> bool {
+        let is_joining = self.is_joining();
         let (settings, clock) = (&self.settings, &mut self.clock);
         let Some(recovery) = &self.recovery else {
             return false;
@@ -155,7 +156,7 @@ impl Consensus {
         let has_current_answer = recovery.current_responders.len() > settings.fault_limit;
         let reconnected_at = recovery.started_at + settings.startup_timeout;
         if recovery.is_startup {
-            return has_current_answer || clock.has_expired(reconnected_at);
+            return (has_current_answer && !is_joining) || clock.has_expired(reconnected_at);
         }
         clock.has_expired(if recovery.get_missing_peers().is_empty() {
             recovery.drained_at
@@ -248,7 +249,10 @@ impl Consensus {
         self.monitors_restarted_at = self.clock.now;
         // An earlier instance voted at most W past its lock, and some responder's lock is at most W
         // behind that one.
-        self.view.first_votable_round = self.view.first_votable_round.max(buffer_end);
+        if self.history.start_position.is_none() || !recovery.get_missing_peers().is_empty() {
+            self.view.first_votable_round = self.view.first_votable_round.max(buffer_end);
+        }
+        self.record_start_position(recovery.responders);
         self.report_event(Event::StartupFinished {
             view: self.view.number,
             first_votable_round: self.view.first_votable_round,

@@ -82,11 +82,14 @@ impl View {
         settings: &Settings,
         now: Duration,
     ) -> Self {
-        let number = entry_certificate
-            .as_ref()
-            .map_or(committee.get_start_view(), |blames| {
-                blames.statement.view + 1
-            });
+        let number = entry_certificate.as_ref().map_or_else(
+            || {
+                committee
+                    .get_first_view()
+                    .unwrap_or(committee.get_start_view())
+            },
+            |blames| blames.statement.view + 1,
+        );
         // A window of proposals relies on one poll each, plus late polls and one complaint per lane.
         let poll_capacity = 2 * (settings.window_rounds as usize + settings.validator_count);
         Self {
@@ -292,11 +295,12 @@ impl Consensus {
         }
         if self.view.activation_sync.is_none()
             && self.recovery.is_none()
-            && self.view.statuses.len() >= self.settings.quorum
-            && (self.clock).has_waited(
-                self.view.entry_barrier,
-                self.settings.get_view_change_wait(),
-            )
+            && (self.is_first_view()
+                || (self.view.statuses.len() >= self.settings.quorum
+                    && self.clock.has_waited(
+                        self.view.entry_barrier,
+                        self.settings.get_view_change_wait(),
+                    )))
         {
             // The report does not wait for the sync, since a late one fails the view.
             self.view.activation_sync = Some(self.lock_token);

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use tempfile::TempDir;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_replica::{
-    Peer, Role,
+    Membership, Peer, Role,
     routing::{BulkInput, ChainInput, Channel, ControlInput, ExecutionInput, PeerEvent},
 };
 use vatrena_runtime::{
-    Gauge, QueueReceiver, QueueSender, Supervisor, WatchWriter,
+    Gauge, QueueReceiver, QueueSender, SharedWatch, Supervisor, WatchWriter,
     watch::{FinalizedHeight, IsFinalityRestored, create_watch},
 };
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
@@ -237,14 +237,18 @@ impl Cluster {
             let (finalized_height, finalized_height_reader) = create_watch();
             let (is_finality_restored, restoration_reader) = create_watch();
             let context = ExecutionContext {
-                result_signer: None,
-                retired_member: None,
                 supervisor: supervisor.clone(),
                 directory: self.get_directory(index),
-                genesis: Arc::new(self.network.genesis.clone()),
-                committee: self.network.committee.clone(),
-                peers: peers.collect(),
-                role,
+                membership: SharedWatch::new(Membership {
+                    genesis: Arc::new(self.network.genesis.clone()),
+                    committee: self.network.committee.clone(),
+                    timing: self.network.genesis.parameters,
+                    member: role.get_validator_index(),
+                    lacks_key: false,
+                    transport_key: derive_node_key(index),
+                    peers: peers.collect(),
+                    role,
+                }),
                 id_filter_bytes: 1 << 20,
                 segment_bytes: vatrena_storage::DEFAULT_SEGMENT_BYTES,
                 snapshot_interval_blocks: self.snapshot_interval_blocks,

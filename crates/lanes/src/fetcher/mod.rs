@@ -146,6 +146,14 @@ impl Fetcher {
         }
     }
 
+    pub fn set_counts(&mut self, lane_count: usize, peer_count: usize) {
+        self.pending.set_peer_count(peer_count);
+        self.ancestors.resize(lane_count, BTreeSet::new());
+        self.reliabilities.resize(peer_count, 1.0);
+        self.idle_times.resize(peer_count, Duration::ZERO);
+        self.pacer.set_lane_count(lane_count);
+    }
+
     pub fn get_need(&self, id: &BatchId) -> Option<Need> {
         self.requests.get(id).map(|request| request.need)
     }

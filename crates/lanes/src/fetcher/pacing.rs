@@ -34,6 +34,10 @@ impl Pacer {
         }
     }
 
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        self.mean_batch_bytes.resize(lane_count, None);
+    }
+
     /// Counts a received batch. `is_fetched` holds for the first copy of an ordered one, on request.
     pub fn record_arrival(&mut self, now: Duration, size_bytes: usize, is_fetched: bool) {
         if is_fetched {

@@ -1,6 +1,7 @@
 //! The state machine. Its handlers are grouped by topic in the submodules.
 
 mod assembly;
+mod epoch_entry;
 mod quarantine;
 mod reception;
 mod sending;

@@ -99,6 +99,26 @@ impl FailoverPolicy {
         self.scoreboard.retire_validators(is_active);
     }
 
+    /// Continues with the timeouts of `previous`, and with its scores of the validators with `true` in `is_kept`.
+    pub fn adopt_measurements(&mut self, previous: Self, is_kept: &[bool]) {
+        (self.progress, self.leader) = (previous.progress, previous.leader);
+        let Scoreboard {
+            entries,
+            healthy_indexes,
+            ..
+        } = &mut self.scoreboard;
+        for ((entry, earlier), _) in entries
+            .iter_mut()
+            .zip(previous.scoreboard.entries)
+            .zip(is_kept)
+            .filter(|(_, is_kept)| **is_kept)
+        {
+            *entry = earlier;
+        }
+        healthy_indexes
+            .retain(|&index| entries[usize::from(index)].health == ValidatorHealth::Healthy);
+    }
+
     pub fn get_health(&self, index: NodeIndex) -> ValidatorHealth {
         self.scoreboard.entries[usize::from(index)].health
     }

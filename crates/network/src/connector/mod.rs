@@ -17,6 +17,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
 use mio::Poll;
+use mio::net::TcpListener;
 use vatrena_runtime::{ThreadHandle, spawn_thread};
 
 pub(crate) use self::handshake::Authenticated;
@@ -65,6 +66,13 @@ impl OutcomeSender {
     }
 }
 
+/// What one handshake thread passes on to the next.
+#[derive(Default)]
+pub(crate) struct Resources {
+    listener: Option<TcpListener>,
+    pub(crate) link_layer: Option<Box<dyn LinkLayer>>,
+}
+
 /// The mesh's handle of the handshake thread. Dropping it closes the listener.
 pub(crate) struct Connector {
     local_address: Option<SocketAddr>,
@@ -72,7 +80,7 @@ pub(crate) struct Connector {
     outcomes: Receiver<(usize, HandshakeOutcome)>,
     is_queued: Arc<[AtomicBool]>,
     waker: mio::Waker,
-    thread: Option<ThreadHandle<()>>,
+    thread: Option<ThreadHandle<Resources>>,
 }
 
 impl Connector {
@@ -85,6 +93,46 @@ impl Connector {
             bind_listener(address, config).map_err(|source| BindError::Listen { address, source })
         };
         let listener = config.listen_address.map(bind).transpose()?;
+        Self::start_thread(
+            config,
+            Resources {
+                listener,
+                link_layer,
+            },
+            mesh_waker,
+            |_| true,
+        )
+    }
+
+    /// Abandons all handshakes, and continues with `config` on the same listener.
+    pub(crate) fn restart(
+        &mut self,
+        config: &MeshConfig,
+        mesh_waker: Waker,
+        needs_dial: impl Fn(usize) -> bool,
+    ) -> Result<(), BindError> {
+        *self = Self::start_thread(config, self.stop_thread(), mesh_waker, needs_dial)?;
+        Ok(())
+    }
+
+    pub(crate) fn stop_thread(&mut self) -> Resources {
+        self.send_command(Command::Stop);
+        // A panic of the thread has already been printed.
+        self.thread
+            .take()
+            .and_then(|thread| thread.join().ok())
+            .unwrap_or_default()
+    }
+
+    fn start_thread(
+        config: &MeshConfig,
+        Resources {
+            listener,
+            link_layer,
+        }: Resources,
+        mesh_waker: Waker,
+        needs_dial: impl Fn(usize) -> bool,
+    ) -> Result<Self, BindError> {
         let local_address = listener.as_ref().and_then(|entry| entry.local_addr().ok());
         let poll = Poll::new()?;
         let waker = mio::Waker::new(poll.registry(), WAKER_TOKEN)?;
@@ -99,7 +147,14 @@ impl Connector {
             is_queued: is_queued.clone(),
             mesh_waker,
         };
-        let worker = Worker::new(config.clone(), poll, listener, link_layer, outcome_sender)?;
+        let worker = Worker::new(
+            config.clone(),
+            poll,
+            listener,
+            link_layer,
+            outcome_sender,
+            needs_dial,
+        )?;
         let thread = spawn_thread(&format!("{}-connect", config.plane), move || {
             worker.run_until_stopped(&command_receiver)
         })?;
@@ -146,8 +201,6 @@ impl Connector {
 
 impl Drop for Connector {
     fn drop(&mut self) {
-        self.send_command(Command::Stop);
-        // A panic of the thread has already been printed.
-        _ = self.thread.take().map(ThreadHandle::join);
+        self.stop_thread();
     }
 }

@@ -15,7 +15,7 @@ use vatrena_flow::{RateLimit, RateLimiter};
 use super::address::DialAddress;
 use super::admission::Admission;
 use super::handshake::{Handshake, Progress};
-use super::{Command, HandshakeOutcome, OutcomeSender};
+use super::{Command, HandshakeOutcome, OutcomeSender, Resources};
 use crate::clock::Clock;
 use crate::config::MeshConfig;
 use crate::error::ConnectionError;
@@ -75,16 +75,17 @@ impl Worker {
         mut listener: Option<TcpListener>,
         link_layer: Option<Box<dyn LinkLayer>>,
         outcomes: OutcomeSender,
+        needs_dial: impl Fn(usize) -> bool,
     ) -> io::Result<Self> {
         if let Some(listener) = &mut listener {
             (poll.registry()).register(listener, LISTENER_TOKEN, Interest::READABLE)?;
         }
         let (now, own_key) = (Instant::now(), config.identity.get_public_key());
-        let dialers = config.peers.iter().map(|peer| {
+        let dialers = config.peers.iter().enumerate().map(|(index, peer)| {
             let address = peer.dial_address.clone().filter(|_| peer.key != own_key)?;
             Some(Dialer {
                 address: DialAddress::new(address),
-                next_attempt_at: Some(now),
+                next_attempt_at: needs_dial(index).then_some(now),
             })
         });
         let unresolved_addresses = (config.published_addresses.iter())
@@ -109,7 +110,7 @@ impl Worker {
         })
     }
 
-    pub(super) fn run_until_stopped(mut self, commands: &Receiver<Command>) {
+    pub(super) fn run_until_stopped(mut self, commands: &Receiver<Command>) -> Resources {
         let mut events = Events::with_capacity(1024);
         loop {
             let deadline = self.get_next_deadline();
@@ -130,7 +131,7 @@ impl Worker {
                         address,
                         error,
                     } => self.log_failure(Some(peer), address, &error),
-                    Command::Stop => return,
+                    Command::Stop => return self.release_resources(),
                 }
             }
             let now = Instant::now();
@@ -159,6 +160,17 @@ impl Worker {
                     self.report_dial_failure(peer, error.into());
                 }
             }
+        }
+    }
+
+    fn release_resources(mut self) -> Resources {
+        if let Some(listener) = &mut self.listener {
+            // Closing the poll instance has the same effect.
+            _ = self.poll.registry().deregister(listener);
+        }
+        Resources {
+            listener: self.listener,
+            link_layer: self.link_layer,
         }
     }
 

@@ -15,6 +15,11 @@ impl IndexQueue {
         }
     }
 
+    /// `count` must not decrease.
+    pub(super) fn set_index_count(&mut self, count: usize) {
+        self.is_queued.resize(count, false);
+    }
+
     /// Appends `index` unless it is already queued.
     pub(super) fn push_index(&mut self, index: usize) {
         if !std::mem::replace(&mut self.is_queued[index], true) {

@@ -6,8 +6,8 @@ mod index_queue;
 mod ingress;
 mod lifecycle;
 mod reading;
+mod reconfiguration;
 
-use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -26,7 +26,6 @@ use crate::config::{MeshConfig, Plane};
 use crate::connection::{Connection, SharedState};
 use crate::connector::Connector;
 use crate::error::BindError;
-use crate::frame::MAX_WIRE_FRAME_BYTES;
 use crate::hooks::{FilterOutput, FrameFilter, MeshHooks};
 use crate::link_budget::LinkBudget;
 use crate::pacer::{Pacer, Rates};
@@ -67,7 +66,7 @@ impl Waker {
     }
 }
 
-/// Authenticated connections to a fixed list of peers, driven by one thread.
+/// Authenticated connections to a list of peers, driven by one thread.
 ///
 /// Methods that take a peer index panic if it is outside the configured list.
 pub struct Mesh {
@@ -108,21 +107,7 @@ impl Mesh {
     /// Binds the listener and starts the handshake thread. Only [`Mesh::poll_events`] completes a
     /// connection.
     pub fn bind(config: MeshConfig, hooks: MeshHooks) -> Result<Self, BindError> {
-        if config.max_frame_bytes > MAX_WIRE_FRAME_BYTES {
-            return Err(BindError::FrameLimit(config.max_frame_bytes));
-        }
-        let mut key_indexes = HashMap::new();
-        for (second_index, peer) in config.peers.iter().enumerate() {
-            let entry = (peer.key.0, peer.dial_address.is_some());
-            if let Some(first_index) = key_indexes.insert(entry, second_index)
-                && peer.key != config.identity.get_public_key()
-            {
-                return Err(BindError::DuplicateKey {
-                    first_index,
-                    second_index,
-                });
-            }
-        }
+        reconfiguration::check_config(&config)?;
         let now = Instant::now();
         let poll = Poll::new()?;
         let peer_count = config.peers.len();

@@ -321,7 +321,7 @@ fn preface_of_release_0_5_0_is_refused_for_its_version() {
 
 #[test]
 fn new_mesh_soon_dials_again_a_peer_that_is_still_in_the_previous_epoch() {
-    const WRONG_CHAIN: u8 = 4;
+    const UNKNOWN_KEY: u8 = 5;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut config = create_config(1, &[]);
     config.peers[0].dial_address = Some(listener.local_addr().unwrap().to_string());
@@ -329,7 +329,7 @@ fn new_mesh_soon_dials_again_a_peer_that_is_still_in_the_previous_epoch() {
     let _node = start_node(config, MeshHooks::default());
     let refuse_dial = |_| {
         let (mut stream, _) = listener.accept().unwrap();
-        stream.write_all(&[WRONG_CHAIN]).unwrap();
+        stream.write_all(&[UNKNOWN_KEY]).unwrap();
         stream
     };
     let _streams = Vec::from_iter((0..5).map(refuse_dial));

@@ -11,13 +11,14 @@ use vatrena_network::{
     BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority,
 };
 use vatrena_replica::{
+    Membership,
     bulk_plane::{Action, BulkPlane, Input, is_answer_frame},
     change_sync::{self, ChangeSync},
     header_sync::{HeaderStore as _, find_change_conflict},
     routing::{ChainInput, ControlInput, ExecutionInput, HeapSize, PeerEvent},
 };
 use vatrena_runtime::{
-    QueueSender,
+    QueueSender, SharedWatch,
     stages::Stage,
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
@@ -44,39 +45,14 @@ pub(crate) fn start_threads(
     hooks: MeshHooks,
 ) -> Result<()> {
     let context = &Arc::new(context);
-    let peers = context.peers.iter().map(|peer| PeerConfig {
-        key: peer.key,
-        dial_address: peer.bulk_address.clone(),
-    });
-    let (chain_id, listen_address) = (
-        context
-            .committee
-            .derive_peer_network_id(context.committee.get_chain_id()),
-        Some(context.config.bulk_listen),
-    );
-    let mesh = Mesh::bind(
-        MeshConfig {
-            usage_meter: watches.usage.clone(),
-            wake_interval: context.config.get_wake_interval(&context.genesis),
-            ..MeshConfig::new_bulk(
-                chain_id,
-                &context.transport_key,
-                listen_address,
-                peers.collect(),
-            )
-        },
-        hooks,
-    )?;
+    let mut updates = context.membership.clone();
+    let membership = updates.take_value();
+    let mesh = Mesh::bind(create_mesh_config(context, &membership, &watches), hooks)?;
 
     context
         .status
         .assembled_height
         .set(u64::from(recovered.assembled_height));
-    let config = Config {
-        signer: context.role.get_signer().cloned(),
-        sources: context.peers.iter().map(|peer| peer.is_source).collect(),
-        link_bytes_per_second: context.config.get_link_bytes_per_second(),
-    };
     let vatrena_storage::Recovered {
         assembled_height,
         lane_heights,
@@ -88,8 +64,8 @@ pub(crate) fn start_threads(
     };
     let headers = StoredHeaders(context.log.get_block_store().clone());
     let mut plane = BulkPlane::new(
-        config,
-        context.committee.clone(),
+        create_lanes_config(context, &membership),
+        membership.committee.clone(),
         Recovered {
             assembled_height,
             lane_heights,
@@ -114,7 +90,9 @@ pub(crate) fn start_threads(
         watches,
         mesh,
         plane,
-        change_sync: ChangeSync::new(context.genesis.clone(), context.peers.len()),
+        change_sync: ChangeSync::new(membership.genesis.clone(), membership.peers.len()),
+        updates,
+        membership,
         headers,
         pipeline,
         started_at: Instant::now(),
@@ -127,8 +105,46 @@ pub(crate) fn start_threads(
         .spawn_responsive_thread("bulk", |_| driver.run_loop())
 }
 
+fn create_mesh_config(
+    context: &BulkContext,
+    membership: &Membership,
+    watches: &BulkWatches,
+) -> MeshConfig {
+    let Membership {
+        committee,
+        transport_key,
+        peers,
+        ..
+    } = membership;
+    let peers = peers.iter().map(|peer| PeerConfig {
+        key: peer.key,
+        dial_address: peer.bulk_address.clone(),
+    });
+    let network_id = committee.derive_peer_network_id(committee.get_chain_id());
+    MeshConfig {
+        usage_meter: watches.usage.clone(),
+        wake_interval: context.config.get_wake_interval(&membership.genesis),
+        ..MeshConfig::new_bulk(
+            network_id,
+            transport_key,
+            Some(context.config.bulk_listen),
+            peers.collect(),
+        )
+    }
+}
+
+fn create_lanes_config(context: &BulkContext, membership: &Membership) -> Config {
+    Config {
+        signer: membership.role.get_signer().cloned(),
+        sources: membership.list_sources(),
+        link_bytes_per_second: context.config.get_link_bytes_per_second(),
+    }
+}
+
 struct Driver {
     context: Arc<BulkContext>,
+    updates: SharedWatch<Membership>,
+    membership: Arc<Membership>,
     queues: BulkQueues,
     watches: BulkWatches,
     mesh: Mesh,
@@ -145,22 +161,27 @@ struct Driver {
 
 impl Driver {
     fn run_loop(mut self) -> Result<()> {
-        let mut events = Vec::new();
+        let (mut events, mut inputs) = (Vec::new(), Vec::new());
         self.apply_shares(Duration::ZERO, BulkShares::default());
         while !self.context.is_stopping() {
             let now = self.started_at.elapsed();
             for event in events.drain(..) {
                 self.handle_event(now, event);
+                self.perform_change_actions(now)?;
             }
             while let Some(shares) = self.queues.shares.try_pop() {
                 self.apply_shares(now, shares);
             }
             let own_batches = self.queues.own_batches.drain_items().map(Input::OwnBatch);
             let local_inputs = self.queues.input.drain_items().map(Input::Local);
-            for input in own_batches
-                .chain(local_inputs)
-                .chain(self.pipeline.completions.drain_items())
-            {
+            inputs.extend(
+                own_batches
+                    .chain(local_inputs)
+                    .chain(self.pipeline.completions.drain_items()),
+            );
+            self.follow_membership(now)?;
+            self.perform_change_actions(now)?;
+            for input in inputs.drain(..) {
                 self.plane.handle_input(now, input);
             }
             if now >= self.next_maintenance {
@@ -173,9 +194,7 @@ impl Driver {
             while let Some(action) = self.plane.poll_action() {
                 self.perform_action(now, action)?;
             }
-            while let Some(action) = self.change_sync.poll_action() {
-                self.perform_change_action(action)?;
-            }
+
             let timeout = self.plane.get_next_deadline(now).saturating_sub(now);
             self.mesh.poll_events(timeout, &mut events);
         }
@@ -192,7 +211,7 @@ impl Driver {
             _ => {}
         }
         let event = match event {
-            Event::Connected(peer) | Event::Disconnected(peer) | Event::Message(peer, _)
+            Event::Connected(peer) | Event::Message(peer, _)
                 if self.is_expelled(PeerIndex(peer)) =>
             {
                 return;
@@ -217,19 +236,47 @@ impl Driver {
 
     /// A removed member learns of its removal, but gets no data.
     fn is_expelled(&self, peer: PeerIndex) -> bool {
-        self.is_removed(peer) && !self.context.peers[peer].is_source
+        self.is_removed(peer) && !self.membership.peers[peer].is_source
     }
 
     fn is_removed(&self, peer: PeerIndex) -> bool {
-        let genesis = &self.context.genesis;
+        let genesis = &self.membership.genesis;
         match peer.to_validator(genesis.validators.len()) {
             Some(member) => genesis.get_member_status(member) == MemberStatus::Removed,
             // A node with a retired transport key.
-            None => (genesis.find_key_owner(&self.context.peers[peer].key)).is_some(),
+            None => (genesis.find_key_owner(&self.membership.peers[peer].key)).is_some(),
         }
     }
 
-    fn perform_change_action(&mut self, action: change_sync::Action) -> Result<()> {
+    fn follow_membership(&mut self, now: Duration) -> Result<()> {
+        let Some(membership) = self.updates.take_update() else {
+            return Ok(());
+        };
+        // A peer whose connection the change closes learns of it first.
+        self.change_sync
+            .enter_epoch(now, membership.genesis.clone(), membership.peers.len());
+        self.perform_change_actions(now)?;
+        self.mesh.reconfigure(create_mesh_config(
+            &self.context,
+            &membership,
+            &self.watches,
+        ))?;
+        self.context.own_lane.enter_epoch(membership.clone());
+        let config = create_lanes_config(&self.context, &membership);
+        self.plane
+            .enter_epoch(now, config, membership.committee.clone());
+        self.membership = membership;
+        Ok(())
+    }
+
+    fn perform_change_actions(&mut self, now: Duration) -> Result<()> {
+        while let Some(action) = self.change_sync.poll_action() {
+            self.perform_change_action(now, action)?;
+        }
+        Ok(())
+    }
+
+    fn perform_change_action(&mut self, now: Duration, action: change_sync::Action) -> Result<()> {
         match action {
             change_sync::Action::Send(peer, body) => {
                 let head = Default::default();
@@ -237,7 +284,8 @@ impl Driver {
                 _ = (self.mesh).send_frame(peer.into(), Priority::Live, Frame { head, body });
             }
             change_sync::Action::EnterEpoch(genesis) => {
-                self.context.restart.request_restart(*genesis)
+                self.context.epochs.enter_epoch(*genesis);
+                self.follow_membership(now)?;
             }
             change_sync::Action::CheckConflict(committee) => {
                 let get_stored = |height| self.headers.get_block(height);
@@ -246,7 +294,7 @@ impl Driver {
                     let context = &self.context;
                     return Err(record_fork(
                         &context.directory,
-                        &context.committee,
+                        &self.membership.committee,
                         *evidence,
                     ));
                 }
@@ -330,12 +378,23 @@ impl Driver {
             Action::OwnFinalized(height) => context.own_lane.release_finalized(height),
             Action::Control(input @ ControlInput::Held(batch)) => {
                 // The control thread reads its queue before it answers a poll, and acknowledges lazily.
-                let result = match Some(batch.lane) == context.role.get_validator_index() {
+                let result = match Some(batch.lane) == self.membership.role.get_validator_index() {
                     true => self.queues.control.try_push(input, 0),
                     false => self.queues.control.try_push_without_waking(input, 0),
                 };
                 if result.is_err() {
                     self.plane.defer_held_batch(batch);
+                }
+            }
+            Action::Control(ControlInput::HoldingsReset { epoch }) => {
+                if self
+                    .queues
+                    .control
+                    .try_push(ControlInput::HoldingsReset { epoch }, 0)
+                    .is_err()
+                {
+                    self.plane
+                        .defer_report(ControlInput::HoldingsReset { epoch });
                 }
             }
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),
@@ -404,7 +463,7 @@ impl Driver {
             };
             self.plane.handle_input(now, Input::DiskSpace(space));
         }
-        if let Some(rate) = find_largest_quota(&self.context.config, &self.context.genesis) {
+        if let Some(rate) = find_largest_quota(&self.context.config, &self.membership.genesis) {
             self.plane.handle_input(now, Input::MemberQuota(rate));
         }
         let is_exhausted = self.plane.get_lanes().is_disk_share_exhausted();
@@ -416,7 +475,7 @@ impl Driver {
                 self.plane
                     .handle_input(now, Input::RoundTrip(PeerIndex(peer), round_trip));
             }
-            if let Some(lane) = PeerIndex(peer).to_validator(status.lanes.len()) {
+            if let Some(lane) = PeerIndex(peer).to_validator(self.membership.committee.get_size()) {
                 let lane_status = &status.lanes[lane];
                 let progress = self.plane.get_lanes().get_lane_progress(lane);
                 lane_status
@@ -441,10 +500,10 @@ impl Driver {
         if let Some(mut slot) = status.batch_traffic.try_lock() {
             *slot = self.plane.get_lanes().get_traffic();
         }
-        let connected_count = (self.context.committee.get_voters().iter())
+        let connected_count = (self.membership.committee.get_voters().iter())
             .filter(|&peer| self.mesh.is_connected(peer.into()))
             .count()
-            + usize::from(self.context.role.is_validator());
+            + usize::from(self.membership.role.is_validator());
         let round_trip_us = self.plane.get_lanes().get_median_round_trip().as_micros() as u64;
         self.watches
             .connected_count

@@ -16,20 +16,20 @@ use anyhow::Result;
 use vatrena_api::OwnLane;
 use vatrena_network::{BulkShares, UsageMeter};
 use vatrena_replica::{
-    Peer, Role,
+    Membership,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput, PeerEvent},
 };
 use vatrena_runtime::{
-    QueueReceiver, QueueSender, Supervisor, WatchWriter,
+    QueueReceiver, QueueSender, SharedWatch, Supervisor, WatchWriter,
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Batch, Committee, Genesis, SecretKey};
+use vatrena_types::{Batch, Committee};
 
 pub(crate) use self::driver::start_threads;
 use crate::{
     config::{NodeConfig, NodeDirectory},
-    epochs::Restart,
+    epoch_switch::EpochSwitch,
     status::Status,
 };
 
@@ -38,12 +38,8 @@ pub(crate) struct BulkContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
     pub config: NodeConfig,
-    pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
-    pub restart: Restart,
-    pub transport_key: SecretKey,
-    pub role: Role,
-    pub peers: Arc<[Peer]>,
+    pub membership: SharedWatch<Membership>,
+    pub epochs: Arc<EpochSwitch>,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
     pub status: Arc<Status>,
@@ -77,6 +73,11 @@ impl BulkContext {
     ) -> Result<()> {
         let context = self.clone();
         self.supervisor.spawn_thread(name, move |_| body(&context))
+    }
+
+    /// Returns the latest committee. The bulk thread may not have switched to it yet.
+    fn get_committee(&self) -> Arc<Committee> {
+        self.membership.get_value().committee.clone()
     }
 
     fn is_stopping(&self) -> bool {

@@ -25,7 +25,8 @@ pub(super) fn list_quarantined(context: &BulkContext) -> Completion {
         let lane_height = lane_heights.get(usize::from(signed.header.lane));
         // A change may have retired the key.
         lane_height.is_some_and(|height| signed.header.height > *height)
-            && (context.committee.get_epoch() == 0 || signed.verify_signature(&context.committee))
+            && (context.get_committee().get_epoch() == 0
+                || signed.verify_signature(&context.get_committee()))
     });
     Input::Quarantined(batches)
 }
@@ -34,10 +35,11 @@ pub(super) fn run_reindexer(
     context: &BulkContext,
     completions: &QueueSender<Completion>,
 ) -> Result<()> {
-    let mut reindexer = BatchReindexer::new(&context.log, &context.committee);
+    let mut reindexer = BatchReindexer::new(&context.log);
     while !context.is_stopping() {
         let started_at = Instant::now();
-        let batches = reindexer.index_segments(|| context.is_stopping())?;
+        let batches =
+            reindexer.index_segments(&context.get_committee(), || context.is_stopping())?;
         if !batches.is_empty() {
             let heap_bytes = size_of_val(&batches[..]);
             completions.try_push(Input::Quarantined(batches), heap_bytes)?;

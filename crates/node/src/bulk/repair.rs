@@ -103,7 +103,7 @@ impl Repairer<'_> {
         let Some(mut search) = self.search.take() else {
             return;
         };
-        match search.scan_next_segment(&self.context.committee) {
+        match search.scan_next_segment(&self.context.get_committee()) {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => tracing::warn!(%error, "cannot search a segment for an unindexed batch"),

@@ -116,7 +116,7 @@ impl Verifier {
 
     fn authenticate_jobs(&self, context: &BulkContext, jobs: Vec<ReceivedBatch>) -> Result<()> {
         let (jobs, arrival_times): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
-        let batches = authenticate_batches(&context.committee, &jobs);
+        let batches = authenticate_batches(&context.get_committee(), &jobs);
         for ((job, received_at), batch) in jobs.iter().zip(arrival_times).zip(batches) {
             match batch {
                 Some(batch) => self.writes.try_push(

@@ -100,6 +100,9 @@ pub(super) fn run_writer(
 /// Writes the evidence of a lane fork, replacing any earlier one of that lane.
 fn store_fork(context: &BulkContext, headers: &[SignedBatchHeader; 2]) -> Result<()> {
     let name = format!("lane-{}.fork", headers[0].header.lane);
-    let file = EvidenceFile::new(&context.committee, Evidence::LaneFork(Box::new(*headers)));
+    let file = EvidenceFile::new(
+        &context.get_committee(),
+        Evidence::LaneFork(Box::new(*headers)),
+    );
     Ok(file.write_file(&context.directory.get_evidence_directory(), &name)?)
 }

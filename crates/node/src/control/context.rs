@@ -2,11 +2,16 @@
 
 use std::sync::Arc;
 
-use vatrena_network::{BulkShares, UsageMeter};
-use vatrena_replica::routing::{BulkInput, ChainInput, ControlInput, ExecutionInput};
-use vatrena_runtime::{QueueReceiver, QueueSender, Supervisor};
+use parking_lot::Mutex;
+use vatrena_network::{BulkShares, UsageMeter, Waker};
+use vatrena_replica::{
+    Membership,
+    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
+};
+use vatrena_runtime::{
+    QueueReceiver, QueueSender, SharedWatch, Supervisor, WatchReader, watch::FinalizedHeight,
+};
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, Genesis, Parameters, SecretKey, Signer};
 
 use crate::{
     config::{NodeConfig, NodeDirectory},
@@ -18,16 +23,14 @@ pub(crate) struct ControlContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
     pub config: NodeConfig,
-    pub genesis: Arc<Genesis>,
-    /// The parameters of `genesis` with the lower bounds of `config`.
-    pub timing: Parameters,
-    pub committee: Arc<Committee>,
-    pub transport_key: SecretKey,
-    pub signer: Signer,
+    pub membership: SharedWatch<Membership>,
     pub log: Arc<FinalizedLog>,
     pub queues: ControlQueues,
-    pub finality: FinalityPublisher,
+    pub finalized_height: WatchReader<FinalizedHeight>,
+    pub finality: Arc<FinalityPublisher>,
     pub bulk_usage: UsageMeter,
+    /// That of the latest mesh. The senders of `queues.control` call it.
+    pub waker: Arc<Mutex<Option<Waker>>>,
     pub status: Arc<Status>,
 }
 

@@ -7,28 +7,34 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context as _, Result, anyhow};
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::{error, info, warn};
 use vatrena_api::FreshnessInput;
-use vatrena_consensus::{Action, Config, ConsensusStatus, Event, Now, WalRecord};
-use vatrena_network::{BulkShares, Event as MeshEvent, Mesh, RateController, ReceiveLimit};
+use vatrena_consensus::{Action, Config, ConsensusStatus, Event, Now};
+use vatrena_network::{
+    BulkShares, Event as MeshEvent, Mesh, MeshConfig, MeshHooks, RateController, ReceiveLimit,
+};
 use vatrena_replica::{
-    control_plane::{ControlEvent, ControlFrame, ControlIo, ControlPlane, ReceiveBudget},
+    Membership,
+    control_plane::{
+        ControlEvent, ControlFrame, ControlIo, ControlPlane, EpochEntry, ReceiveBudget,
+    },
     fork_evidence::FinalityProof,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
-use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
+use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, get_unix_time_ms};
 use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
 use super::{
     BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
+    create_mesh_config,
     links::Links,
     report::is_wal_blocked,
-    wal_thread::{WalCommand, WalHandle},
+    wal_thread::{self, WalCommand, WalHandle},
 };
-use crate::latency::LatencyStatistics;
+use crate::{latency::LatencyStatistics, lost_disk::track_lost_disk};
 
 /// Inputs from other threads that are taken between two polls of the sockets.
 const MAX_INPUTS_PER_POLL: usize = 512;
@@ -42,11 +48,22 @@ pub(super) struct Driver {
     /// The shares that the bulk thread was last given.
     bulk_shares: BulkShares,
     reported_at: Instant,
+    /// The budget of the current epoch. After a change, the mesh also admits that of the previous one until
+    /// `budget_lowered_at`, since peers switch at other times.
+    receive_budget: ReceiveBudget,
+    budget_lowered_at: Option<Instant>,
 }
 
 struct Host {
     context: Arc<ControlContext>,
+    updates: SharedWatch<Membership>,
+    membership: Arc<Membership>,
+    /// Replaces `membership` once the plane has handled the events of the previous epoch.
+    next_membership: Option<Arc<Membership>>,
+    /// Set once the node has entered an epoch in which it does not vote.
+    is_retired: bool,
     links: Links,
+    receive_limit: Option<ReceiveLimit>,
     wal: WalHandle,
     delta: Duration,
     /// The latest reading of the state machine's clock, and the mesh's clock at that moment.
@@ -75,28 +92,53 @@ fn read_raw_clock() -> Duration {
     read_system_clock(ClockId::MonotonicRaw)
 }
 
+fn create_consensus_config(
+    context: &ControlContext,
+    membership: &Membership,
+    mesh_config: &MeshConfig,
+) -> Config {
+    Config {
+        lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms),
+        long_stall: mesh_config.get_max_stall(),
+        ..Config::new(membership.timing)
+    }
+}
+
 impl Driver {
-    pub fn new(
-        context: Arc<ControlContext>,
-        mesh: Mesh,
-        max_stall: Duration,
-        wal: WalHandle,
-        records: Vec<WalRecord>,
-    ) -> Result<Self> {
+    /// Binds the control port and replays the write-ahead log. Returns `None`, and leaves `hooks`, on a follower.
+    pub fn start_validator(
+        context: &Arc<ControlContext>,
+        updates: &SharedWatch<Membership>,
+        membership: &Arc<Membership>,
+        hooks: &mut MeshHooks,
+    ) -> Result<Option<Self>> {
+        let Some(signer) = membership.role.get_signer().cloned() else {
+            return Ok(None);
+        };
+        track_lost_disk(
+            &context.supervisor,
+            &context.directory,
+            context.status.clone(),
+        )?;
+        let mesh_config = create_mesh_config(context, membership);
+        let config = create_consensus_config(context, membership, &mesh_config);
+        let mesh =
+            Mesh::bind(mesh_config, std::mem::take(hooks)).context("cannot use control_listen")?;
+        *context.waker.lock() = Some(mesh.get_waker());
+        let (wal, records) = wal_thread::start_thread(context, mesh.get_waker())?;
         let block_store = context.log.get_block_store();
         let contiguous_height = block_store.get_contiguous_height();
         block_store.sync_blocks()?;
 
-        let parameters = context.timing;
-        let delta = Duration::from_millis(parameters.delta_ms);
-        let config = Config {
-            lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms),
-            long_stall: max_stall,
-            ..Config::new(parameters)
-        };
+        let delta = Duration::from_millis(membership.timing.delta_ms);
         let mut host = Host {
             context: context.clone(),
+            updates: updates.clone(),
+            membership: membership.clone(),
+            next_membership: None,
+            is_retired: false,
             links: Links::new(mesh, delta),
+            receive_limit: None,
             wal,
             delta,
             last_reading: (read_raw_clock(), Instant::now()),
@@ -110,38 +152,64 @@ impl Driver {
             finality: LatencyStatistics::default(),
             wal_sync: LatencyStatistics::default(),
         };
-        let signer = context.signer.clone();
         let now = host.read_clock();
+        let plane = ControlPlane::new(
+            config,
+            signer,
+            records,
+            rand::random(),
+            contiguous_height,
+            now,
+        );
         let mut driver = Self {
-            plane: ControlPlane::new(
-                config,
-                signer,
-                records,
-                rand::random(),
-                contiguous_height,
-                now,
-            ),
+            receive_budget: plane.get_receive_budget(),
+            budget_lowered_at: None,
+            plane,
             host,
             rate_controller: RateController::new(delta, context.config.bulk_mbit_s),
             shares_updated_at: Instant::now(),
             bulk_shares: BulkShares::default(),
             reported_at: Instant::now(),
         };
-        let budget = driver.plane.get_receive_budget();
-        let limit = ReceiveLimit {
-            bytes_per_second: budget.bytes_per_second,
-            burst_bytes: budget.burst_bytes,
-            handling_cost_bytes: ReceiveBudget::HANDLING_COST_BYTES,
-        };
-        let mesh = &mut driver.host.links.mesh;
-        (0..mesh.get_peer_count()).for_each(|peer| mesh.set_receive_limit(peer, Some(limit)));
+        driver.apply_receive_budget();
         driver.publish_report();
-        Ok(driver)
+        Ok(Some(driver))
     }
 
-    pub fn run_iteration(&mut self) -> Result<()> {
+    /// Runs until the node stops or ceases to vote, and returns the hooks of the mesh.
+    pub fn run_loop(mut self) -> Result<MeshHooks> {
+        let supervisor = self.host.context.supervisor.clone();
+        while !supervisor.is_stopping() && !self.host.is_retired {
+            self.run_iteration()?;
+        }
+        let hooks = self.host.links.mesh.close();
+        self.host.wal.close_log(&supervisor)?;
+        Ok(hooks)
+    }
+
+    fn apply_receive_budget(&mut self) {
+        let budget = self.plane.get_receive_budget();
+        let previous = std::mem::replace(&mut self.receive_budget, budget);
+        let overlap = Duration::from_millis(self.host.membership.timing.startup_timeout_ms);
+        self.budget_lowered_at = (previous != budget).then(|| Instant::now() + overlap);
+        let limit = ReceiveLimit {
+            bytes_per_second: budget.bytes_per_second.max(previous.bytes_per_second),
+            burst_bytes: budget.burst_bytes.max(previous.burst_bytes),
+            handling_cost_bytes: ReceiveBudget::HANDLING_COST_BYTES,
+        };
+        self.host.receive_limit = Some(limit);
+        let mesh = &mut self.host.links.mesh;
+        (0..mesh.get_peer_count()).for_each(|peer| mesh.set_receive_limit(peer, Some(limit)));
+    }
+
+    fn run_iteration(&mut self) -> Result<()> {
         self.plane.run_iteration(&mut self.host);
         let (_, now) = self.host.last_reading;
+        if self.plane.get_receive_budget() != self.receive_budget
+            || self.budget_lowered_at.is_some_and(|time| now >= time)
+        {
+            self.apply_receive_budget();
+        }
         if now >= self.shares_updated_at + RateController::UPDATE_INTERVAL {
             self.update_bulk_shares(now);
         }
@@ -176,7 +244,7 @@ impl Driver {
         let (host, status) = (&mut self.host, self.plane.get_status());
         let (_, now) = host.last_reading;
         let wal_wait = (host.links.own_stalls).subtract_stalls(host.wal.get_sync_wait(now), now);
-        let timing = host.context.timing;
+        let timing = host.membership.timing;
         let wal_wait_ms = wal_wait.as_millis() as u64;
         let storage_faults = StorageFaults {
             is_wal_blocked: is_wal_blocked(wal_wait_ms, timing.delta_ms, timing.block_interval_ms),
@@ -224,6 +292,62 @@ fn convert_phase(status: &ConsensusStatus) -> Phase {
 }
 
 impl Host {
+    /// Closes the connections that the change ends, and appends the events that take the plane to its epoch.
+    fn enter_epoch(
+        &mut self,
+        membership: Arc<Membership>,
+        events: &mut VecDeque<ControlEvent>,
+    ) -> Result<()> {
+        let Some(signer) = membership.role.get_signer().cloned() else {
+            self.is_retired = true;
+            return Ok(());
+        };
+        let identify_node = |membership: &Membership| {
+            let validator = &membership.genesis.validators[signer.get_index()];
+            (
+                validator.get_transport_key(),
+                validator.control_address.clone(),
+            )
+        };
+        let is_reconnecting = identify_node(&membership) != identify_node(&self.membership);
+        let mesh_config = MeshConfig {
+            receive_limit: self.receive_limit,
+            ..create_mesh_config(&self.context, &membership)
+        };
+        let config = create_consensus_config(&self.context, &membership, &mesh_config);
+        self.delta = Duration::from_millis(membership.timing.delta_ms);
+        self.next_membership = Some(membership);
+        self.links.reconfigure(mesh_config, self.delta)?;
+        self.links.mesh.take_events(&mut self.mesh_events);
+        self.convert_mesh_events(events);
+        let entry = EpochEntry {
+            config,
+            signer,
+            nonce: rand::random(),
+            is_reconnecting,
+        };
+        events.push_back(ControlEvent::EnterEpoch(entry.into()));
+        Ok(())
+    }
+
+    fn convert_mesh_events(&mut self, events: &mut VecDeque<ControlEvent>) {
+        for event in self.mesh_events.drain(..) {
+            let convert_peer = ValidatorIndex::from_usize;
+            let event = match event {
+                MeshEvent::Message(peer, frame) => ControlEvent::Frame(convert_peer(peer), frame),
+                MeshEvent::Connected(peer) => ControlEvent::Connected(convert_peer(peer)),
+                MeshEvent::Disconnected(peer) if self.links.mesh.is_closed_by_peer(peer) => {
+                    events.push_back(ControlEvent::Disconnected(convert_peer(peer)));
+                    ControlEvent::ClosedByPeer(convert_peer(peer))
+                }
+                MeshEvent::Disconnected(peer) => ControlEvent::Disconnected(convert_peer(peer)),
+                MeshEvent::BarrierPassed(id) => ControlEvent::BarrierPassed(id),
+                MeshEvent::InputInterrupted => ControlEvent::InputInterrupted,
+            };
+            events.push_back(event);
+        }
+    }
+
     /// Converts a time of the state machine to one of the mesh.
     fn convert_time(&self, time: Duration) -> Instant {
         let (reading, instant) = self.last_reading;
@@ -232,7 +356,7 @@ impl Host {
 
     /// An election view has no leader to show, so the one before it stays.
     fn publish_view(&self, view: u64) {
-        if !self.context.committee.is_election_view(view) {
+        if !self.membership.committee.is_election_view(view) {
             self.context.status.view.set(view);
         }
     }
@@ -241,7 +365,7 @@ impl Host {
         self.startup_wait = StartupWait::apply_event(self.startup_wait, event);
         match event {
             Event::DataLost => warn!(
-                required_peer_count = self.context.committee.get_fault_limit() + 1,
+                required_peer_count = self.membership.committee.get_fault_limit() + 1,
                 "the data directory has no write-ahead log, so this validator waits for peers that \
                  have theirs; check that its volume is mounted, or for the first start of a network \
                  run `vatrena member join --first-start`"
@@ -260,10 +384,10 @@ impl Host {
                 "peers may have given up on this validator; not voting until they have answered"
             ),
             Event::RecoveryFinished => info!("the peers have answered; voting again"),
-            Event::ViewEntered { view, .. } if self.context.committee.is_election_view(view) => {
+            Event::ViewEntered { view, .. } if self.membership.committee.is_election_view(view) => {
                 info!(view, "electing a leader");
             }
-            Event::Blamed { view, reason } if self.context.committee.is_election_view(view) => {
+            Event::Blamed { view, reason } if self.membership.committee.is_election_view(view) => {
                 warn!(view, %reason, "repeating the election");
             }
             Event::ViewEntered { view, leader } => {
@@ -275,7 +399,7 @@ impl Host {
                 warn!(view, %reason, "blaming the leader");
                 self.last_blame = Some(BlameReport {
                     view,
-                    leader: self.context.committee.get_leader(view),
+                    leader: self.membership.committee.get_leader(view),
                     reason: reason.to_string(),
                 });
             }
@@ -325,25 +449,19 @@ impl ControlIo for Host {
             let input = ControlInput::BroadcastFaults(message.into());
             events.push_back(ControlEvent::Input(input));
         }
-        let first_input = events.len();
-        let inputs = std::iter::from_fn(|| self.context.queues.control.try_pop());
-        events.extend(inputs.take(MAX_INPUTS_PER_POLL).map(ControlEvent::Input));
-        self.has_pending_inputs = events.len() - first_input == MAX_INPUTS_PER_POLL;
-        for event in self.mesh_events.drain(..) {
-            let convert_peer = ValidatorIndex::from_usize;
-            let event = match event {
-                MeshEvent::Message(peer, frame) => ControlEvent::Frame(convert_peer(peer), frame),
-                MeshEvent::Connected(peer) => ControlEvent::Connected(convert_peer(peer)),
-                MeshEvent::Disconnected(peer) if self.links.mesh.is_closed_by_peer(peer) => {
-                    events.push_back(ControlEvent::Disconnected(convert_peer(peer)));
-                    ControlEvent::ClosedByPeer(convert_peer(peer))
-                }
-                MeshEvent::Disconnected(peer) => ControlEvent::Disconnected(convert_peer(peer)),
-                MeshEvent::BarrierPassed(id) => ControlEvent::BarrierPassed(id),
-                MeshEvent::InputInterrupted => ControlEvent::InputInterrupted,
-            };
-            events.push_back(event);
+        let queue = &self.context.queues.control;
+        let inputs =
+            Vec::from_iter(std::iter::from_fn(|| queue.try_pop()).take(MAX_INPUTS_PER_POLL));
+        self.has_pending_inputs = inputs.len() == MAX_INPUTS_PER_POLL;
+        if let Some(membership) = self.updates.take_update()
+            && let Err(error) = self.enter_epoch(membership, events)
+        {
+            (self.failure, self.is_retired) = (Some(error), true);
         }
+        if !self.is_retired {
+            events.extend(inputs.into_iter().map(ControlEvent::Input));
+        }
+        self.convert_mesh_events(events);
     }
 
     fn send_frame(
@@ -382,7 +500,7 @@ impl ControlIo for Host {
         }
         let unix_time_ms = get_unix_time_ms();
         // The timestamp of a log that is dated ahead does not show when the block was proposed.
-        if block.header.timestamp_ms <= unix_time_ms + self.context.timing.max_clock_skew_ms {
+        if block.header.timestamp_ms <= unix_time_ms + self.membership.timing.max_clock_skew_ms {
             let latency =
                 Duration::from_millis(unix_time_ms.saturating_sub(block.header.timestamp_ms));
             self.finality
@@ -416,7 +534,7 @@ impl ControlIo for Host {
             Action::Send { .. } | Action::StartBarrier(_) | Action::Finalized(_) => {
                 unreachable!("the control plane executes {action:?} itself")
             }
-            Action::FinalityRestored => self.context.finality.mark_finality_restored(),
+            Action::FinalityRestored => self.context.finality.set_finality_restored(true),
             Action::AppendWal(record) => self.wal.push_command(WalCommand::Append(record)),
             Action::RewriteWal(records) => self.wal.push_command(WalCommand::Rewrite(records)),
             Action::SyncWal(token) => self.wal.push_command(WalCommand::Sync(token)),
@@ -434,9 +552,12 @@ impl ControlIo for Host {
             }
             Action::Equivocation(evidence) => {
                 let view = evidence.get_view();
-                let leader = self.context.committee.get_leader(view);
+                let leader = self.membership.committee.get_leader(view);
                 error!(view, leader = leader.0, "the leader equivocated");
-                self.wal.push_command(WalCommand::StoreEvidence(evidence));
+                self.wal.push_command(WalCommand::StoreEvidence(
+                    evidence,
+                    self.membership.committee.clone(),
+                ));
             }
             Action::SafetyViolation {
                 finalized,
@@ -468,6 +589,14 @@ impl ControlIo for Host {
             }
             Action::Report(event) => self.log_event(event),
         }
+    }
+
+    fn record_epoch_entry(&mut self) {
+        if let Some(membership) = self.next_membership.take() {
+            self.membership = membership;
+        }
+        (self.last_blame, self.boundary_finalized_at) = (None, None);
+        self.context.finality.set_finality_restored(false);
     }
 
     fn convert_timestamp(&mut self, time: Duration) -> u64 {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tracing::warn;
 use vatrena_consensus::ConsensusStatus;
-use vatrena_network::{Frame, Mesh, Priority, SendError};
+use vatrena_network::{BindError, Frame, Mesh, MeshConfig, Priority, SendError};
 use vatrena_replica::control_plane::ControlFrame;
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
@@ -37,6 +37,18 @@ impl Links {
             last_message_times: vec![None; peer_count],
             fault_reports: vec![None; peer_count],
         }
+    }
+
+    pub fn reconfigure(&mut self, config: MeshConfig, delta: Duration) -> Result<(), BindError> {
+        self.mesh.reconfigure(config)?;
+        let peer_count = self.mesh.get_peer_count();
+        self.delta = delta;
+        self.reports
+            .resize(peer_count, ControlLinkReport::default());
+        self.last_message_times
+            .resize(peer_count, Some(Instant::now()));
+        self.fault_reports.resize(peer_count, None);
+        Ok(())
     }
 
     pub fn send_frame(

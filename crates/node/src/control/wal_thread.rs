@@ -2,15 +2,17 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    convert::Infallible,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, anyhow};
 use vatrena_consensus::{Equivocation, SyncToken, WalRecord};
 use vatrena_network::Waker;
-use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{NodeDirectory, Wal};
+use vatrena_types::Committee;
 
 use super::{ControlContext, evidence};
 
@@ -21,7 +23,9 @@ pub(super) enum WalCommand {
     Append(WalRecord),
     Rewrite(Vec<WalRecord>),
     Sync(SyncToken),
-    StoreEvidence(Box<Equivocation>),
+    StoreEvidence(Box<Equivocation>, Arc<Committee>),
+    /// Ends the thread, which then drops the sender.
+    Close(mpsc::Sender<Infallible>),
 }
 
 pub(super) struct SyncCompletion {
@@ -61,6 +65,18 @@ impl WalHandle {
         (self.commands.try_push(commands, heap_bytes)).map_err(|_| {
             anyhow!("{QUEUE_CAPACITY_BYTES} bytes wait for the write-ahead log; its disk does not respond")
         })
+    }
+
+    /// Returns once the thread has executed every command, and has closed the log.
+    pub fn close_log(mut self, supervisor: &Supervisor) -> Result<()> {
+        let (sender, receiver) = mpsc::channel();
+        self.push_command(WalCommand::Close(sender));
+        self.submit_commands()?;
+        while !supervisor.is_stopping()
+            && receiver.recv_timeout(STOP_CHECK_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout)
+        {
+        }
+        Ok(())
     }
 
     pub fn pop_completion(&mut self) -> Option<SyncCompletion> {
@@ -104,7 +120,9 @@ pub(super) fn start_thread(
         completions,
         pending_commands: Vec::new(),
         open_syncs: VecDeque::new(),
-        max_record_bytes: vatrena_consensus::get_message_limit(context.committee.get_size()),
+        max_record_bytes: vatrena_consensus::get_message_limit(
+            context.membership.get_value().committee.get_size(),
+        ),
     };
     let context = context.clone();
     context
@@ -114,14 +132,20 @@ pub(super) fn start_thread(
             super::raise_thread_priority();
             while !supervisor.is_stopping() {
                 let first_commands = command_receiver.pop_with_timeout(STOP_CHECK_INTERVAL);
-                let commands: Vec<_> = first_commands
+                let mut commands: Vec<_> = first_commands
                     .into_iter()
                     .chain(command_receiver.drain_items())
                     .flatten()
                     .collect();
+                let close_command =
+                    commands.pop_if(|command| matches!(command, WalCommand::Close(_)));
                 if let Some(completion) = execute_commands(&context, &mut wal, commands)? {
                     // A later completion stands in for a dropped one.
                     completion_sender.push_or_drop(completion, 0);
+                }
+                if let Some(WalCommand::Close(sender)) = close_command {
+                    drop((wal, sender));
+                    break;
                 }
             }
             Ok(())
@@ -144,9 +168,10 @@ fn execute_commands(
                 wal.rewrite_records(records.iter().map(WalRecord::encode_record))?
             }
             WalCommand::Sync(token) => last_token = Some(token),
-            WalCommand::StoreEvidence(equivocation) => {
+            WalCommand::Close(_) => unreachable!("no command follows it"),
+            WalCommand::StoreEvidence(equivocation, committee) => {
                 let directory = context.directory.get_evidence_directory();
-                evidence::write_file(&directory, &context.committee, &equivocation)?;
+                evidence::write_file(&directory, &committee, &equivocation)?;
             }
         }
     }

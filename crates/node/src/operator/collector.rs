@@ -8,10 +8,10 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use vatrena_api::OwnLane;
-use vatrena_replica::{Peer, Role};
-use vatrena_runtime::{Supervisor, get_unix_time_ms};
+use vatrena_replica::Membership as NodeMembership;
+use vatrena_runtime::{SharedWatch, Supervisor, get_unix_time_ms};
 use vatrena_storage::{FinalizedLog, find_oldest_sync};
-use vatrena_types::{Committee, Genesis, Height, MemberStatus, SecretKey, ValidatorIndex};
+use vatrena_types::{Height, MemberStatus, ValidatorIndex};
 
 use super::{
     archive_check::ArchiveCheck,
@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     config::{NodeConfig, NodeDirectory},
+    protocol::ProtocolReport,
     status::{BulkLinkStatus, Gauge, Status},
 };
 
@@ -39,13 +40,7 @@ pub(crate) struct OperatorContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
     pub config: NodeConfig,
-    pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
-    pub role: Role,
-    pub member: Option<ValidatorIndex>,
-    pub has_current_keys: bool,
-    pub transport_key: SecretKey,
-    pub peers: Arc<[Peer]>,
+    pub membership: SharedWatch<NodeMembership>,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
     pub link_budget: vatrena_network::LinkBudget,
@@ -58,28 +53,85 @@ impl OperatorContext {
         let stored_height = self.log.get_block_store().get_contiguous_height();
         Height(self.status.finalized_height.get()).max(stored_height)
     }
+}
+
+/// What the collector keeps for one epoch.
+pub(crate) struct EpochStatus {
+    pub membership: Arc<NodeMembership>,
+    entered_at: Instant,
+    trends: Mutex<Trends>,
+    pub control_probe: ControlProbe,
+}
+
+impl EpochStatus {
+    fn new(config: &NodeConfig, membership: Arc<NodeMembership>) -> Arc<Self> {
+        Arc::new(Self {
+            control_probe: ControlProbe::new(config, &membership),
+            membership,
+            entered_at: Instant::now(),
+            trends: Mutex::default(),
+        })
+    }
+
+    /// The indexes of a report are positions among the active members.
+    fn get_position(&self, member: ValidatorIndex) -> ValidatorIndex {
+        ValidatorIndex::from_usize(self.membership.committee.count_voters_below(member))
+    }
+
+    fn retain_voters(&self, report: &mut StatusReport) {
+        let voters = self.membership.committee.get_voters();
+        report.members = (voters.iter().map(|voter| report.members[voter].clone())).collect();
+        report.own_index = report.own_index.map(|member| self.get_position(member));
+        if let Some(control) = &mut report.control {
+            control.links = (voters.iter().map(|voter| control.links[voter].clone())).collect();
+            if let Some(blame) = &mut control.last_blame {
+                blame.leader = self.get_position(blame.leader);
+            }
+        }
+    }
+
+    fn list_upstreams(&self, bulk_links: &[BulkLinkStatus]) -> Vec<UpstreamReport> {
+        let peers = self.membership.peers.iter().zip(bulk_links).enumerate();
+        peers
+            .filter(|(_, (peer, _))| peer.is_source)
+            .filter_map(|(index, (peer, link))| {
+                let validator = self.membership.genesis.validators.get(index);
+                Some(UpstreamReport {
+                    address: (peer.bulk_address.clone())
+                        .or(validator.map(|entry| entry.bulk_address.clone()))?,
+                    name: validator.map_or_else(
+                        || peer.key.to_string(),
+                        |validator| validator.name.to_string(),
+                    ),
+                    is_connected: link.is_connected,
+                    last_error: link.last_error.clone().filter(|_| !link.is_connected),
+                })
+            })
+            .collect()
+    }
 
     /// Returns the first height that a leader of this epoch proposes. The block after a boundary needs no vote.
     fn get_first_proposed_height(&self) -> Height {
-        (self.committee.get_last_change()).map_or(Height(1), |change| change.boundary.height + 2)
+        (self.membership.committee.get_last_change())
+            .map_or(Height(1), |change| change.boundary.height + 2)
     }
 
     fn list_suspended_members(&self) -> Vec<String> {
-        ValidatorIndex::enumerate(&self.genesis.validators)
+        ValidatorIndex::enumerate(&self.membership.genesis.validators)
             .filter(|&(member, _)| {
-                self.genesis.get_member_status(member) == MemberStatus::Suspended
+                self.membership.genesis.get_member_status(member) == MemberStatus::Suspended
             })
             .map(|(_, validator)| validator.name.to_string())
             .collect()
     }
 
     fn describe_membership(&self) -> Option<Membership> {
-        let member = self.member?;
+        let member = self.membership.member?;
         Some(Membership {
-            name: self.genesis.validators[member].name.to_string(),
-            standing: match self.genesis.get_member_status(member) {
+            name: self.membership.genesis.validators[member].name.to_string(),
+            standing: match self.membership.genesis.get_member_status(member) {
                 MemberStatus::Removed => Standing::Removed,
-                _ if !self.has_current_keys => Standing::Replaced,
+                _ if !self.membership.has_current_keys() => Standing::Replaced,
                 MemberStatus::Suspended => Standing::Suspended,
                 MemberStatus::Active => Standing::Active,
             },
@@ -91,12 +143,11 @@ impl OperatorContext {
 pub(crate) struct StatusCollector {
     context: Arc<OperatorContext>,
     started_at: Instant,
-    trends: Mutex<Trends>,
+    epoch: Mutex<Arc<EpochStatus>>,
     log_recovery: Mutex<LogRecovery>,
     archive_check: ArchiveCheck,
     disk_reader: DiskReader,
     port_probe: PortProbe,
-    pub control_probe: ControlProbe,
 }
 
 impl StatusCollector {
@@ -107,13 +158,33 @@ impl StatusCollector {
                 &context.log,
             )?,
             disk_reader: DiskReader::start_thread(Arc::downgrade(&context))?,
-            control_probe: ControlProbe::new(&context),
+            epoch: EpochStatus::new(&context.config, context.membership.get_value()).into(),
             context,
             started_at: Instant::now(),
-            trends: Mutex::default(),
             log_recovery: Mutex::default(),
             port_probe: PortProbe::default(),
         })
+    }
+
+    pub fn get_epoch_status(&self) -> Arc<EpochStatus> {
+        let mut epoch = self.epoch.lock();
+        let membership = self.context.membership.get_value();
+        if membership.get_epoch() > epoch.membership.get_epoch() {
+            *epoch = EpochStatus::new(&self.context.config, membership);
+        }
+        epoch.clone()
+    }
+
+    /// Never returns.
+    pub async fn probe_suspended_members(&self) {
+        let mut updates = self.context.membership.clone();
+        loop {
+            let epoch = self.get_epoch_status();
+            tokio::select! {
+                () = epoch.control_probe.run_probes() => {}
+                _ = updates.wait_for_update() => {}
+            }
+        }
     }
 
     /// Never returns.
@@ -124,31 +195,32 @@ impl StatusCollector {
     /// Collects and diagnoses the whole status.
     pub async fn collect_report(&self) -> StatusReport {
         let disk_status = self.disk_reader.read_status().await;
-        let mut report = self.sample_status();
+        let epoch = self.get_epoch_status();
+        let mut report = self.sample_status(&epoch);
         disk_status.fill_report(&mut report);
-        let committee = &self.context.committee;
+        let committee = &epoch.membership.committee;
         // Views start again in each epoch, so a block of an earlier one names no present leader.
         let block_view = (report.recent_blocks.first())
-            .filter(|block| block.height >= self.context.get_first_proposed_height())
+            .filter(|block| block.height >= epoch.get_first_proposed_height())
             .map(|block| block.view);
         report.view = report.view.max(block_view.unwrap_or(0));
         let is_leader_known =
             report.control.is_some() || (block_view.is_some() && !report.is_detached());
         report.leader =
-            is_leader_known.then(|| self.get_position(committee.get_leader(report.view)));
+            is_leader_known.then(|| epoch.get_position(committee.get_leader(report.view)));
         report
             .evidence
             .retain(|evidence| committee.get_key(evidence.validator).is_some());
         for evidence in &mut report.evidence {
-            evidence.validator = self.get_position(evidence.validator);
+            evidence.validator = epoch.get_position(evidence.validator);
         }
         diagnose_status(&mut report);
         report
     }
 
     /// Diagnoses only what is in memory.
-    pub fn diagnose_memory(&self) -> StatusReport {
-        let mut report = self.sample_status();
+    pub fn diagnose_memory(&self, epoch: &EpochStatus) -> StatusReport {
+        let mut report = self.sample_status(epoch);
         diagnose_status(&mut report);
         report
     }
@@ -164,12 +236,10 @@ impl StatusCollector {
     }
 
     /// Copies what the other threads have published, and advances the trends.
-    pub fn sample_status(&self) -> StatusReport {
+    pub fn sample_status(&self, epoch: &EpochStatus) -> StatusReport {
         let context = &*self.context;
         let status = &context.status;
-        let parameters = context
-            .config
-            .apply_lower_bounds(context.genesis.parameters);
+        let (membership, parameters) = (&epoch.membership, epoch.membership.timing);
         let get_position = |height: &Gauge, timestamp_ms: &Gauge| LogPosition {
             height: Height(height.get()),
             timestamp_ms: timestamp_ms.get(),
@@ -177,11 +247,15 @@ impl StatusCollector {
         let control = status.control.lock().clone();
         let mut control = control.as_deref().cloned();
         if let Some(control) = &mut control {
+            // The report may be of the previous epoch.
+            control
+                .links
+                .resize_with(membership.committee.get_size(), Default::default);
             self.port_probe.update_links(&mut control.links);
         }
         // A follower knows only the view of its newest block.
         let is_in_epoch =
-            Height(status.finalized_height.get()) >= context.get_first_proposed_height();
+            Height(status.finalized_height.get()) >= epoch.get_first_proposed_height();
         let view = (status.view.get()).max(if is_in_epoch {
             status.finalized_view.get()
         } else {
@@ -190,23 +264,24 @@ impl StatusCollector {
         let open_sync = find_oldest_sync(&context.directory.get_data_directory());
         let mut report = StatusReport {
             version: STATUS_VERSION,
-            network_name: context.genesis.name.clone(),
-            chain_id: context.committee.get_chain_id(),
-            epoch: context.committee.get_epoch(),
-            own_index: context.role.get_validator_index(),
-            suspended_members: context.list_suspended_members(),
-            membership: context.describe_membership(),
-            transport_key: Some(context.transport_key.get_public_key()),
+            network_name: membership.genesis.name.clone(),
+            chain_id: membership.committee.get_chain_id(),
+            epoch: membership.committee.get_epoch(),
+            own_index: membership.role.get_validator_index(),
+            suspended_members: epoch.list_suspended_members(),
+            membership: epoch.describe_membership(),
+            transport_key: Some(membership.transport_key.get_public_key()),
             open_sync: open_sync.map(|(path, wait)| OpenSync {
                 path: path.display().to_string(),
                 wait_ms: wait.as_millis() as u64,
             }),
             unix_time_ms: get_unix_time_ms(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
+            epoch_age_ms: epoch.entered_at.elapsed().as_millis() as u64,
             delta_ms: parameters.delta_ms,
             block_interval_ms: parameters.block_interval_ms,
             max_clock_skew_ms: parameters.max_clock_skew_ms,
-            quorum: context.committee.get_quorum(),
+            quorum: membership.committee.get_quorum(),
             view,
             finalized: get_position(&status.finalized_height, &status.finalized_timestamp_ms),
             assembled: get_position(&status.assembled_height, &status.assembled_timestamp_ms),
@@ -215,7 +290,10 @@ impl StatusCollector {
             snapshot_height: Height(status.snapshot_height.get()),
             has_lost_records: status.has_lost_records.load(Ordering::Relaxed),
             transfer: *status.transfer.lock(),
-            protocol: status.protocol.lock().clone(),
+            protocol: ProtocolReport {
+                validators: status.protocol.lock().validators.clone(),
+                ..ProtocolReport::new(&context.config, &membership.genesis)
+            },
             missing_heights: context.log.get_missing_heights(),
             assembled_transaction_count: status.assembled_transaction_count.get(),
             assembled_bytes: status.assembled_bytes.get(),
@@ -225,7 +303,7 @@ impl StatusCollector {
             bulk_bytes_sent: status.bulk_bytes_sent.get(),
             bulk_bytes_received: status.bulk_bytes_received.get(),
             index: *status.index.lock(),
-            id_window_days: context.genesis.get_rules().id_window_days,
+            id_window_days: membership.genesis.get_rules().id_window_days,
             scan: status.scan.lock().clone(),
             store: status.store.lock().clone(),
             unavailable_archives: self.archive_check.list_failures(),
@@ -238,15 +316,16 @@ impl StatusCollector {
         // The gauge stays 0 until a block is finalized in this run.
         report.has_finalized = report.finalized.height > 0;
         report.finalized.height = context.get_finalized_height();
-        report.is_entering_epoch = report.finalized.height < context.get_first_proposed_height()
-            && report.uptime_ms <= parameters.startup_timeout_ms + report.get_progress_timeout_ms();
+        report.is_entering_epoch = report.finalized.height < epoch.get_first_proposed_height()
+            && report.epoch_age_ms
+                <= parameters.startup_timeout_ms + report.get_progress_timeout_ms();
 
         let mut bulk_links = status.bulk_links.lock().clone();
-        bulk_links.resize_with(context.peers.len(), BulkLinkStatus::default);
-        report.members = (0..status.lanes.len())
-            .map(|index| self.describe_member(&report, index, &bulk_links[index]))
+        bulk_links.resize_with(membership.peers.len(), BulkLinkStatus::default);
+        report.members = (0..membership.committee.get_size())
+            .map(|index| self.describe_member(epoch, &report, index, &bulk_links[index]))
             .collect();
-        self.retain_voters(&mut report);
+        epoch.retain_voters(&mut report);
         let network_time_ms = estimate_network_time_ms(&report);
         let is_log_incomplete = self.log_recovery.lock().is_log_incomplete(
             &report,
@@ -261,10 +340,13 @@ impl StatusCollector {
         (status.throughput.clock_offset_ms).store(clock_offset_ms, Ordering::Relaxed);
         report.throughput_history =
             (status.throughput).list_rates(network_time_ms.saturating_sub(THROUGHPUT_DELAY_MS));
-        if !context.role.is_validator() {
-            report.upstreams = self.list_upstreams(&bulk_links);
+        if !membership.role.is_validator() {
+            report.upstreams = epoch.list_upstreams(&bulk_links);
         }
-        self.trends.lock().apply_trends(&mut report, Instant::now());
+        epoch
+            .trends
+            .lock()
+            .apply_trends(&mut report, Instant::now());
         status
             .is_lagging
             .store(report.is_lagging(), Ordering::Relaxed);
@@ -275,25 +357,9 @@ impl StatusCollector {
         report
     }
 
-    /// The indexes of a report are positions among the active members.
-    fn get_position(&self, member: ValidatorIndex) -> ValidatorIndex {
-        ValidatorIndex::from_usize(self.context.committee.count_voters_below(member))
-    }
-
-    fn retain_voters(&self, report: &mut StatusReport) {
-        let voters = self.context.committee.get_voters();
-        report.members = (voters.iter().map(|voter| report.members[voter].clone())).collect();
-        report.own_index = report.own_index.map(|member| self.get_position(member));
-        if let Some(control) = &mut report.control {
-            control.links = (voters.iter().map(|voter| control.links[voter].clone())).collect();
-            if let Some(blame) = &mut control.last_blame {
-                blame.leader = self.get_position(blame.leader);
-            }
-        }
-    }
-
     fn describe_member(
         &self,
+        epoch: &EpochStatus,
         report: &StatusReport,
         index: usize,
         bulk_link: &BulkLinkStatus,
@@ -302,7 +368,7 @@ impl StatusCollector {
         let finalized_height = lane.finalized_height.get();
         let stored_height = lane.held_height.get().max(lane.assembled_height.get());
         let mut member = MemberReport {
-            name: self.context.genesis.validators[index].name.to_string(),
+            name: epoch.membership.genesis.validators[index].name.to_string(),
             clock_offset_ms: bulk_link.clock_offset_ms,
             last_error: bulk_link
                 .last_error
@@ -332,26 +398,6 @@ impl StatusCollector {
             }
         }
         member
-    }
-
-    fn list_upstreams(&self, bulk_links: &[BulkLinkStatus]) -> Vec<UpstreamReport> {
-        let peers = self.context.peers.iter().zip(bulk_links).enumerate();
-        peers
-            .filter(|(_, (peer, _))| peer.is_source)
-            .filter_map(|(index, (peer, link))| {
-                let validator = self.context.genesis.validators.get(index);
-                Some(UpstreamReport {
-                    address: (peer.bulk_address.clone())
-                        .or(validator.map(|entry| entry.bulk_address.clone()))?,
-                    name: validator.map_or_else(
-                        || peer.key.to_string(),
-                        |validator| validator.name.to_string(),
-                    ),
-                    is_connected: link.is_connected,
-                    last_error: link.last_error.clone().filter(|_| !link.is_connected),
-                })
-            })
-            .collect()
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A suspended node has no control plane, so it answers probes on `control_listen`. As in the mesh,
 //! the member with the higher index dials. A probe sends a [`Challenge`], and times the response,
-//! which proves the listener's transport key, plane and epoch.
+//! which proves the listener's transport key, plane and network.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,9 +24,10 @@ use tokio::{
 };
 use vatrena_client::transport::connect_by_name;
 use vatrena_network::{Challenge, Plane};
+use vatrena_replica::Membership;
 use vatrena_types::{Digest, MemberStatus, SecretKey, Validator, ValidatorIndex};
 
-use super::collector::OperatorContext;
+use crate::config::NodeConfig;
 
 /// The interval between two probes of one address starts at the minimum, and doubles.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -56,15 +57,15 @@ pub(crate) struct ControlProbe {
     listen_address: Option<SocketAddr>,
     is_listening: AtomicBool,
     probe_timeout: Duration,
-    epoch_id: Digest,
+    network_id: Digest,
     transport_key: SecretKey,
     targets: BTreeMap<ValidatorIndex, (Validator, SharedResult)>,
 }
 
 impl ControlProbe {
-    pub(super) fn new(context: &OperatorContext) -> Self {
-        let genesis = &context.genesis;
-        let own_member = context.member.filter(|_| context.has_current_keys);
+    pub(super) fn new(config: &NodeConfig, membership: &Membership) -> Self {
+        let genesis = &membership.genesis;
+        let own_member = membership.member.filter(|_| membership.has_current_keys());
         let is_suspended = |member| genesis.get_member_status(member) == MemberStatus::Suspended;
         let is_target = |peer| {
             own_member.is_some_and(|own| {
@@ -77,16 +78,15 @@ impl ControlProbe {
         let targets = ValidatorIndex::enumerate(&genesis.validators)
             .filter(|&(peer, _)| is_target(peer))
             .map(|(peer, entry)| (peer, (entry.clone(), Arc::default())));
-        let timing = context.config.apply_lower_bounds(genesis.parameters);
+        let timing = membership.timing;
         Self {
-            listen_address: (own_member.is_some_and(is_suspended))
-                .then_some(context.config.control_listen),
+            listen_address: (own_member.is_some_and(is_suspended)).then_some(config.control_listen),
             is_listening: false.into(),
             probe_timeout: BASE_PROBE_TIMEOUT + 4 * Duration::from_millis(timing.delta_ms),
-            epoch_id: context
+            network_id: membership
                 .committee
-                .derive_peer_network_id(context.committee.get_epoch_id()),
-            transport_key: context.transport_key.clone(),
+                .derive_peer_network_id(membership.committee.get_chain_id()),
+            transport_key: membership.transport_key.clone(),
             targets: targets.collect(),
         }
     }
@@ -106,7 +106,7 @@ impl ControlProbe {
         for (validator, result) in self.targets.values().cloned() {
             tasks.spawn(probe_validator(
                 validator,
-                self.epoch_id,
+                self.network_id,
                 result,
                 self.probe_timeout,
             ));
@@ -118,7 +118,7 @@ impl ControlProbe {
         self.is_listening.store(true, Relaxed);
         answer_probes(
             listener,
-            self.epoch_id,
+            self.network_id,
             &self.transport_key,
             self.probe_timeout,
         )
@@ -146,7 +146,7 @@ async fn bind_with_retries(address: SocketAddr) -> TcpListener {
 /// Never returns.
 async fn answer_probes(
     listener: TcpListener,
-    epoch_id: Digest,
+    network_id: Digest,
     key: &SecretKey,
     probe_timeout: Duration,
 ) {
@@ -155,7 +155,7 @@ async fn answer_probes(
         if let Ok((stream, _)) = listener.accept().await {
             let answer = timeout(
                 probe_timeout,
-                answer_challenge(stream, epoch_id, key.clone()),
+                answer_challenge(stream, network_id, key.clone()),
             );
             abort_handles.push_front(connections.spawn(answer));
         }
@@ -171,12 +171,12 @@ async fn answer_probes(
 
 async fn answer_challenge(
     mut stream: TcpStream,
-    epoch_id: Digest,
+    network_id: Digest,
     key: SecretKey,
 ) -> io::Result<()> {
     let mut request = [0; Challenge::REQUEST_BYTES];
     stream.read_exact(&mut request).await?;
-    let challenge = Challenge::decode_request(Plane::Control, epoch_id, &request)
+    let challenge = Challenge::decode_request(Plane::Control, network_id, &request)
         .ok_or(io::ErrorKind::InvalidData)?;
     stream.write_all(&challenge.sign_response(&key)).await
 }
@@ -184,13 +184,13 @@ async fn answer_challenge(
 /// Never returns.
 async fn probe_validator(
     validator: Validator,
-    epoch_id: Digest,
+    network_id: Digest,
     result: SharedResult,
     probe_timeout: Duration,
 ) {
     let (mut interval, mut round_trips) = (MIN_PROBE_INTERVAL, VecDeque::new());
     loop {
-        let sample = timeout(probe_timeout, measure_round_trip(&validator, epoch_id)).await;
+        let sample = timeout(probe_timeout, measure_round_trip(&validator, network_id)).await;
         *result.lock() = if let Ok(Ok(round_trip)) = sample {
             round_trips.push_front(round_trip);
             round_trips.truncate(SAMPLE_COUNT);
@@ -205,17 +205,17 @@ async fn probe_validator(
     }
 }
 
-async fn measure_round_trip(validator: &Validator, epoch_id: Digest) -> io::Result<Duration> {
-    let run_challenge = |stream| run_challenge(stream, validator, epoch_id);
+async fn measure_round_trip(validator: &Validator, network_id: Digest) -> io::Result<Duration> {
+    let run_challenge = |stream| run_challenge(stream, validator, network_id);
     connect_by_name(&validator.control_address, run_challenge).await
 }
 
 async fn run_challenge(
     mut stream: tokio::net::TcpStream,
     validator: &Validator,
-    epoch_id: Digest,
+    network_id: Digest,
 ) -> io::Result<Duration> {
-    let challenge = Challenge::new(Plane::Control, epoch_id, rand::random());
+    let challenge = Challenge::new(Plane::Control, network_id, rand::random());
     let (started_at, mut response) = (Instant::now(), Vec::new());
     stream.write_all(challenge.get_request()).await?;
     let mut reader = stream.take(Challenge::RESPONSE_BYTES as u64);
@@ -235,7 +235,7 @@ mod tests {
 
     #[tokio::test]
     async fn idle_connections_do_not_make_a_probe_fail() {
-        let (key, epoch_id) = (derive_key("listener"), Digest([1; 32]));
+        let (key, network_id) = (derive_key("listener"), Digest([1; 32]));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let validator = Validator {
@@ -243,12 +243,12 @@ mod tests {
             control_address: address.to_string(),
             ..TestNetwork::new(1).genesis.validators[0].clone()
         };
-        tokio::spawn(async move { answer_probes(listener, epoch_id, &key, Duration::MAX).await });
+        tokio::spawn(async move { answer_probes(listener, network_id, &key, Duration::MAX).await });
         let mut idle_streams = Vec::new();
         for _ in 0..2 * MAX_CONNECTION_COUNT {
             idle_streams.push(tokio::net::TcpStream::connect(address).await.unwrap());
         }
-        measure_round_trip(&validator, epoch_id).await.unwrap();
+        measure_round_trip(&validator, network_id).await.unwrap();
         assert_eq!(idle_streams[0].read(&mut [0]).await.unwrap(), 0);
     }
 }

@@ -68,7 +68,7 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<Weak<Status
                     () = server::serve_connections(listener, build_router(collector.clone()), &link_budget) => {}
                     () = sample_periodically(&collector) => {}
                     () = collector.probe_silent_peers() => {}
-                    () = collector.control_probe.run_probes() => {}
+                    () = collector.probe_suspended_members() => {}
                     () = supervisor.wait_for_stop() => {}
                 }
                 Ok(())
@@ -85,7 +85,7 @@ async fn sample_periodically(collector: &StatusCollector) {
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
-        collector.sample_status();
+        collector.sample_status(&collector.get_epoch_status());
     }
 }
 
@@ -137,7 +137,7 @@ async fn get_metrics(State(collector): State<Arc<StatusCollector>>) -> Response 
 /// Fails only if a restart of this process would help.
 async fn get_health(State(collector): State<Arc<StatusCollector>>) -> HandlerResult<&'static str> {
     match collector
-        .diagnose_memory()
+        .diagnose_memory(&collector.get_epoch_status())
         .get_finding(FindingCode::ControlHung)
     {
         Some(finding) => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{finding}\n"))),

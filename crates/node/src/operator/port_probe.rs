@@ -28,10 +28,10 @@ impl PortProbe {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let control = context.status.control.lock().clone().unwrap_or_default();
-            let mut probes = JoinSet::new();
+            let (mut probes, membership) = (JoinSet::new(), context.membership.get_value());
             for (peer, link) in ValidatorIndex::enumerate(&control.links) {
-                if is_timed_out(link) && Some(peer) > context.member {
-                    let address = context.genesis.validators[peer].control_address.clone();
+                if is_timed_out(link) && Some(peer) > membership.member {
+                    let address = membership.genesis.validators[peer].control_address.clone();
                     probes.spawn(async move {
                         let result = timeout(PROBE_INTERVAL, connect_by_name(&address, |_| async { Ok(()) })).await;
                         matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)

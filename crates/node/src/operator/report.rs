@@ -49,6 +49,8 @@ pub struct StatusReport {
     pub is_entering_epoch: bool,
     pub unix_time_ms: u64,
     pub uptime_ms: u64,
+    /// The time since this process has started or entered its epoch.
+    pub epoch_age_ms: u64,
     pub delta_ms: u64,
     pub block_interval_ms: u64,
     pub max_clock_skew_ms: u64,
@@ -170,12 +172,11 @@ impl StatusReport {
         Some(&self.members.get(usize::from(self.leader?))?.name)
     }
 
-    /// Returns whether a peer may still be connecting. At a change, every node closes its connections
-    /// and starts its threads again.
+    /// Returns whether a peer may still be connecting. A change closes the connections of the validators that it affects.
     pub fn is_reconnecting(&self) -> bool {
         let timeout_ms = (8 * self.delta_ms).max(2_000);
         let boundary_age_ms = (self.control.as_ref()).and_then(|control| control.boundary_age_ms);
-        (self.is_entering_epoch && self.uptime_ms <= timeout_ms)
+        (self.is_entering_epoch && self.epoch_age_ms <= timeout_ms)
             || boundary_age_ms.is_some_and(|age_ms| age_ms <= timeout_ms)
     }
 

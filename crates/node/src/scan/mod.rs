@@ -119,7 +119,7 @@ pub(crate) struct ScanContext {
     pub directory: NodeDirectory,
     pub config: NodeConfig,
     pub chain_id: Digest,
-    pub genesis: Arc<vatrena_types::Genesis>,
+    pub epochs: Arc<crate::epoch_switch::EpochSwitch>,
     pub log: Arc<FinalizedLog>,
     pub settlements: Settlements,
     pub status: Arc<Status>,

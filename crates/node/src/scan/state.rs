@@ -13,7 +13,7 @@ use vatrena_storage::{
 use vatrena_types::{Digest, Height};
 
 use super::{DataKind, PositionFile, ScanContext, archive_window::ArchiveWindow};
-use crate::{epochs::store_changes, node::CHAIN_ID_FILE_VERSION};
+use crate::node::CHAIN_ID_FILE_VERSION;
 
 struct StateScan<'a> {
     context: &'a ScanContext,
@@ -90,7 +90,7 @@ impl StateScan<'_> {
                     .get_manifest()
                     .repair_copies()?,
             )
-            + store_changes(&context.directory, &context.genesis)?
+            + context.epochs.repair_files()?
             + u64::from(context.log.get_block_store().repair_checkpoint()?)
             + u64::from(results.get_height_store().repair_checkpoint()?);
         if count > 0 {

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use vatrena_execution::Settlements;
 use vatrena_network::{ClientClass, Direction, LinkBudget};
+use vatrena_replica::Membership;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{FinalizedLog, Manifest, RestoreSummary, SealedLog, TierWorker};
 use vatrena_types::{Digest, Height};
@@ -20,7 +21,6 @@ use self::client::StoreClient;
 pub use self::config::StoreConfig;
 use crate::{
     config::{NodeConfig, NodeDirectory, read_genesis},
-    identity::Identity,
     status::Status,
 };
 
@@ -123,12 +123,13 @@ pub fn restore_node(directory: &NodeDirectory) -> Result<RestoreSummary> {
 /// returned cell has the node's results.
 pub(crate) fn start_thread(
     supervisor: &Supervisor,
-    identity: &Identity,
+    (node_directory, node_config): (&crate::config::NodeDirectory, &crate::config::NodeConfig),
+    membership: &Membership,
     budget: &LinkBudget,
     log: Arc<FinalizedLog>,
     status: Arc<Status>,
 ) -> Result<Arc<OnceLock<Settlements>>> {
-    let (directory, config, member) = (&identity.directory, &identity.config, identity.member);
+    let (directory, config, member) = (node_directory, node_config, membership.member);
     let evicted_height = log.get_evicted_cursor().height;
     ensure!(
         config.store.is_some() || evicted_height == 0,
@@ -138,7 +139,7 @@ pub(crate) fn start_thread(
     let sealed_log = create_sealed_log(
         directory,
         config,
-        identity.committee.get_chain_id(),
+        membership.committee.get_chain_id(),
         budget,
         supervisor,
     )?;

@@ -20,7 +20,7 @@ use vatrena_consensus::WalRecord;
 use vatrena_execution::{Settlements, StoredLog, StoredRecords};
 use vatrena_ledger::StateChunk;
 use vatrena_replica::{
-    Peer,
+    Membership,
     header_sync::{HeaderStore as _, find_state_conflict},
     routing::{BulkInput, HeapSize, PeerEvent},
     state_transfer::{
@@ -28,12 +28,12 @@ use vatrena_replica::{
         message::{Message, Offer, Request},
     },
 };
-use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{
     FinalizedLog, LogCursor, LogGap, NodeDirectory, SnapshotEncoder, Wal,
     snapshot_store::write_snapshot,
 };
-use vatrena_types::{Committee, FinalizedBlock, Genesis, Height, PeerIndex};
+use vatrena_types::{FinalizedBlock, Height, PeerIndex};
 
 use self::backfill::Backfill;
 use crate::{chain::StoredHeaders, fork::record_fork, status::Status};
@@ -57,9 +57,7 @@ pub struct TransferReport {
 pub(crate) struct TransferContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
-    pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
-    pub peers: Arc<[Peer]>,
+    pub membership: SharedWatch<Membership>,
     pub log: Arc<FinalizedLog>,
     pub bulk: QueueSender<BulkInput>,
     pub status: Arc<Status>,
@@ -76,6 +74,7 @@ struct TransferThread {
     context: Arc<TransferContext>,
     inputs: QueueReceiver<PeerEvent>,
     server: QueueSender<(PeerIndex, Request)>,
+    updates: SharedWatch<Membership>,
     records: RecordFetcher,
     origin: Instant,
 }
@@ -116,13 +115,16 @@ pub(crate) fn start_threads(
         server::run_server(&server_context, &requests, &server_settlements)
     })?;
     let is_undecided = context.log.get_gap() == LogGap::Undecided;
+    let mut updates = context.membership.clone();
+    let Membership {
+        genesis,
+        committee,
+        peers,
+        ..
+    } = &*updates.take_value();
     let mut thread = TransferThread {
-        records: RecordFetcher::new(
-            context.genesis.clone(),
-            context.committee.clone(),
-            &context.peers,
-            rand::random(),
-        ),
+        records: RecordFetcher::new(genesis.clone(), committee.clone(), peers, rand::random()),
+        updates,
         context,
         inputs,
         server,
@@ -149,7 +151,11 @@ pub(crate) fn start_threads(
 impl TransferThread {
     /// Passes a request to the server, and returns any other event.
     fn receive_event(&mut self, timeout: Duration) -> Option<PeerEvent> {
-        let event = self.inputs.pop_with_timeout(timeout)?;
+        let event = self.inputs.pop_with_timeout(timeout);
+        if let Some(membership) = self.updates.take_update() {
+            self.records.enter_epoch(&membership);
+        }
+        let event = event?;
         if let PeerEvent::Message(peer, payload) = &event
             && Message::is_request(payload)
         {
@@ -164,7 +170,11 @@ impl TransferThread {
     /// Returns when the log's gap is decided, or the node stops.
     fn download_state(&mut self) -> Result<()> {
         let context = self.context.clone();
-        let mut download = Download::new(context.committee.clone(), &context.peers, rand::random());
+        let mut updates = context.membership.clone();
+        let Membership {
+            committee, peers, ..
+        } = &*updates.take_value();
+        let mut download = Download::new(committee.clone(), peers, rand::random());
         let mut height = Height(0);
         let report_progress = |height, (verified_account_count, account_count)| {
             *context.status.transfer.lock() = Some(TransferReport {
@@ -174,7 +184,11 @@ impl TransferThread {
             });
         };
         while !context.supervisor.is_stopping() {
-            if let Some(event) = self.receive_event(POLL_INTERVAL) {
+            let event = self.receive_event(POLL_INTERVAL);
+            if let Some(membership) = updates.take_update() {
+                download.enter_epoch(&membership);
+            }
+            if let Some(event) = event {
                 download.handle_input(self.origin.elapsed(), &event);
                 if !matches!(event, PeerEvent::Message(..)) {
                     self.records.handle_input(self.origin.elapsed(), &event);
@@ -193,7 +207,11 @@ impl TransferThread {
                         if let Some(fork) =
                             find_state_conflict(&certificate, |height| headers.get_block(height))
                         {
-                            return Err(record_fork(&context.directory, &context.committee, *fork));
+                            return Err(record_fork(
+                                &context.directory,
+                                &updates.get_value().committee,
+                                *fork,
+                            ));
                         }
                         height = header.height;
                         tracing::info!(height = height.0, "downloading a snapshot from the peers");

@@ -307,6 +307,7 @@ async fn bad_input_is_refused_by_name_and_spares_the_rest_of_the_stream() {
     let (mut refusal_count, mut settlement_count, mut certificates) = (0, 0, Vec::new());
     while let Some(response) = responses.message().await.unwrap() {
         match response.event.unwrap() {
+            Event::NewEpoch(_) => unreachable!("the test makes no change"),
             Event::Refusal(refusal) => {
                 let (_, expected_cause, expected_text) = &bad_inputs[response.tag as usize];
                 assert_eq!(

@@ -16,7 +16,7 @@ use super::{
     MAX_FOLLOWER_REQUESTS, MAX_MESSAGE_ITEMS, Message, Query, REQUEST_TIMEOUT, Request,
     SEND_INTERVAL, quota::RequestQuota,
 };
-use crate::{Peer, Role};
+use crate::{Membership, Peer, Role};
 
 #[derive(Debug)]
 pub enum Action<R> {
@@ -30,6 +30,7 @@ pub enum Action<R> {
 /// request's circulation among followers that are each other's upstreams.
 struct Round<R> {
     expires_at: Duration,
+    requester: ValidatorIndex,
     query: Query,
     state: RoundState,
     /// Each with the requester that it named.
@@ -91,12 +92,45 @@ impl<R> Collector<R> {
         }
     }
 
-    /// Makes the node of `member`, which lacks its voting key, collect the signatures of the other voters.
+    pub fn from_membership(membership: &Membership) -> Self {
+        let mut collector = Self::new(
+            membership.committee.clone(),
+            &membership.role,
+            &membership.peers,
+        );
+        if let Some(member) = membership.get_connectable_member() {
+            collector.enable_direct_collection(member);
+        }
+        collector
+    }
+
+    /// Makes the node of `member` collect the signatures of the other voters, even if it lacks its voting key.
     /// They drop a voter's [`Message::Collect`]. Has no effect unless `member` is a voter.
     pub fn enable_direct_collection(&mut self, member: ValidatorIndex) {
         if find_voter(&self.committee, member.into()).is_some() {
             self.is_validator = true;
-            (self.recipients).retain(|&peer| find_voter(&self.committee, peer).is_some());
+            self.recipients
+                .retain(|&peer| find_voter(&self.committee, peer).is_some());
+        }
+    }
+
+    /// Only the latest committee's assertions count, so this repeats every unanswered request.
+    pub fn enter_epoch(&mut self, now: Duration, membership: &Membership) {
+        let previous = std::mem::replace(self, Self::from_membership(membership));
+        for round in previous.rounds.into_values() {
+            if matches!(round.state, RoundState::Certified(_)) {
+                continue;
+            }
+            let create_request = |requester| Request {
+                requester,
+                query: round.query.clone(),
+            };
+            for (peer, requester) in round.followers {
+                self.add_follower(now, peer, create_request(requester));
+            }
+            self.open_round(now, create_request(round.requester))
+                .1
+                .replies = round.replies;
         }
     }
 
@@ -187,9 +221,11 @@ impl<R> Collector<R> {
         let round = self.rounds.entry(digest).or_insert_with(|| {
             let (query, expires_at) = (request.query.clone(), now + REQUEST_TIMEOUT);
             self.expiries.push_back((expires_at, digest));
+            let requester = request.requester;
             self.unsent_requests.push(request);
             Round {
                 expires_at,
+                requester,
                 state: match &query {
                     _ if !self.is_validator => RoundState::Relayed(Vec::new()),
                     Query::Check(assertion) => {

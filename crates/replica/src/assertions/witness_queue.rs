@@ -61,18 +61,24 @@ pub struct WitnessQueue {
 
 impl WitnessQueue {
     pub fn new(validator_count: usize) -> Self {
-        let create_queue = |_| PeerQueue {
+        let mut queue = Self {
+            peers: Vec::new(),
+            virtual_time: Duration::ZERO,
+            progress: Progress::default(),
+            released_at: Duration::ZERO,
+        };
+        queue.set_validator_count(validator_count);
+        queue
+    }
+
+    /// `validator_count` must not decrease.
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        self.peers.resize_with(validator_count, || PeerQueue {
             waiting: Vec::new(),
             ready: FairScheduler::default(),
             quota: RequestQuota::new(MAX_PEER_REQUESTS),
             used_time: Duration::ZERO,
-        };
-        Self {
-            peers: (0..validator_count).map(create_queue).collect(),
-            virtual_time: Duration::ZERO,
-            progress: Progress::default(),
-            released_at: Duration::ZERO,
-        }
+        });
     }
 
     /// Queues the requests of an encoded [`Message::Sign`], unless `peer` is no validator or has too many.

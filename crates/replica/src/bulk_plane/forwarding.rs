@@ -34,6 +34,12 @@ impl Forwarder {
         }
     }
 
+    pub fn set_peer_count(&mut self, peer_count: usize) {
+        self.frame_limiters
+            .resize(peer_count, RateLimiter::new(FRAME_LIMIT));
+        self.requests.resize(peer_count, VecDeque::new());
+    }
+
     /// Returns `payload` if it is to be forwarded at once.
     pub fn admit_frame(
         &mut self,

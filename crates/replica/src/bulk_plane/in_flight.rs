@@ -20,6 +20,10 @@ impl InFlightBatches {
         self.charged_bytes
     }
 
+    pub fn iter_batches(&self) -> impl Iterator<Item = (BatchToken, BatchId)> {
+        self.batches.iter().map(|(&token, &(id, _))| (token, id))
+    }
+
     pub fn insert_batch(&mut self, id: BatchId, charged_bytes: usize) -> BatchToken {
         let token = BatchToken(self.next_token);
         self.next_token += 1;

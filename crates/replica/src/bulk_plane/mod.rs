@@ -2,6 +2,7 @@
 //! other machines. It divides frames among the channels, feeds finalized headers to assembly, decides
 //! when a batch counts as held, and pushes back on peers. It touches no batch body.
 
+mod epoch_entry;
 mod forwarding;
 mod in_flight;
 mod interface;
@@ -10,7 +11,7 @@ mod tests;
 mod verification;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -52,6 +53,10 @@ pub struct BulkPlane<L> {
     lanes: Lanes<L>,
     own_lane: Option<ValidatorIndex>,
     in_flight: InFlightBatches,
+    /// Whether batches with a replaced own key may still be in the driver's queue.
+    expects_stale_batches: bool,
+    /// The copies in flight whose key a change has replaced. The lanes machine has forgotten them.
+    abandoned_tokens: BTreeSet<BatchToken>,
     is_paused: bool,
     /// The peers whose send queues are checked: `true` if congested, `false` if recently sent a batch.
     served_peers: BTreeMap<PeerIndex, bool>,
@@ -77,6 +82,8 @@ impl<L: Copy> BulkPlane<L> {
         Self {
             own_lane: config.get_own_lane(),
             in_flight: InFlightBatches::default(),
+            expects_stale_batches: false,
+            abandoned_tokens: BTreeSet::new(),
             is_paused: false,
             served_peers: BTreeMap::new(),
             forwarder: Forwarder::new(config.sources.len()),
@@ -95,6 +102,13 @@ impl<L: Copy> BulkPlane<L> {
         let lanes_input = match input {
             Input::Peer(event) => self.route_peer_event(now, event),
             Input::Local(input) => self.route_local_input(now, input),
+            Input::Rejected(token) | Input::Synced(token, _)
+                if self.abandoned_tokens.remove(&token) =>
+            {
+                self.in_flight.remove_batch(token);
+                None
+            }
+            Input::OwnBatch(batch) if self.is_stale_batch(&batch) => None,
             Input::OwnBatch(batch) => {
                 let input =
                     lanes::Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone());
@@ -181,10 +195,15 @@ impl<L: Copy> BulkPlane<L> {
     /// Takes back a [`ControlInput::Held`] that the control queue refused, together with the later ones.
     /// A higher batch cannot stand in for it, since the lane's window may end with it.
     pub fn defer_held_batch(&mut self, batch: BatchId) {
+        self.defer_report(ControlInput::Held(batch));
+    }
+
+    /// Like [`Self::defer_held_batch`], also for a [`ControlInput::HoldingsReset`].
+    pub fn defer_report(&mut self, report: ControlInput) {
         let (later_reports, other_actions): (VecDeque<_>, _) = (self.actions.drain(..))
             .partition(|action| matches!(action, Action::Control(ControlInput::Held(_))));
         self.actions = other_actions;
-        (self.deferred_reports).push(Action::Control(ControlInput::Held(batch)));
+        self.deferred_reports.push(Action::Control(report));
         self.deferred_reports.extend(later_reports);
     }
 
@@ -352,7 +371,11 @@ impl<L: Copy> BulkPlane<L> {
                     header.height == height && Some(header.parent) == self.last_header_hash
                 })
             };
-            let Some(header) = header else { return false };
+            // Another thread may already have stored a block of the next epoch.
+            let lane_count = self.lanes.get_committee().get_size();
+            let Some(header) = header.filter(|header| header.lanes.len() <= lane_count) else {
+                return false;
+            };
             self.last_header_hash = Some(header.get_hash());
             self.lanes
                 .handle_input(now, lanes::Input::NextBlock(header));
@@ -388,6 +411,8 @@ impl<L: Copy> BulkPlane<L> {
                 is_catch_up,
             }),
             lanes::Action::Held(id) => {
+                // No block may order a batch of a suspended member.
+                self.lanes.get_committee().get_key(id.lane)?;
                 return self
                     .own_lane
                     .map(|_| Action::Control(ControlInput::Held(id)));

@@ -318,7 +318,7 @@ fn an_outcome_of_one_machine_reaches_the_others() {
     );
     plane.handle_timers(NOW, &store, |_| 0);
     let (mut sources, later) = (
-        crate::sources::Sources::new(&[]),
+        crate::sources::Sources::new(&[true; 3]),
         Duration::from_secs(1_000),
     );
     while let Some(action) = plane.poll_action() {

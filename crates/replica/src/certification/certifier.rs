@@ -48,6 +48,23 @@ struct Recertification {
     is_active: bool,
 }
 
+impl Recertification {
+    fn new(signer: &Signer) -> Self {
+        Self {
+            signer: signer.extend_to_earlier_blocks(),
+            stall: None,
+            is_active: false,
+        }
+    }
+}
+
+fn get_retry_delay(config: &Config) -> Duration {
+    match config.role.is_validator() {
+        true => VALIDATOR_RETRY_DELAY,
+        false => FOLLOWER_RETRY_DELAY,
+    }
+}
+
 struct PendingBlock<Results> {
     results: Results,
     is_checkpoint: bool,
@@ -70,23 +87,23 @@ pub struct Certifier {
     lacks_certificate: bool,
     signature_list_limiters: Vec<RateLimiter>,
     recertification: Option<Recertification>,
+    /// Signs the rest of the epoch that has just ended, since other validators may still need a quorum on it.
+    previous_signer: Option<Signer>,
     actions: VecDeque<Action>,
 }
 
 impl Certifier {
     /// Creates the certifier of a node that resumes execution after `complete_height`.
     pub fn new(config: Config, complete_height: Height) -> Self {
-        let (rotation, retry_delay) = match config.role.get_validator_index() {
-            Some(index) => (index.into(), VALIDATOR_RETRY_DELAY),
-            None => (0, FOLLOWER_RETRY_DELAY),
-        };
+        let rotation = config.role.get_validator_index().map_or(0, usize::from);
         let sources: Vec<_> = config.peers.iter().map(|peer| peer.is_source).collect();
         let block_interval = Duration::from_millis(config.parameters.block_interval_ms);
         let signature_interval = (block_interval / 8).min(SIGNATURE_INTERVAL);
         let signers = Arc::new(config.committee.extend_to_earlier_blocks());
         Self {
             recertification: None,
-            fetcher: Fetcher::new(&sources, rotation, retry_delay),
+            previous_signer: None,
+            fetcher: Fetcher::new(&sources, rotation, get_retry_delay(&config)),
             result_rounds: Rounds::new(signers.clone()),
             state_rounds: Rounds::new(signers),
             complete_height,
@@ -108,13 +125,51 @@ impl Certifier {
     #[must_use]
     pub fn with_recertification(self, signer: Option<&Signer>) -> Self {
         Self {
-            recertification: signer.map(|signer| Recertification {
-                signer: signer.extend_to_earlier_blocks(),
-                stall: None,
-                is_active: false,
-            }),
+            recertification: signer.map(Recertification::new),
             ..self
         }
+    }
+
+    pub fn enter_epoch(&mut self, config: Config) -> Result<(), Divergence> {
+        let sources: Vec<_> = config.peers.iter().map(|peer| peer.is_source).collect();
+        self.fetcher.set_sources(&sources, get_retry_delay(&config));
+        self.signature_list_limiters
+            .resize(sources.len(), RateLimiter::new(SIGNATURE_LIST_LIMIT));
+        let signers = Arc::new(config.committee.extend_to_earlier_blocks());
+        self.result_rounds.enter_epoch(signers.clone());
+        self.state_rounds.enter_epoch(signers);
+        self.recertification = config.role.get_signer().map(Recertification::new);
+        let is_next = config.committee.get_epoch() == self.config.committee.get_epoch() + 1;
+        self.previous_signer = self.config.role.get_signer().filter(|_| is_next).cloned();
+        self.config = config;
+        self.add_boundary_certificates()
+    }
+
+    /// A change has the certificate of its boundary block, which no peer need have stored.
+    fn add_boundary_certificates(&mut self) -> Result<(), Divergence> {
+        let committee = self.config.committee.clone();
+        for change in committee
+            .iter_epochs()
+            .filter_map(Committee::get_last_change)
+        {
+            if self.is_in_window(change.boundary.height) {
+                self.result_rounds
+                    .add_certificate(change.boundary.height, change.certificate.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_block_signer(&self, height: Height) -> Option<Signer> {
+        let mut signers = self
+            .config
+            .role
+            .get_signer()
+            .into_iter()
+            .chain(&self.previous_signer);
+        signers
+            .find(|signer| height >= signer.get_committee().get_first_height())
+            .cloned()
     }
 
     pub fn handle_input<S: RecordStore>(
@@ -142,14 +197,8 @@ impl Certifier {
                         self.state_rounds.add_certificate(block.height, state)?;
                     }
                 }
-                // The change has the certificate of a boundary block, which no peer need have stored.
-                if block.ends_epoch()
-                    && let Some(change) = (self.config.committee.iter_epochs())
-                        .filter_map(Committee::get_last_change)
-                        .find(|change| change.boundary.height == block.height)
-                {
-                    (self.result_rounds)
-                        .add_certificate(block.height, change.certificate.clone())?;
+                if block.ends_epoch() {
+                    self.add_boundary_certificates()?;
                 }
                 let header = create_result_header(&block, results.get_root());
                 self.executed_blocks.push_back(PendingBlock {
@@ -157,19 +206,17 @@ impl Certifier {
                     is_checkpoint,
                     is_stored,
                 });
-                let signature = self.result_rounds.set_own_header(
-                    block.height,
-                    header,
-                    self.config.get_block_signer(block.height),
-                )?;
+                let signer = self.find_block_signer(block.height);
+                let signature =
+                    self.result_rounds
+                        .set_own_header(block.height, header, signer.as_ref())?;
                 self.queue_signature(Subject::Results, block.height, signature);
             }
             Input::StateHashed(header) => {
-                let signature = self.state_rounds.set_own_header(
-                    header.height,
-                    header,
-                    self.config.get_block_signer(header.height),
-                )?;
+                let signer = self.find_block_signer(header.height);
+                let signature =
+                    self.state_rounds
+                        .set_own_header(header.height, header, signer.as_ref())?;
                 self.queue_signature(Subject::State, header.height, signature);
             }
             Input::Peer(ExecutionInput::Signatures(sender, bytes)) => {
@@ -197,6 +244,9 @@ impl Certifier {
         self.broadcast_signatures(now);
         self.publish_certified_blocks();
         self.complete_blocks(store)?;
+        if self.complete_height + 1 >= self.config.committee.get_first_height() {
+            self.previous_signer = None;
+        }
         let missing = self.find_missing_height(progress, store.get_stored_height());
         self.request_certificates(now, missing);
         Ok(())
@@ -252,6 +302,9 @@ impl Certifier {
                 return;
             }
             state.is_active = true;
+            self.previous_signer = None;
+            self.result_rounds.restart_earlier_rounds();
+            self.state_rounds.restart_earlier_rounds();
             tracing::warn!(
                 height = height.0 + 1,
                 "no peer has the certificates of an earlier epoch, so this committee signs them again"

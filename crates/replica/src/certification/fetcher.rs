@@ -77,6 +77,13 @@ impl Fetcher {
         }
     }
 
+    /// Replaces those arguments of [`Self::new`].
+    pub fn set_sources(&mut self, sources: &[bool], retry_delay: Duration) {
+        self.table.set_sources(sources);
+        self.requests.set_peer_count(sources.len());
+        self.retry_delay = retry_delay;
+    }
+
     pub fn handle_event(&mut self, now: Duration, event: &PeerEvent) {
         self.table.handle_event(now, event);
         if let &(PeerEvent::Connected(peer) | PeerEvent::Disconnected(peer)) = event {

@@ -14,8 +14,8 @@ use std::{sync::Arc, time::Duration};
 
 use vatrena_ledger::{BatchResults, BlockResults, Certificates, ResultRecord, SettledBlock};
 use vatrena_types::{
-    Batch, BlockHeader, Committee, Height, Parameters, PeerIndex, Signer, StateCertificate,
-    StateHeader, ValidatorIndex,
+    Batch, BlockHeader, Committee, Height, Parameters, PeerIndex, StateCertificate, StateHeader,
+    ValidatorIndex,
 };
 
 pub use self::{
@@ -24,7 +24,7 @@ pub use self::{
     server::{Request, ResultServer},
 };
 use crate::{
-    Peer, Role,
+    Membership, Peer, Role,
     routing::{BulkInput, ControlInput, ExecutionInput},
 };
 
@@ -39,12 +39,18 @@ pub struct Config {
     pub peers: Arc<[Peer]>,
 }
 
-impl Config {
-    /// Returns the signer for the block at `height`, unless its epoch has ended.
-    fn get_block_signer(&self, height: Height) -> Option<&Signer> {
-        (self.role.get_signer()).filter(|_| height >= self.committee.get_first_height())
+impl From<&Membership> for Config {
+    fn from(membership: &Membership) -> Self {
+        Self {
+            committee: membership.committee.clone(),
+            parameters: membership.genesis.parameters,
+            role: membership.role.clone(),
+            peers: membership.peers.clone(),
+        }
     }
+}
 
+impl Config {
     fn get_delta(&self) -> Duration {
         Duration::from_millis(self.parameters.delta_ms)
     }

@@ -77,6 +77,8 @@ impl<T: Statement + Clone + PartialEq + Debug> Round<T> {
 /// The caller bounds the range of heights.
 pub struct Rounds<T> {
     committee: Arc<Committee>,
+    /// Signs the heights below the first of `committee`, after a change that this process has seen.
+    previous_committee: Option<Arc<Committee>>,
     rounds: BTreeMap<Height, Round<T>>,
 }
 
@@ -84,8 +86,34 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
     pub fn new(committee: Arc<Committee>) -> Self {
         Self {
             committee,
+            previous_committee: None,
             rounds: BTreeMap::new(),
         }
+    }
+
+    pub fn enter_epoch(&mut self, committee: Arc<Committee>) {
+        self.restart_earlier_rounds();
+        self.previous_committee = Some(std::mem::replace(&mut self.committee, committee));
+    }
+
+    /// Discards the previous committee's signatures that have formed no certificate.
+    pub fn restart_earlier_rounds(&mut self) {
+        if self.previous_committee.take().is_some() {
+            for (_, round) in self.rounds.range_mut(..self.committee.get_first_height()) {
+                round.early_signatures.clear();
+                round.own_signature = None;
+                if let Some(collector) = &mut round.collector {
+                    *collector = SignatureCollector::new(collector.get_statement().clone());
+                }
+            }
+        }
+    }
+
+    fn select_signers(&self, height: Height) -> &Arc<Committee> {
+        let previous = self.previous_committee.as_ref();
+        previous
+            .filter(|_| height < self.committee.get_first_height())
+            .unwrap_or(&self.committee)
     }
 
     /// Records and signs the header that this node computed. Returns the signature if peers may need
@@ -96,6 +124,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
         header: T,
         signer: Option<&Signer>,
     ) -> Result<Option<Signature>, Divergence> {
+        let signers = self.select_signers(height).clone();
         let round = self.rounds.entry(height).or_default();
         let own = signer.map(|signer| (signer.get_index(), signer.sign_statement(&header)));
         round.own_signature = own.map(|(_, signature)| signature);
@@ -106,7 +135,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
             .into_iter()
             .chain(std::mem::take(&mut round.early_signatures))
         {
-            round.add_signature(&self.committee, sender, signature);
+            round.add_signature(&signers, sender, signature);
         }
         Ok(round.own_signature.filter(|_| !was_certified))
     }
@@ -127,10 +156,11 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
 
     /// Adds a signature from the authenticated `sender`. Only its first one for `height` counts.
     pub fn add_signature(&mut self, height: Height, sender: ValidatorIndex, signature: Signature) {
+        let signers = self.select_signers(height).clone();
         self.rounds
             .entry(height)
             .or_default()
-            .add_signature(&self.committee, sender, signature);
+            .add_signature(&signers, sender, signature);
     }
 
     /// Adds a certificate that the caller has verified.
@@ -179,7 +209,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
 
     /// Returns whether there is neither a certificate nor a quorum of signatures that awaits the own header.
     pub fn lacks_quorum(&self, height: Height) -> bool {
-        let quorum = self.committee.get_quorum();
+        let quorum = self.select_signers(height).get_quorum();
         self.rounds.get(&height).is_none_or(|round| {
             round.certificate.is_none() && round.early_signatures.len() < quorum
         })

@@ -17,6 +17,8 @@ pub enum ControlChannel {
     Monitoring = 2,
     /// Requests and signatures for proofs of the current height.
     Freshness = 3,
+    /// The epoch of the sender's following frames on this connection. Before the first one, that is 0.
+    Epoch = 4,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -47,6 +49,7 @@ impl ControlFrame {
             1 => ControlChannel::Execution,
             2 => ControlChannel::Monitoring,
             3 => ControlChannel::Freshness,
+            4 => ControlChannel::Epoch,
             _ => return None,
         };
         let timestamp_us = message.try_get_u64_le().ok()?;

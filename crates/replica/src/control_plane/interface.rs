@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatrena_consensus::{Action, Now, SyncToken};
 use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
-use super::ControlFrame;
+use super::{ControlFrame, EpochEntry};
 use crate::routing::ControlInput;
 
 #[derive(Debug)]
@@ -24,6 +24,9 @@ pub enum ControlEvent {
     InputInterrupted,
     Synced(SyncToken),
     Input(ControlInput),
+    /// Follows the [`Self::Disconnected`] of each connection that the change has closed, and precedes every other
+    /// event of the new epoch. Afterwards the receive budget may differ.
+    EnterEpoch(Box<EpochEntry>),
 }
 
 /// No method but [`Self::poll_events`] may block.
@@ -65,6 +68,9 @@ pub trait ControlIo {
 
     /// Answers the [`ControlInput::RequestReadIndex`] with `number`, and every earlier one.
     fn publish_read_index(&mut self, _number: u64, _height: Height) {}
+
+    /// Everything that follows is of the epoch of the last [`ControlEvent::EnterEpoch`].
+    fn record_epoch_entry(&mut self) {}
 
     /// `action` is never a message, a barrier or a finalized block, which have methods of their own.
     fn execute_action(&mut self, action: Action);

@@ -5,6 +5,8 @@
 
 mod budget;
 mod envelope;
+mod epoch_entry;
+mod epoch_gate;
 mod interface;
 mod outbox;
 
@@ -12,19 +14,21 @@ use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use bytes::Bytes;
 use vatrena_consensus::{
-    Action, BarrierToken, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, Urgency,
-    WalRecord,
+    Action, BarrierToken, Config, Consensus, ConsensusStatus, Event, Input, Message, Now,
+    SyncToken, Urgency, WalRecord,
 };
+use vatrena_flow::RateLimit;
 use vatrena_types::{
     CommitCertificate, FinalizedBlock, Height, Signer, ValidatorIndex, ValidatorSet,
 };
 
-use self::outbox::Outbox;
 pub use self::{
     budget::ReceiveBudget,
     envelope::{ControlChannel, ControlFrame, ENVELOPE_BYTES},
+    epoch_entry::EpochEntry,
     interface::{ControlEvent, ControlIo},
 };
+use self::{epoch_gate::EpochGate, outbox::Outbox};
 use crate::{freshness::get_min_round_interval, routing::ControlInput};
 
 /// An iteration stops handling events after this long, and writes what they caused.
@@ -38,6 +42,14 @@ const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ControlPlane {
     consensus: Consensus,
     outbox: Outbox,
+    gate: EpochGate,
+    /// When the boundary block of this epoch was finalized.
+    epoch_ended_at: Option<Duration>,
+    /// The epoch in which the bulk plane reports held batches.
+    holdings_epoch: u64,
+    /// Each machine numbers its syncs from 1, and the driver gets them above this one.
+    first_sync_token: u64,
+    last_sync_token: u64,
     receive_budget: ReceiveBudget,
     own_index: ValidatorIndex,
     validator_count: usize,
@@ -72,12 +84,18 @@ impl ControlPlane {
             contiguous_height,
             received_height: Height(0),
         };
+        let epoch = signer.get_committee().get_epoch();
         let validator_count = signer.get_committee().get_size();
         let delta = Duration::from_millis(config.parameters.delta_ms);
         let send_limit = budget::get_send_limit(&config.parameters, validator_count);
         Self {
             outbox: Outbox::new(send_limit, validator_count),
-            receive_budget: ReceiveBudget::new(send_limit, EXECUTION_DELAY.max(delta / 2), delta),
+            receive_budget: Self::compute_receive_budget(send_limit, delta),
+            gate: EpochGate::new(epoch, validator_count),
+            epoch_ended_at: None,
+            holdings_epoch: epoch,
+            first_sync_token: 0,
+            last_sync_token: 0,
             own_index: signer.get_index(),
             validator_count,
             delta,
@@ -91,6 +109,10 @@ impl ControlPlane {
             dropped_boundary: None,
             consensus: Consensus::new(config, signer, records, nonce, now),
         }
+    }
+
+    fn compute_receive_budget(send_limit: RateLimit, delta: Duration) -> ReceiveBudget {
+        ReceiveBudget::new(send_limit, EXECUTION_DELAY.max(delta / 2), delta)
     }
 
     pub fn get_status(&self) -> ConsensusStatus {
@@ -151,8 +173,13 @@ impl ControlPlane {
     fn handle_event(&mut self, io: &mut impl ControlIo, now: Now, event: ControlEvent) {
         let input = match event {
             ControlEvent::Frame(peer, frame) => self.decode_frame(io, peer, frame),
-            ControlEvent::Connected(peer) => Some(Input::Connected(peer)),
+            ControlEvent::Connected(peer) => {
+                self.gate.set_connected(peer, true);
+                self.send_marker(ValidatorSet::from_iter([peer]));
+                Some(Input::Connected(peer))
+            }
             ControlEvent::Disconnected(peer) => {
+                self.gate.set_connected(peer, false);
                 self.outbox.clear_link(peer);
                 Some(Input::Disconnected(peer))
             }
@@ -161,7 +188,9 @@ impl ControlPlane {
                 .pop_front_if(|(open_id, ..)| *open_id <= id)
                 .map(|(_, token, started_at)| Input::BarrierPassed { token, started_at }),
             ControlEvent::InputInterrupted => Some(Input::InputInterrupted),
-            ControlEvent::Synced(token) => Some(Input::Synced(token)),
+            ControlEvent::Synced(SyncToken(token)) => (token > self.first_sync_token)
+                .then(|| Input::Synced(SyncToken(token - self.first_sync_token))),
+            ControlEvent::EnterEpoch(entry) => return self.enter_epoch(io, *entry),
             ControlEvent::Input(input) => self.convert_input(now, input),
         };
         if let Some(input) = input {
@@ -183,12 +212,16 @@ impl ControlPlane {
             io.forward_result_signatures(peer, frame.payload);
             return None;
         }
-        if frame.channel == ControlChannel::Freshness {
-            io.forward_freshness_message(peer, frame.payload);
-            return None;
-        }
+
         if frame.channel == ControlChannel::Monitoring {
             io.record_faults(peer, &frame.payload);
+            return None;
+        }
+        let frame = self
+            .gate
+            .admit_frame(peer, frame, self.get_gate_capacity())?;
+        if frame.channel == ControlChannel::Freshness {
+            io.forward_freshness_message(peer, frame.payload);
             return None;
         }
         let message = Message::decode_bounded(&frame.payload, self.validator_count)
@@ -200,8 +233,17 @@ impl ControlPlane {
 
     fn convert_input(&mut self, now: Now, input: ControlInput) -> Option<Input> {
         match input {
-            ControlInput::Held(batch) => Some(Input::Held(batch)),
-            ControlInput::ChangeApproved(digest) => Some(Input::ChangeApproved(digest)),
+            ControlInput::Held(batch) => {
+                (self.holdings_epoch == self.gate.get_epoch()).then_some(Input::Held(batch))
+            }
+            ControlInput::HoldingsReset { epoch } => {
+                self.holdings_epoch = epoch;
+                None
+            }
+            ControlInput::HandoverFinished(height) => Some(Input::HandoverFinished(height)),
+            ControlInput::ChangeApproved { epoch, digest } => {
+                (epoch == self.gate.get_epoch() + 1).then_some(Input::ChangeApproved(digest))
+            }
             ControlInput::RequestHeader { hash, .. } => Some(Input::RequestHeader(hash)),
             ControlInput::BroadcastExecution(payload) => {
                 let frame = ControlFrame {
@@ -209,11 +251,12 @@ impl ControlPlane {
                     timestamp_us: 0,
                     payload,
                 };
-                self.outbox.push_frame(
-                    self.list_peers(),
-                    frame,
-                    Some(now.monotonic + EXECUTION_DELAY),
-                );
+                // After the boundary, every payment waits for these.
+                let deadline = self
+                    .epoch_ended_at
+                    .is_none()
+                    .then_some(now.monotonic + EXECUTION_DELAY);
+                self.outbox.push_frame(self.list_peers(), frame, deadline);
                 None
             }
             ControlInput::RequestReadIndex(number) => Some(Input::RequestReadIndex(number)),
@@ -249,6 +292,12 @@ impl ControlPlane {
                     emitted_height: received_height.min(last_undropped),
                 })
             }
+        }
+    }
+
+    fn send_marker(&mut self, recipients: ValidatorSet) {
+        if let Some(marker) = self.gate.create_marker() {
+            self.outbox.push_frame(recipients, marker, None);
         }
     }
 
@@ -311,7 +360,16 @@ impl ControlPlane {
                 Action::StartBarrier(token) => {
                     (self.requested_barriers).push_back((token, self.outbox.get_end_sequence()))
                 }
-                Action::Finalized(block) => self.publish_block(io, &block),
+                Action::Finalized(block) => {
+                    if block.header.ends_epoch() {
+                        self.epoch_ended_at = Some(now.monotonic);
+                    }
+                    self.publish_block(io, &block);
+                }
+                Action::SyncWal(SyncToken(token)) => {
+                    self.last_sync_token = self.first_sync_token + token;
+                    io.execute_action(Action::SyncWal(SyncToken(self.last_sync_token)));
+                }
                 Action::Report(Event::PeerMuted { peer, violation }) => {
                     io.record_invalid_message(peer, &violation);
                     io.execute_action(action);

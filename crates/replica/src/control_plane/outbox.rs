@@ -34,17 +34,26 @@ fn get_cost(frame: &ControlFrame) -> u64 {
 
 impl Outbox {
     pub fn new(limit: RateLimit, validator_count: usize) -> Self {
-        let create_link = |_| Link {
-            limiter: RateLimiter::new(limit),
-            queue: VecDeque::new(),
-            queued_cost: 0,
-        };
-        Self {
-            links: (0..validator_count).map(create_link).collect(),
+        let mut outbox = Self {
+            links: Vec::new(),
             new_frames: Vec::new(),
             backlogged: ValidatorSet::default(),
             next_sequence: 0,
+        };
+        outbox.set_limit(Duration::ZERO, limit, validator_count);
+        outbox
+    }
+
+    /// `validator_count` must not decrease.
+    pub fn set_limit(&mut self, now: Duration, limit: RateLimit, validator_count: usize) {
+        for link in &mut self.links {
+            link.limiter.set_limit(now, limit);
         }
+        self.links.resize_with(validator_count, || Link {
+            limiter: RateLimiter::new(limit),
+            queue: VecDeque::new(),
+            queued_cost: 0,
+        });
     }
 
     pub fn push_frame(

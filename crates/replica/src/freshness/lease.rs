@@ -25,6 +25,16 @@ impl Lease {
         self.duration
     }
 
+    /// A longer `duration` applies only to later proofs, since an earlier revocation has waited for the old one.
+    pub fn set_duration(&mut self, duration: Duration) {
+        let extension = duration.saturating_sub(std::mem::replace(&mut self.duration, duration));
+        self.proofs
+            .retain(|&(started_at, _)| started_at >= extension);
+        for (started_at, _) in &mut self.proofs {
+            *started_at -= extension;
+        }
+    }
+
     /// Records that no block above `height` was committed at `started_at`, which must not decrease.
     pub fn record_proof(&mut self, started_at: Duration, height: Height) {
         // A lock that a view change has abandoned may have raised the height of an earlier proof.

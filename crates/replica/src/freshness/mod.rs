@@ -26,7 +26,7 @@ use vatrena_types::{
 
 pub use self::lease::Lease;
 use self::{prover::Prover, witness::Witness};
-use crate::{Peer, Role};
+use crate::{Membership, Peer, Role};
 
 /// A longer message is dropped. A proof with the longest path and the largest committee is shorter.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 10;
@@ -102,6 +102,18 @@ impl<R> FreshnessMachine<R> {
             witness: role.get_signer().cloned().map(Witness::new),
             actions: VecDeque::new(),
             now: Duration::ZERO,
+        }
+    }
+
+    /// `lease` has the duration of the new epoch.
+    pub fn enter_epoch(&mut self, membership: &Membership, lease: &Lease) {
+        self.own_index = membership.role.get_validator_index();
+        self.prover.enter_epoch(membership, lease);
+        let next = membership.role.get_signer().cloned().map(Witness::new);
+        if let Some(previous) = std::mem::replace(&mut self.witness, next)
+            && let Some(witness) = &mut self.witness
+        {
+            witness.adopt_requests(previous);
         }
     }
 

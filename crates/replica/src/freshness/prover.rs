@@ -15,7 +15,7 @@ use super::{
     Action, BulkMessage, ControlMessage, Lease, get_min_round_interval,
     round::{MAX_PATH_LENGTH, NonceTree, Recipient, Round},
 };
-use crate::{Peer, Role};
+use crate::{Membership, Peer, Role};
 
 /// The rounds that a node starts within the duration of its lease, if nobody asks for one.
 const RENEWALS_PER_LEASE: u32 = 8;
@@ -61,6 +61,22 @@ impl<R> Prover<R> {
             urgent_hop_count: 0,
             committee,
         }
+    }
+
+    /// Only the new committee's signatures count. Its first round starts at once, and covers the unfinished ones.
+    pub fn enter_epoch(&mut self, membership: &Membership, lease: &Lease) {
+        let next = Self::new(
+            membership.committee.clone(),
+            &membership.role,
+            &membership.peers,
+            lease,
+        );
+        let previous = std::mem::replace(self, next);
+        self.record_finalized(previous.finalized_height);
+        self.rounds = previous.rounds;
+        self.rounds.iter_mut().for_each(Round::discard_answers);
+        self.waiting_clients = previous.waiting_clients;
+        self.waiting_followers = previous.waiting_followers;
     }
 
     pub fn add_client(&mut self, nonce: Digest, reply: R) {

@@ -84,6 +84,10 @@ impl<R> Round<R> {
         }
     }
 
+    pub fn discard_answers(&mut self) {
+        (self.responders, self.signatures, self.proof) = Default::default();
+    }
+
     pub fn add_signature(
         &mut self,
         committee: &Committee,

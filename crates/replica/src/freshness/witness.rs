@@ -37,13 +37,27 @@ impl Witness {
             roots: VecDeque::new(),
         };
         Self {
+            // The numbers exceed those of every earlier epoch, whose answers may still arrive.
+            next_number: signer.get_committee().get_epoch() << 40,
             signer,
             requesters: (0..validator_count).map(create_requester).collect(),
             request_interval: round_interval / 4,
-            next_number: 0,
+
             next_request_at: Duration::ZERO,
             has_new_roots: false,
         }
+    }
+
+    /// Takes over the unanswered requests of the previous epoch. Only a read index of this one may answer them.
+    pub fn adopt_requests(&mut self, previous: Self) {
+        for (requester, earlier) in self.requesters.iter_mut().zip(previous.requesters) {
+            let roots = earlier
+                .roots
+                .into_iter()
+                .map(|(_, root)| (self.next_number, root));
+            requester.roots = roots.collect();
+        }
+        self.has_new_roots = true;
     }
 
     pub fn add_request(&mut self, now: Duration, peer: ValidatorIndex, root: Digest) {

@@ -80,6 +80,14 @@ impl Fetcher {
         }
     }
 
+    /// Replaces those arguments of [`Self::new`].
+    pub fn set_sources(&mut self, sources: &[bool], chunk_length: u64, is_follower: bool) {
+        self.table.set_sources(sources);
+        self.sources.resize(sources.len(), Source::default());
+        self.expected_ranges.set_peer_count(sources.len());
+        (self.chunk_length, self.is_follower) = (chunk_length, is_follower);
+    }
+
     /// Forgets the requests of a previous connection. A back-off outlasts a reconnection.
     pub fn handle_event(&mut self, now: Duration, event: &PeerEvent) {
         self.table.handle_event(now, event);

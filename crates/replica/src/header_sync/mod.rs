@@ -38,7 +38,7 @@ pub use self::{
     server::Server,
 };
 use crate::{
-    Peer, Role,
+    Membership, Peer, Role,
     fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence},
     routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
 };
@@ -162,6 +162,14 @@ impl HeaderSync {
             is_halted: false,
             actions: VecDeque::new(),
         }
+    }
+
+    pub fn enter_epoch(&mut self, membership: &Membership) {
+        self.committee = membership.committee.clone();
+        self.is_validator = membership.role.is_validator();
+        let chunk_length = get_chunk_length(&self.committee);
+        self.fetcher
+            .set_sources(&membership.list_sources(), chunk_length, !self.is_validator);
     }
 
     pub fn handle_input<S: HeaderStore>(

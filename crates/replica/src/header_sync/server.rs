@@ -34,6 +34,10 @@ impl Server {
         }
     }
 
+    pub fn set_chunk_length(&mut self, chunk_length: u64) {
+        self.chunk_length = chunk_length;
+    }
+
     pub fn handle_request(&mut self, now: Duration, peer: PeerIndex, request: Request) {
         let client = self.clients.entry(peer).or_default();
         match request.query {

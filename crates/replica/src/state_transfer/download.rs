@@ -17,7 +17,7 @@ use super::{
     requests::Requests,
 };
 use crate::{
-    Peer,
+    Membership, Peer,
     routing::{BulkInput, PeerEvent},
 };
 
@@ -96,6 +96,13 @@ impl Download {
             is_finished: false,
             actions: VecDeque::new(),
         }
+    }
+
+    /// Starts again with the present connections, since the snapshots of the new epoch outrank all earlier ones.
+    pub fn enter_epoch(&mut self, membership: &Membership) {
+        let next = Self::new(membership.committee.clone(), &membership.peers, 0);
+        self.requests = std::mem::replace(self, next).requests;
+        self.requests.set_sources(&membership.list_sources());
     }
 
     pub fn handle_input(&mut self, now: Duration, event: &PeerEvent) {

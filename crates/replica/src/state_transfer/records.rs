@@ -12,7 +12,7 @@ use super::{
     requests::Requests,
 };
 use crate::{
-    Peer,
+    Membership, Peer,
     certification::{OrderedLog, RecordStore},
     routing::{BulkInput, PeerEvent},
 };
@@ -55,6 +55,11 @@ impl RecordFetcher {
             prefixes: BTreeMap::new(),
             turn_count: 0,
         }
+    }
+
+    pub fn enter_epoch(&mut self, membership: &Membership) {
+        (self.genesis, self.committee) = (membership.genesis.clone(), membership.committee.clone());
+        self.requests.set_sources(&membership.list_sources());
     }
 
     pub fn handle_input(&mut self, now: Duration, event: &PeerEvent) {

@@ -51,6 +51,13 @@ impl Requests {
         }
     }
 
+    pub fn set_sources(&mut self, sources: &[bool]) {
+        self.table.set_sources(sources);
+        self.sources.resize(sources.len(), Source::default());
+        self.outstanding.set_peer_count(sources.len());
+        self.expected.set_peer_count(sources.len());
+    }
+
     pub fn get_scores(&self) -> &PeerScores {
         self.table.get_scores()
     }

@@ -42,7 +42,13 @@ impl World {
             disk.results.sync_all();
         } else if self.is_change_approved(block) {
             self.get_process(host).has_executed_approval = true;
-            self.post_control_input(host, ControlInput::ChangeApproved(get_approved_digest()));
+            self.post_control_input(
+                host,
+                ControlInput::ChangeApproved {
+                    epoch: 1,
+                    digest: get_approved_digest(),
+                },
+            );
         }
     }
 

@@ -17,7 +17,6 @@ const MAX_LEAD_COUNT: u64 = 4_096;
 
 pub struct BatchReindexer<'a> {
     log: &'a FinalizedLog,
-    committee: &'a Committee,
     /// The highest stored header at the start. The listed segments may have the batches of any block up to it.
     target_height: Height,
     /// The index is known to have each lane up to these heights.
@@ -25,10 +24,9 @@ pub struct BatchReindexer<'a> {
 }
 
 impl<'a> BatchReindexer<'a> {
-    pub fn new(log: &'a FinalizedLog, committee: &'a Committee) -> Self {
+    pub fn new(log: &'a FinalizedLog) -> Self {
         Self {
             log,
-            committee,
             target_height: log.get_block_store().get_heights().get_highest_height(),
             indexed_heights: vec![0; log.get_batch_reader().get_assembled_lane_heights().len()],
         }
@@ -38,6 +36,7 @@ impl<'a> BatchReindexer<'a> {
     /// above the assembled blocks, which the caller treats like quarantined ones.
     pub fn index_segments(
         &mut self,
+        committee: &Committee,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<Vec<(SignedBatchHeader, Location)>> {
         let reader = self.log.get_batch_reader();
@@ -51,7 +50,8 @@ impl<'a> BatchReindexer<'a> {
         let mut indexed_numbers = Vec::new();
         // A batch is selected by its child, which is usually in the same segment or a later one.
         for &number in numbers.iter().rev().take_while(|_| !is_cancelled()) {
-            if is_complete || self.index_segment(number, &lane_heights, &mut unassembled) {
+            if is_complete || self.index_segment(committee, number, &lane_heights, &mut unassembled)
+            {
                 indexed_numbers.push(number);
             }
         }
@@ -64,6 +64,7 @@ impl<'a> BatchReindexer<'a> {
     /// Until a block above `target_height` is assembled, the network may be waiting for one of these batches.
     fn is_index_complete(&mut self, lane_heights: &[u64], is_cancelled: impl Fn() -> bool) -> bool {
         let reader = self.log.get_batch_reader();
+        self.indexed_heights.resize(lane_heights.len(), 0);
         for (lane, &last_height) in ValidatorIndex::enumerate(lane_heights) {
             let height = &mut self.indexed_heights[lane];
             *height = self
@@ -81,6 +82,7 @@ impl<'a> BatchReindexer<'a> {
     /// Returns whether the segment was read completely, and has no batch that may still be needed.
     fn index_segment(
         &self,
+        committee: &Committee,
         number: u32,
         lane_heights: &[u64],
         unassembled: &mut Vec<(SignedBatchHeader, Location)>,
@@ -95,7 +97,7 @@ impl<'a> BatchReindexer<'a> {
                     reader.shared.decode_header(record)?;
                 if usize::from(header.lane) < lane_heights.len()
                     && !reader.is_indexed(header.lane, header.height)
-                    && !has_retired_signature(self.committee, &signed)
+                    && !has_retired_signature(committee, &signed)
                 {
                     batches.push((signed, location));
                 }

@@ -146,12 +146,16 @@ fn files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart() {
             BLOCK_COUNT
         );
         assert!(!node.has_blocks(&chain));
-        let mut reindexer = BatchReindexer::new(&node.log, &NETWORK.committee);
-        reindexer.index_segments(|| false).unwrap();
+        let mut reindexer = BatchReindexer::new(&node.log);
+        reindexer
+            .index_segments(&NETWORK.committee, || false)
+            .unwrap();
         restore_copies(1);
         node.log.get_block_store().index_restored_records().unwrap();
         node.results.index_restored_records().unwrap();
-        reindexer.index_segments(|| false).unwrap();
+        reindexer
+            .index_segments(&NETWORK.committee, || false)
+            .unwrap();
         assert!(
             node.has_blocks(&chain),
             "{lost_copies:?}, is_partial = {is_partial}"
@@ -177,8 +181,8 @@ fn a_restored_fork_is_not_indexed() {
     disk.remove_tree("/data/batches/0000000000.index").unwrap();
     let node = Node::open(&disk).unwrap();
     path.with_extension("backup").rename_file(&path).unwrap();
-    BatchReindexer::new(&node.log, &NETWORK.committee)
-        .index_segments(|| false)
+    BatchReindexer::new(&node.log)
+        .index_segments(&NETWORK.committee, || false)
         .unwrap();
     assert!((1..=2).all(|height| !node.log.get_batch_reader().is_indexed(LANE, height)));
 }

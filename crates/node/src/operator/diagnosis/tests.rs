@@ -318,7 +318,7 @@ fn write_ahead_log_sync_is_only_slow_until_the_progress_timeout() {
 fn peers_that_have_yet_to_start_an_epoch_are_not_stalling() {
     for (uptime_ms, expected) in [(500, MemberState::Unknown), (2_001, MemberState::Down)] {
         let mut report = create_report(7);
-        (report.is_entering_epoch, report.uptime_ms) = (true, uptime_ms);
+        (report.is_entering_epoch, report.epoch_age_ms) = (true, uptime_ms);
         for index in 2..7 {
             disconnect_peer(&mut report, index);
             report.members[index].recent_gap_ms = uptime_ms;

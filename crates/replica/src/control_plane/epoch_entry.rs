@@ -1,0 +1,89 @@
+//! Replaces the consensus machine at a boundary, on the same connections (E8 of `docs/epochs.md`).
+
+use std::time::Duration;
+
+use vatrena_consensus::{Config, Input};
+use vatrena_types::Signer;
+
+use super::{ControlEvent, ControlIo, ControlPlane, ReceiveBudget, budget::get_send_limit};
+
+/// A validator that enters an epoch more than this many Δ after it has finalized the boundary asks for the
+/// peers' states, since their early frames may have exceeded the capacity.
+const MAX_ENTRY_DELTAS: u32 = 10;
+/// A correct peer enters at most this many Δ before a correct validator finalizes the boundary.
+const MAX_LEAD_DELTAS: u32 = 10;
+
+impl ControlPlane {
+    /// Returns the most that a correct peer can send for the next epoch before a timely entry.
+    pub(super) fn get_gate_capacity(&self) -> u64 {
+        let ReceiveBudget {
+            bytes_per_second,
+            burst_bytes,
+        } = self.receive_budget;
+        let duration = (MAX_ENTRY_DELTAS + MAX_LEAD_DELTAS) * self.delta;
+        burst_bytes + (bytes_per_second as f64 * duration.as_secs_f64()) as u64
+    }
+
+    pub(super) fn enter_epoch(&mut self, io: &mut impl ControlIo, entry: EpochEntry) {
+        let EpochEntry {
+            config,
+            signer,
+            nonce,
+            is_reconnecting,
+        } = entry;
+        let (now, committee) = (io.read_clock(), signer.get_committee().clone());
+        // The old machine notices a stall or a suspension that has just ended.
+        self.apply_input(io, now, Input::Tick);
+        let capacity_bytes = self.get_gate_capacity();
+        let early =
+            self.gate
+                .enter_epoch(committee.get_epoch(), committee.get_size(), capacity_bytes);
+        let is_timely = self
+            .epoch_ended_at
+            .take()
+            .is_some_and(|time| now.monotonic <= time + MAX_ENTRY_DELTAS * self.delta);
+
+        self.validator_count = committee.get_size();
+        self.delta = Duration::from_millis(config.parameters.delta_ms);
+        self.lazy_delay = config.lazy_delay.min(self.delta / 2);
+        let send_limit = get_send_limit(&config.parameters, self.validator_count);
+        self.outbox
+            .set_limit(now.monotonic, send_limit, self.validator_count);
+        self.receive_budget = Self::compute_receive_budget(send_limit, self.delta);
+        self.requested_barriers.clear();
+        self.open_barriers.clear();
+        self.first_sync_token = self.last_sync_token;
+        self.send_marker(self.gate.get_connected_peers());
+
+        io.record_epoch_entry();
+        let has_complete_input = is_timely && !is_reconnecting;
+        self.consensus =
+            self.consensus
+                .create_successor(config, signer, nonce, now, has_complete_input);
+        for peer in self.gate.get_connected_peers().iter() {
+            self.apply_input(io, now, Input::Connected(peer));
+            let round_trip = io.get_round_trip(peer);
+            self.apply_input(io, now, Input::LinkMeasured { peer, round_trip });
+        }
+        early
+            .overflowed_peers
+            .iter()
+            .for_each(|peer| io.disconnect_peer(peer));
+        // No barrier of the new machine can pass before these.
+        for (peer, frame) in early.frames.into_iter().rev() {
+            self.events
+                .push_front(ControlEvent::Frame(peer, frame.encode()));
+        }
+    }
+}
+
+/// The arguments of the next consensus machine.
+#[derive(Debug)]
+pub struct EpochEntry {
+    pub config: Config,
+    pub signer: Signer,
+    /// Must be random.
+    pub nonce: u64,
+    /// Whether the change has replaced this validator's transport key or address, and so closed its connections.
+    pub is_reconnecting: bool,
+}
