@@ -55,7 +55,6 @@ fn random_faults_and_changes_break_no_promise() {
             "change: TransportKey",
             "change: VotingKey",
             "fetched the whole log below the transferred snapshot",
-            "following the log up to the last boundary block before voting",
             "outcome: duplicate",
             "outcome: voided",
             "rebuilt the index of the ordered batches",

@@ -148,10 +148,14 @@ impl TestNetwork {
                 &[],
             ))
         });
+        self.certify_boundary(change, boundary)
+    }
+
+    pub fn certify_boundary(&self, change: Change, boundary: BlockHeader) -> Arc<CertifiedChange> {
         let certificate = Arc::new(self.certify_statement(ResultHeader {
-            height,
+            height: boundary.height,
             block_hash: boundary.get_hash(),
-            timestamp_ms,
+            timestamp_ms: boundary.timestamp_ms,
             results_root: Digest::ZERO,
         }));
         Arc::new(CertifiedChange {
@@ -161,9 +165,13 @@ impl TestNetwork {
         })
     }
 
-    /// Enters the epoch that [`Self::certify_change`] begins. The signers of retired keys are dropped.
+    /// Enters the epoch that [`Self::certify_change`] begins.
     pub fn apply_change(&mut self, actions: Vec<ChangeAction>, height: Height, timestamp_ms: u64) {
-        let certified = self.certify_change(actions, height, timestamp_ms);
+        self.enter_epoch(self.certify_change(actions, height, timestamp_ms));
+    }
+
+    /// The signers of retired keys are dropped.
+    pub fn enter_epoch(&mut self, certified: Arc<CertifiedChange>) {
         self.genesis
             .apply_changes(&[certified])
             .expect("the change is valid");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::{BlockHeader, Digest, ValidatorSet, VoteSetting};
+use vatrena_types::{BlockHeader, BlockRef, Digest, ValidatorSet, VoteSetting};
 
 use super::Consensus;
 
@@ -29,17 +29,18 @@ impl Consensus {
         self.finality.tip.ends_epoch()
     }
 
-    /// Returns whether the next epoch may already have committed a block, as far as the known headers show.
-    pub(super) fn may_epoch_have_ended(&self) -> bool {
-        let mut blocks = self
-            .get_locked_block()
-            .into_iter()
-            .chain([self.finality.get_committed_block()]);
-        self.has_epoch_ended()
-            || blocks.any(|block| {
-                self.find_header(&block.hash)
-                    .is_some_and(|header| header.ends_epoch())
-            })
+    /// Returns the highest certified block that, by its header, is neither a boundary nor padding.
+    pub(super) fn find_highest_ordinary_block(&self) -> Option<BlockRef> {
+        let blocks = [
+            self.get_locked_block(),
+            Some(self.finality.get_committed_block()),
+            Some(self.finality.tip.get_ref()),
+        ];
+        let is_ordinary = |block: &BlockRef| {
+            self.find_header(&block.hash)
+                .is_some_and(|header| !header.ends_epoch())
+        };
+        blocks.into_iter().flatten().filter(is_ordinary).max()
     }
 
     /// Returns the marker that an own child of `parent` has, if it ends the epoch.

@@ -1,22 +1,36 @@
 //! The beginning of an epoch (E5, E8 and E9 of `docs/epochs.md`).
 
-use vatrena_types::{Height, Signer, ValidatorSet};
+use std::{collections::VecDeque, time::Duration};
+
+use vatrena_types::{BlockHeader, BlockRef, Height, Signer, ValidatorSet};
 
 use super::{Consensus, leader::Leadership, recovery::Recovery};
 use crate::{Config, Event, Now};
 
+/// A validator skips start-up only if its lock was below the boundary at most this many Δ ago. No peer has
+/// then been in the next epoch for more than another Δ.
+pub const MAX_ENTRY_DELTAS: u32 = 12;
+
 /// What a validator knows about its own past, and passes from one epoch to the next.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct EpochHistory {
     /// The validator holds the log up to this boundary block.
     pub handover_height: Height,
-    /// No block above this view and round was committed when this process started. `None` if that is unknown.
-    pub start_position: Option<(u64, u64)>,
+    /// No higher block was committed when this validator last forgot its votes or lost messages.
+    /// `None` if that is unknown.
+    pub recovered_block: Option<BlockRef>,
+    /// The highest certified block at intervals of Δ, for the last [`MAX_ENTRY_DELTAS`].
+    samples: VecDeque<(Duration, BlockRef)>,
+}
+
+fn precedes_round(block: BlockRef, other: BlockRef) -> bool {
+    (block.view, block.round) < (other.view, other.round)
 }
 
 impl Consensus {
-    /// Returns the machine of a later epoch, which has no connection yet. With `has_complete_input`, it will get
-    /// every message that its peers have sent in that epoch. Its tokens start again.
+    /// Returns the machine of a later epoch, which has no connection yet. With `keeps_connections`, it will get what
+    /// its peers have sent in that epoch, unless that is more than they can in [`MAX_ENTRY_DELTAS`] + 1 times Δ.
+    /// Its tokens start again.
     #[must_use]
     pub fn create_successor(
         &self,
@@ -24,42 +38,67 @@ impl Consensus {
         signer: Signer,
         nonce: u64,
         now: Now,
-        has_complete_input: bool,
+        keeps_connections: bool,
     ) -> Self {
         let mut next = Self::new(config, signer, self.build_checkpoint(), nonce, now);
         next.history.handover_height = self.history.handover_height;
-        let Some(boundary) = next
-            .committee
-            .get_last_change()
-            .map(|change| &change.boundary)
-        else {
+        let Some(change) = next.committee.get_last_change() else {
             return next;
         };
-        // Otherwise an earlier process may have voted in the new epoch.
-        let precedes_epoch = next.committee.get_epoch() == self.committee.get_epoch() + 1
-            && self
-                .history
-                .start_position
-                .is_some_and(|position| position < (boundary.view, boundary.round));
-        if !precedes_epoch || self.recovery.is_some() {
+        let boundary = change.boundary.get_ref();
+        // Otherwise an earlier process may have voted in the new epoch, or messages of that epoch are lost.
+        let has_continuity = keeps_connections
+            && next.committee.get_epoch() == self.committee.get_epoch() + 1
+            && self.recovery.is_none()
+            && (self.history.recovered_block).is_some_and(|block| precedes_round(block, boundary));
+        if !has_continuity {
             return next;
         }
-        if has_complete_input {
-            next.history.start_position = Some((0, 0));
+        let first_block = BlockHeader::create_genesis(&next.committee).get_ref();
+        if self.is_entry_timely(boundary, now.monotonic) {
+            next.history.recovered_block = Some(first_block);
             next.ledger_clock = self.ledger_clock.clone();
             next.skip_startup();
         } else if let Some(approved) = self.approved_change {
-            next.history.start_position = Some((0, 0));
+            next.history.recovered_block = Some(first_block);
             let expected_peers = approved
                 .connected_peers
                 .iter()
                 .chain(self.peers.get_connected().iter())
-                .chain(next.committee.list_joining_voters().iter());
+                .chain(next.committee.list_joining_voters().iter())
+                .filter(|&peer| peer != next.index);
             let expected_peers =
                 ValidatorSet::from_iter(expected_peers).intersect(&next.committee.get_voters());
             next.recovery = Some(Recovery::new(true, nonce, expected_peers, now.monotonic));
         }
         next
+    }
+
+    /// The time of the own finalization proves nothing, since Byzantine validators can delay their commit votes.
+    fn is_entry_timely(&self, boundary: BlockRef, now: Duration) -> bool {
+        let max_age = MAX_ENTRY_DELTAS * self.settings.delta;
+        let mut samples = self.history.samples.iter();
+        samples.any(|&(time, block)| now <= time + max_age && precedes_round(block, boundary))
+    }
+
+    pub(super) fn sample_highest_block(&mut self) {
+        let (now, block) = (self.clock.now, self.get_highest_certified_block());
+        let samples = &mut self.history.samples;
+        if samples
+            .back()
+            .is_none_or(|&(time, _)| now >= time + self.settings.delta)
+        {
+            if samples.len() > MAX_ENTRY_DELTAS as usize {
+                samples.pop_front();
+            }
+            samples.push_back((now, block));
+        }
+    }
+
+    pub(super) fn get_highest_certified_block(&self) -> BlockRef {
+        let committed = self.finality.get_committed_block();
+        self.get_locked_block()
+            .map_or(committed, |locked| locked.max(committed))
     }
 
     fn skip_startup(&mut self) {
@@ -74,18 +113,12 @@ impl Consensus {
         });
     }
 
-    /// Call at the end of start-up. If a correct peer of this epoch has answered, its lock covers every committed block.
-    pub(super) fn record_start_position(&mut self, responders: ValidatorSet) {
+    /// Call at the end of a recovery. If a correct peer of this epoch has answered, its lock covers every committed block.
+    pub(super) fn record_recovered_block(&mut self, responders: ValidatorSet) {
         // A connected peer that has not answered may be in a later epoch.
-        if responders.len() > self.settings.fault_limit
-            || responders.contains_all(&self.peers.get_connected())
-        {
-            let blocks = self
-                .get_locked_block()
-                .into_iter()
-                .chain([self.finality.get_committed_block()]);
-            self.history.start_position = blocks.map(|block| (block.view, block.round)).max();
-        }
+        let is_informed = responders.len() > self.settings.fault_limit
+            || responders.contains_all(&self.peers.get_connected());
+        self.history.recovered_block = is_informed.then(|| self.get_highest_certified_block());
     }
 
     /// Returns whether a correct peer may still be about to enter this epoch without a start-up, and without a

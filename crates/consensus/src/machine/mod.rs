@@ -12,7 +12,7 @@ mod commit_voting;
 mod complaint;
 mod durability;
 mod election;
-mod epoch_entry;
+pub(crate) mod epoch_entry;
 mod finalization;
 mod leader;
 mod leader_complaints;
@@ -205,6 +205,7 @@ impl Consensus {
         if is_timer_input {
             self.peers.expire_silent_peers(&mut self.clock);
             self.answer_state_request();
+            self.sample_highest_block();
             // A clock step that is due to be accepted must not wait again after the next finalization.
             self.read_ledger_time_ms();
         }

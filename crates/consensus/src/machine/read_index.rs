@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use vatrena_types::Height;
+use vatrena_types::{BlockRef, Height};
 
 use super::Consensus;
 use crate::BarrierToken;
@@ -14,6 +14,8 @@ const MAX_PENDING_REQUESTS: usize = 256;
 pub(super) struct ReadIndexRequests {
     /// The caller's number of each request, and the barrier with which its wait begins.
     pending: VecDeque<(u64, BarrierToken)>,
+    /// The answers that wait for a proof that the highest certified block at their time does not end the epoch.
+    unchecked: VecDeque<(u64, Height, BlockRef)>,
     answer: Option<(u64, Height)>,
 }
 
@@ -29,7 +31,6 @@ impl Consensus {
     pub(super) fn answer_read_index(&mut self) {
         let wait = self.settings.get_view_change_wait() / 2;
         while self.recovery.is_none()
-            && !self.may_epoch_have_ended()
             && let Some((number, _)) = self
                 .read_index
                 .pending
@@ -38,6 +39,21 @@ impl Consensus {
             let locked_height = self.get_locked_block().map(|block| block.height);
             let committed_height = self.finality.get_committed_block().height;
             let height = committed_height.max(locked_height.unwrap_or_default());
+            let block = self.get_highest_certified_block();
+            let unchecked = &mut self.read_index.unchecked;
+            unchecked.truncate(MAX_PENDING_REQUESTS - 1);
+            unchecked.push_back((number, height, block));
+        }
+        if self.read_index.unchecked.is_empty() {
+            return;
+        }
+        // If a boundary is committed, the next epoch may have blocks that no lock of this one shows.
+        let ordinary_block = self.find_highest_ordinary_block();
+        while let Some((number, height, _)) = self
+            .read_index
+            .unchecked
+            .pop_front_if(|(.., block)| Some(*block) <= ordinary_block)
+        {
             self.read_index.answer = Some((number, height));
         }
     }

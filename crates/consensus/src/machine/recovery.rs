@@ -236,6 +236,7 @@ impl Consensus {
             // A missing peer may have voted on a leader signature that no responder has repeated.
             if !recovery.get_missing_peers().is_empty() {
                 self.view.skip_rounds(buffer_end);
+                self.record_recovered_block(recovery.responders);
             }
             self.report_event(Event::RecoveryFinished);
             return;
@@ -249,10 +250,10 @@ impl Consensus {
         self.monitors_restarted_at = self.clock.now;
         // An earlier instance voted at most W past its lock, and some responder's lock is at most W
         // behind that one.
-        if self.history.start_position.is_none() || !recovery.get_missing_peers().is_empty() {
+        if self.history.recovered_block.is_none() || !recovery.get_missing_peers().is_empty() {
             self.view.first_votable_round = self.view.first_votable_round.max(buffer_end);
         }
-        self.record_start_position(recovery.responders);
+        self.record_recovered_block(recovery.responders);
         self.report_event(Event::StartupFinished {
             view: self.view.number,
             first_votable_round: self.view.first_votable_round,

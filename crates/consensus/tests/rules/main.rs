@@ -2,6 +2,7 @@
 
 mod election;
 mod encoding;
+mod epochs;
 mod monitoring;
 mod read_index;
 mod recovery;

@@ -55,6 +55,10 @@ impl Subject {
             .unwrap();
         }
         let index = network.committee.get_leader(6);
+        Self::with_network(network, index)
+    }
+
+    pub fn with_network(network: TestNetwork, index: ValidatorIndex) -> Self {
         let config = Config::new(network.genesis.parameters);
         let now = Now {
             monotonic: Duration::ZERO,
@@ -106,6 +110,20 @@ impl Subject {
             self.get_time(),
         );
         (self.pending_sync, self.pending_barrier) = (None, None);
+    }
+
+    /// Replaces the machine by its successor in the epoch of `network`, which uses nonce 1.
+    pub fn enter_epoch(&mut self, keeps_connections: bool) {
+        let signer = self.network.signers[self.index].clone();
+        self.machine = self.machine.create_successor(
+            self.config,
+            signer,
+            1,
+            self.get_time(),
+            keeps_connections,
+        );
+        (self.pending_sync, self.pending_barrier) = (None, None);
+        self.actions.clear();
     }
 
     pub fn connect_peers(&mut self) {

@@ -2,16 +2,10 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Config, Input};
+use vatrena_consensus::{Config, Input, MAX_ENTRY_DELTAS};
 use vatrena_types::Signer;
 
 use super::{ControlEvent, ControlIo, ControlPlane, ReceiveBudget, budget::get_send_limit};
-
-/// A validator that enters an epoch more than this many Δ after it has finalized the boundary asks for the
-/// peers' states, since their early frames may have exceeded the capacity.
-const MAX_ENTRY_DELTAS: u32 = 10;
-/// A correct peer enters at most this many Δ before a correct validator finalizes the boundary.
-const MAX_LEAD_DELTAS: u32 = 10;
 
 impl ControlPlane {
     /// Returns the most that a correct peer can send for the next epoch before a timely entry.
@@ -20,7 +14,8 @@ impl ControlPlane {
             bytes_per_second,
             burst_bytes,
         } = self.receive_budget;
-        let duration = (MAX_ENTRY_DELTAS + MAX_LEAD_DELTAS) * self.delta;
+        // A change can halve Δ, and so double the rate.
+        let duration = 2 * (MAX_ENTRY_DELTAS + 1) * self.delta;
         burst_bytes + (bytes_per_second as f64 * duration.as_secs_f64()) as u64
     }
 
@@ -38,10 +33,7 @@ impl ControlPlane {
         let early =
             self.gate
                 .enter_epoch(committee.get_epoch(), committee.get_size(), capacity_bytes);
-        let is_timely = self
-            .epoch_ended_at
-            .take()
-            .is_some_and(|time| now.monotonic <= time + MAX_ENTRY_DELTAS * self.delta);
+        self.has_epoch_ended = false;
 
         self.validator_count = committee.get_size();
         self.delta = Duration::from_millis(config.parameters.delta_ms);
@@ -56,10 +48,9 @@ impl ControlPlane {
         self.send_marker(self.gate.get_connected_peers());
 
         io.record_epoch_entry();
-        let has_complete_input = is_timely && !is_reconnecting;
         self.consensus =
             self.consensus
-                .create_successor(config, signer, nonce, now, has_complete_input);
+                .create_successor(config, signer, nonce, now, !is_reconnecting);
         for peer in self.gate.get_connected_peers().iter() {
             self.apply_input(io, now, Input::Connected(peer));
             let round_trip = io.get_round_trip(peer);

@@ -43,8 +43,8 @@ pub struct ControlPlane {
     consensus: Consensus,
     outbox: Outbox,
     gate: EpochGate,
-    /// When the boundary block of this epoch was finalized.
-    epoch_ended_at: Option<Duration>,
+    /// Whether the boundary block of this epoch is finalized.
+    has_epoch_ended: bool,
     /// The epoch in which the bulk plane reports held batches.
     holdings_epoch: u64,
     /// Each machine numbers its syncs from 1, and the driver gets them above this one.
@@ -92,7 +92,7 @@ impl ControlPlane {
             outbox: Outbox::new(send_limit, validator_count),
             receive_budget: Self::compute_receive_budget(send_limit, delta),
             gate: EpochGate::new(epoch, validator_count),
-            epoch_ended_at: None,
+            has_epoch_ended: false,
             holdings_epoch: epoch,
             first_sync_token: 0,
             last_sync_token: 0,
@@ -252,10 +252,7 @@ impl ControlPlane {
                     payload,
                 };
                 // After the boundary, every payment waits for these.
-                let deadline = self
-                    .epoch_ended_at
-                    .is_none()
-                    .then_some(now.monotonic + EXECUTION_DELAY);
+                let deadline = (!self.has_epoch_ended).then_some(now.monotonic + EXECUTION_DELAY);
                 self.outbox.push_frame(self.list_peers(), frame, deadline);
                 None
             }
@@ -361,9 +358,7 @@ impl ControlPlane {
                     (self.requested_barriers).push_back((token, self.outbox.get_end_sequence()))
                 }
                 Action::Finalized(block) => {
-                    if block.header.ends_epoch() {
-                        self.epoch_ended_at = Some(now.monotonic);
-                    }
+                    self.has_epoch_ended |= block.header.ends_epoch();
                     self.publish_block(io, &block);
                 }
                 Action::SyncWal(SyncToken(token)) => {

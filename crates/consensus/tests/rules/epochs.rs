@@ -1,0 +1,212 @@
+//! Rules E5, E8 and E9 of `docs/epochs.md`: when a validator may vote in an epoch that it enters.
+
+use vatrena_consensus::{Input, MAX_ENTRY_DELTAS, Message, Phase, StateSource};
+use vatrena_types::{
+    BlockHeader, Change, ChangeAction, ParameterName, ValidatorIndex, VoteSetting,
+    testing::{TestNetwork, derive_key, parse_account},
+};
+
+use crate::subject::{Subject, VALIDATOR_COUNT, edit_block};
+
+const DELTA_MS: u64 = 50;
+
+/// A subject whose lock is the boundary block of `change`.
+struct EndingEpoch {
+    subject: Subject,
+    change: Change,
+    boundary: BlockHeader,
+}
+
+fn set_interval() -> ChangeAction {
+    ChangeAction::SetParameter {
+        name: ParameterName::BlockIntervalMs,
+        value: 60,
+    }
+}
+
+fn set_transport_key(member: ValidatorIndex) -> ChangeAction {
+    ChangeAction::SetTransportKey {
+        member: parse_account(&format!("member-{}", member.0)),
+        key: derive_key("transport").get_public_key(),
+    }
+}
+
+/// Returns a validator for which view 1 is active, and that leads neither it nor the next epoch.
+fn start_subject() -> Subject {
+    let network = TestNetwork::with_payment_ids(VALIDATOR_COUNT, None);
+    let index = network.committee.get_leader(6);
+    let mut subject = Subject::with_network(network, index);
+    subject.finish_startup(0);
+    subject.activate_view(1);
+    subject
+}
+
+fn receive_answers(subject: &mut Subject, peer_count: usize, nonce: u64) {
+    let source = StateSource::Current;
+    subject.receive_from_peers(peer_count, &Message::StateEnd { nonce, source });
+}
+
+impl EndingEpoch {
+    fn lock_boundary(mut subject: Subject, action: ChangeAction, has_header: bool) -> Self {
+        let change = subject.network.create_change(vec![action]);
+        let digest = change.compute_digest();
+        let boundary = edit_block(&subject.build_block(None, 1, 0), |fields| {
+            fields.child_setting = VoteSetting::EndOfEpoch {
+                height: fields.height,
+                change: digest,
+            }
+        });
+        subject.apply_input(Input::ChangeApproved(digest));
+        if has_header {
+            subject.receive_proposal(&boundary);
+        }
+        subject.receive_lock(&boundary);
+        Self {
+            subject,
+            change,
+            boundary,
+        }
+    }
+
+    fn new(action: ChangeAction) -> Self {
+        Self::lock_boundary(start_subject(), action, true)
+    }
+
+    fn enter_epoch(mut self, keeps_connections: bool) -> Subject {
+        self.subject.receive_commit_certificate(&self.boundary);
+        let network = &mut self.subject.network;
+        network.enter_epoch(network.certify_boundary(self.change, self.boundary));
+        self.subject.enter_epoch(keeps_connections);
+        self.subject.connect_peers();
+        self.subject
+    }
+}
+
+fn get_phase(subject: &Subject) -> Phase {
+    subject.machine.get_status().phase
+}
+
+fn propose_first_block(subject: &mut Subject) -> BlockHeader {
+    let view = subject.network.committee.get_first_view().unwrap();
+    let block = subject.build_block(None, view, 0);
+    subject.receive_proposal(&block);
+    block
+}
+
+#[test]
+fn timely_validator_votes_without_startup_or_view_change() {
+    let ending = EndingEpoch::new(set_interval());
+    let leader = ending.subject.machine.get_status().leader;
+    let mut subject = ending.enter_epoch(true);
+    assert_eq!(subject.machine.get_status().leader, leader);
+    let block = propose_first_block(&mut subject);
+    let delay_ms = subject.measure_delay(|subject| subject.has_voted(&block));
+    assert!(delay_ms.is_some_and(|delay_ms| delay_ms <= DELTA_MS + 2));
+}
+
+#[test]
+fn validator_without_the_earlier_log_withholds_its_commit_vote() {
+    let ending = EndingEpoch::new(set_interval());
+    let boundary_height = ending.boundary.height;
+    let mut subject = ending.enter_epoch(true);
+    let block = propose_first_block(&mut subject);
+    subject.receive_lock(&block);
+    subject.advance_time(DELTA_MS);
+    assert!(!subject.has_commit_voted(&block));
+    subject.apply_input(Input::HandoverFinished(boundary_height));
+    assert!(subject.has_commit_voted(&block));
+}
+
+/// Byzantine validators can send their commit votes long after the others have entered the epoch.
+#[test]
+fn late_finalization_of_an_old_lock_does_not_skip_startup() {
+    let mut ending = EndingEpoch::new(set_interval());
+    let delay_ms = u64::from(MAX_ENTRY_DELTAS) * DELTA_MS + 1;
+    ending.subject.advance_time(delay_ms);
+    let mut subject = ending.enter_epoch(true);
+    assert_eq!(get_phase(&subject), Phase::Starting);
+    receive_answers(&mut subject, 6, 1);
+    subject.advance_time(2 * DELTA_MS + 2);
+    assert_eq!(get_phase(&subject), Phase::Voting);
+}
+
+#[test]
+fn late_validator_abstains_if_a_joining_member_has_not_answered() {
+    let mut subject = start_subject();
+    let joining_member = subject.list_peers()[5];
+    subject.apply_input(Input::Disconnected(joining_member));
+    let mut ending = EndingEpoch::lock_boundary(subject, set_transport_key(joining_member), true);
+    ending.subject.advance_time(20 * DELTA_MS);
+    let mut subject = ending.enter_epoch(true);
+    receive_answers(&mut subject, 5, 1);
+    subject.advance_time(2 * DELTA_MS + 2);
+    assert_eq!(get_phase(&subject), Phase::Abstaining);
+}
+
+/// A correct peer that has no link to it yet may still enter without a start-up.
+#[test]
+fn joining_member_waits_for_every_peer_or_the_timeout() {
+    let index = start_subject().index;
+    let mut subject = EndingEpoch::new(set_transport_key(index)).enter_epoch(false);
+    receive_answers(&mut subject, 5, 1);
+    subject.advance_time(subject.config.parameters.startup_timeout_ms - 1);
+    assert_eq!(get_phase(&subject), Phase::Starting);
+    subject.advance_time(2 * DELTA_MS + 4);
+    assert_eq!(get_phase(&subject), Phase::Abstaining);
+}
+
+/// With a replaced transport key, a restored host may have heard only Byzantine peers in the old epoch.
+#[test]
+fn reconnecting_member_abstains_although_every_peer_has_answered() {
+    let index = start_subject().index;
+    let mut subject = EndingEpoch::new(set_transport_key(index)).enter_epoch(false);
+    receive_answers(&mut subject, 6, 1);
+    subject.advance_time(2 * DELTA_MS + 2);
+    assert_eq!(get_phase(&subject), Phase::Abstaining);
+}
+
+#[test]
+fn validator_that_restarted_at_the_boundary_runs_startup() {
+    let mut ending = EndingEpoch::new(set_interval());
+    ending.subject.restart_machine();
+    ending.subject.finish_startup(1);
+    assert_eq!(get_phase(&ending.enter_epoch(true)), Phase::Starting);
+}
+
+/// The missing peer may have voted in the new epoch, on a leader signature that was lost with its connection.
+#[test]
+fn validator_that_lost_messages_at_the_boundary_abstains() {
+    let mut ending = EndingEpoch::new(set_interval());
+    let subject = &mut ending.subject;
+    subject.apply_input(Input::InputInterrupted);
+    subject.apply_input(Input::Disconnected(subject.list_peers()[5]));
+    receive_answers(subject, 5, 1);
+    subject.advance_time(6_000);
+    let mut subject = ending.enter_epoch(true);
+    receive_answers(&mut subject, 6, 1);
+    subject.advance_time(2 * DELTA_MS + 2);
+    assert_eq!(get_phase(&subject), Phase::Abstaining);
+}
+
+/// The others may have committed the boundary and blocks of the next epoch, whether or not the header has arrived.
+#[test]
+fn lock_on_a_boundary_yields_no_read_index() {
+    for has_header in [true, false] {
+        let mut subject =
+            EndingEpoch::lock_boundary(start_subject(), set_interval(), has_header).subject;
+        subject.apply_input(Input::RequestReadIndex(7));
+        subject.advance_time(4 * DELTA_MS);
+        assert_eq!(subject.machine.take_read_index(), None, "{has_header}");
+    }
+}
+
+#[test]
+fn read_index_follows_the_header_of_an_ordinary_lock() {
+    let mut subject = start_subject();
+    let block = subject.build_block(None, 1, 0);
+    subject.receive_lock(&block);
+    subject.apply_input(Input::RequestReadIndex(7));
+    subject.advance_time(2 * DELTA_MS);
+    subject.receive_proposal(&block);
+    assert_eq!(subject.machine.take_read_index(), Some((7, block.height)));
+}
