@@ -45,7 +45,10 @@ pub use evidence::{Equivocation, EvidenceError, SignedProposal};
 pub use interface::{
     Action, BarrierToken, BlameReason, ConsensusStatus, Event, Input, SyncToken, Urgency, Violation,
 };
-pub use machine::{Consensus, epoch_entry::MAX_ENTRY_DELTAS};
+pub use machine::{
+    Consensus,
+    epoch_entry::{Continuity, MAX_ENTRY_DELTAS},
+};
 pub use message::{
     Blame, BlameCertificate, MESSAGE_VERSION, Message, MessageError, Phase, StateSource,
     get_message_limit,

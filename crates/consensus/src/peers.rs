@@ -162,6 +162,13 @@ impl Peers {
         self.connected.insert(peer);
     }
 
+    /// Takes over from the previous epoch's `earlier` until when each of `peers` may be only stalled.
+    pub fn inherit_presence(&mut self, earlier: &Self, peers: ValidatorSet) {
+        for peer in peers.iter() {
+            self.peers[peer].absent_at = earlier.peers[peer].absent_at;
+        }
+    }
+
     pub fn mark_absent(&mut self, peer: ValidatorIndex) {
         self.get_peer(peer).absent_at = Duration::ZERO;
     }

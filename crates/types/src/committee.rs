@@ -237,6 +237,14 @@ impl Committee {
         self.get_voters().iter().filter(is_joining).collect()
     }
 
+    /// Like [`Self::list_joining_voters`], for all changes after `epoch`.
+    pub fn list_joining_voters_since(&self, epoch: u64) -> ValidatorSet {
+        self.iter_epochs()
+            .take_while(|committee| committee.get_epoch() > epoch)
+            .flat_map(|committee| committee.list_joining_voters().iter())
+            .collect()
+    }
+
     /// Returns the view in which every validator begins this epoch, if a change began it. No earlier view has a
     /// lock, so it needs no view change. The boundary block's leader leads it, unless the change affects that one.
     pub fn get_first_view(&self) -> Option<u64> {

@@ -43,6 +43,11 @@ impl ValidatorSet {
         Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
     }
 
+    #[must_use]
+    pub fn union(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }

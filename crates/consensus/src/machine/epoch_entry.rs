@@ -11,6 +11,16 @@ use crate::{Config, Event, Now};
 /// then been in the next epoch for more than another Δ.
 pub const MAX_ENTRY_DELTAS: u32 = 12;
 
+/// What a change does to the connections of a running validator.
+#[derive(Debug, Clone, Copy)]
+pub enum Continuity {
+    /// The next machine gets all that the peers have sent in its epoch, except the last frames of `overflowed_peers`.
+    /// Those have sent more than a correct peer can in [`MAX_ENTRY_DELTAS`] + 1 times Δ.
+    Connected { overflowed_peers: ValidatorSet },
+    /// The change has replaced the validator's transport key or address.
+    Reconnecting,
+}
+
 /// What a validator knows about its own past, and passes from one epoch to the next.
 #[derive(Debug, Clone, Default)]
 pub(super) struct EpochHistory {
@@ -19,6 +29,8 @@ pub(super) struct EpochHistory {
     /// No higher block was committed when this validator last forgot its votes or lost messages.
     /// `None` if that is unknown.
     pub recovered_block: Option<BlockRef>,
+    /// The peers whose messages an interruption may have lost, and that did not answer then.
+    pub lost_peers: ValidatorSet,
     /// The highest certified block at intervals of Δ, for the last [`MAX_ENTRY_DELTAS`].
     samples: VecDeque<(Duration, BlockRef)>,
 }
@@ -28,9 +40,7 @@ fn precedes_round(block: BlockRef, other: BlockRef) -> bool {
 }
 
 impl Consensus {
-    /// Returns the machine of a later epoch, which has no connection yet. With `keeps_connections`, it will get what
-    /// its peers have sent in that epoch, unless that is more than they can in [`MAX_ENTRY_DELTAS`] + 1 times Δ.
-    /// Its tokens start again.
+    /// Returns the machine of a later epoch, which has no connection yet. Its tokens start again.
     #[must_use]
     pub fn create_successor(
         &self,
@@ -38,38 +48,48 @@ impl Consensus {
         signer: Signer,
         nonce: u64,
         now: Now,
-        keeps_connections: bool,
+        continuity: Continuity,
     ) -> Self {
         let mut next = Self::new(config, signer, self.build_checkpoint(), nonce, now);
         next.history.handover_height = self.history.handover_height;
-        let Some(change) = next.committee.get_last_change() else {
+        let (Some(change), Continuity::Connected { overflowed_peers }) =
+            (next.committee.get_last_change(), continuity)
+        else {
             return next;
         };
-        let boundary = change.boundary.get_ref();
+        let (boundary, epoch) = (change.boundary.get_ref(), self.committee.get_epoch());
+        let joining_voters = next.committee.list_joining_voters_since(epoch);
+        let unchanged_voters = next.committee.get_voters().subtract(&joining_voters);
+        next.peers.inherit_presence(&self.peers, unchanged_voters);
         // Otherwise an earlier process may have voted in the new epoch, or messages of that epoch are lost.
-        let has_continuity = keeps_connections
-            && next.committee.get_epoch() == self.committee.get_epoch() + 1
+        let has_continuity = next.committee.get_epoch() == epoch + 1
             && self.recovery.is_none()
             && (self.history.recovered_block).is_some_and(|block| precedes_round(block, boundary));
-        if !has_continuity {
-            return next;
+        let mut lost_peers = overflowed_peers;
+        if has_continuity {
+            next.history.recovered_block =
+                Some(BlockHeader::create_genesis(&next.committee).get_ref());
+            if self.is_entry_timely(boundary, now.monotonic) {
+                next.ledger_clock = self.ledger_clock.clone();
+                next.skip_startup();
+                return next;
+            }
+            if let Some(approved) = self.approved_change {
+                let peers = approved.connected_peers.union(&self.peers.get_connected());
+                let mut peers = peers
+                    .union(&joining_voters)
+                    .intersect(&next.committee.get_voters());
+                peers.remove(next.index);
+                next.recovery = Some(Recovery::new(true, nonce, peers, now.monotonic));
+            }
+        } else {
+            let recovering_from = self.recovery.as_ref().map(Recovery::list_lost_peers);
+            lost_peers = lost_peers
+                .union(&self.history.lost_peers)
+                .union(&recovering_from.unwrap_or_default());
         }
-        let first_block = BlockHeader::create_genesis(&next.committee).get_ref();
-        if self.is_entry_timely(boundary, now.monotonic) {
-            next.history.recovered_block = Some(first_block);
-            next.ledger_clock = self.ledger_clock.clone();
-            next.skip_startup();
-        } else if let Some(approved) = self.approved_change {
-            next.history.recovered_block = Some(first_block);
-            let expected_peers = approved
-                .connected_peers
-                .iter()
-                .chain(self.peers.get_connected().iter())
-                .chain(next.committee.list_joining_voters().iter())
-                .filter(|&peer| peer != next.index);
-            let expected_peers =
-                ValidatorSet::from_iter(expected_peers).intersect(&next.committee.get_voters());
-            next.recovery = Some(Recovery::new(true, nonce, expected_peers, now.monotonic));
+        if let Some(recovery) = &mut next.recovery {
+            recovery.set_lost_peers(lost_peers.intersect(&unchanged_voters));
         }
         next
     }

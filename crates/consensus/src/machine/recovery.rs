@@ -27,6 +27,9 @@ pub(super) struct Recovery {
     expected_peers: ValidatorSet,
     /// The peers whose connections have been open since before the interruption.
     intact_peers: ValidatorSet,
+    /// The expected peers whose messages were lost before a running validator entered the epoch. It was correct
+    /// meanwhile, so its start-up waits for them as S4 does.
+    lost_peers: ValidatorSet,
     responders: ValidatorSet,
     /// The responders with [`StateSource::Stored`] or better.
     stored_responders: ValidatorSet,
@@ -48,11 +51,25 @@ impl Recovery {
             next_request_at: Duration::ZERO,
             expected_peers,
             intact_peers: ValidatorSet::default(),
+            lost_peers: ValidatorSet::default(),
             responders: ValidatorSet::default(),
             stored_responders: ValidatorSet::default(),
             current_responders: ValidatorSet::default(),
             informed_barrier: None,
             has_reported_clock: false,
+        }
+    }
+
+    pub fn set_lost_peers(&mut self, peers: ValidatorSet) {
+        self.lost_peers = peers;
+        self.expected_peers = self.expected_peers.union(&peers);
+    }
+
+    /// Returns the peers whose messages of a later epoch this validator may have lost while it was correct.
+    pub fn list_lost_peers(&self) -> ValidatorSet {
+        match self.is_startup {
+            true => self.lost_peers,
+            false => self.expected_peers,
         }
     }
 
@@ -106,14 +123,14 @@ impl Consensus {
         if let Some(earlier) = &self.recovery {
             recovery.drained_at = recovery.drained_at.max(earlier.drained_at);
             recovery.intact_peers = earlier.intact_peers;
+            recovery.lost_peers = earlier.lost_peers;
             // An input backlog interrupts repeatedly. Answers would add to it, and each interruption
             // invalidates them.
             if earlier.follows_interruption {
                 recovery.next_request_at =
                     (earlier.next_request_at).max(now + 2 * self.settings.delta);
             }
-            recovery.expected_peers =
-                (expected_peers.iter().chain(earlier.expected_peers.iter())).collect();
+            recovery.expected_peers = expected_peers.union(&earlier.expected_peers);
         }
         self.recovery = Some(recovery);
         self.report_event(Event::RecoveryStarted);
@@ -155,7 +172,7 @@ impl Consensus {
         }
         let has_current_answer = recovery.current_responders.len() > settings.fault_limit;
         let reconnected_at = recovery.started_at + settings.startup_timeout;
-        if recovery.is_startup {
+        if recovery.is_startup && recovery.responders.contains_all(&recovery.lost_peers) {
             return (has_current_answer && !is_joining) || clock.has_expired(reconnected_at);
         }
         clock.has_expired(if recovery.get_missing_peers().is_empty() {
@@ -237,6 +254,8 @@ impl Consensus {
             if !recovery.get_missing_peers().is_empty() {
                 self.view.skip_rounds(buffer_end);
                 self.record_recovered_block(recovery.responders);
+                self.history.lost_peers =
+                    self.history.lost_peers.union(&recovery.get_missing_peers());
             }
             self.report_event(Event::RecoveryFinished);
             return;
@@ -250,6 +269,7 @@ impl Consensus {
         self.monitors_restarted_at = self.clock.now;
         // An earlier instance voted at most W past its lock, and some responder's lock is at most W
         // behind that one.
+        self.history.lost_peers = recovery.lost_peers.subtract(&recovery.responders);
         if self.history.recovered_block.is_none() || !recovery.get_missing_peers().is_empty() {
             self.view.first_votable_round = self.view.first_votable_round.max(buffer_end);
         }

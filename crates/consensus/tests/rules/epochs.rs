@@ -1,6 +1,6 @@
 //! Rules E5, E8 and E9 of `docs/epochs.md`: when a validator may vote in an epoch that it enters.
 
-use vatrena_consensus::{Input, MAX_ENTRY_DELTAS, Message, Phase, StateSource};
+use vatrena_consensus::{Continuity, Input, MAX_ENTRY_DELTAS, Message, Phase, StateSource};
 use vatrena_types::{
     BlockHeader, Change, ChangeAction, ParameterName, ValidatorIndex, VoteSetting,
     testing::{TestNetwork, derive_key, parse_account},
@@ -15,6 +15,12 @@ struct EndingEpoch {
     subject: Subject,
     change: Change,
     boundary: BlockHeader,
+}
+
+fn keep_connections() -> Continuity {
+    Continuity::Connected {
+        overflowed_peers: Default::default(),
+    }
 }
 
 fn set_interval() -> ChangeAction {
@@ -72,11 +78,11 @@ impl EndingEpoch {
         Self::lock_boundary(start_subject(), action, true)
     }
 
-    fn enter_epoch(mut self, keeps_connections: bool) -> Subject {
+    fn enter_epoch(mut self, continuity: Continuity) -> Subject {
         self.subject.receive_commit_certificate(&self.boundary);
         let network = &mut self.subject.network;
         network.enter_epoch(network.certify_boundary(self.change, self.boundary));
-        self.subject.enter_epoch(keeps_connections);
+        self.subject.enter_epoch(continuity);
         self.subject.connect_peers();
         self.subject
     }
@@ -97,7 +103,7 @@ fn propose_first_block(subject: &mut Subject) -> BlockHeader {
 fn timely_validator_votes_without_startup_or_view_change() {
     let ending = EndingEpoch::new(set_interval());
     let leader = ending.subject.machine.get_status().leader;
-    let mut subject = ending.enter_epoch(true);
+    let mut subject = ending.enter_epoch(keep_connections());
     assert_eq!(subject.machine.get_status().leader, leader);
     let block = propose_first_block(&mut subject);
     let delay_ms = subject.measure_delay(|subject| subject.has_voted(&block));
@@ -108,7 +114,7 @@ fn timely_validator_votes_without_startup_or_view_change() {
 fn validator_without_the_earlier_log_withholds_its_commit_vote() {
     let ending = EndingEpoch::new(set_interval());
     let boundary_height = ending.boundary.height;
-    let mut subject = ending.enter_epoch(true);
+    let mut subject = ending.enter_epoch(keep_connections());
     let block = propose_first_block(&mut subject);
     subject.receive_lock(&block);
     subject.advance_time(DELTA_MS);
@@ -123,7 +129,7 @@ fn late_finalization_of_an_old_lock_does_not_skip_startup() {
     let mut ending = EndingEpoch::new(set_interval());
     let delay_ms = u64::from(MAX_ENTRY_DELTAS) * DELTA_MS + 1;
     ending.subject.advance_time(delay_ms);
-    let mut subject = ending.enter_epoch(true);
+    let mut subject = ending.enter_epoch(keep_connections());
     assert_eq!(get_phase(&subject), Phase::Starting);
     receive_answers(&mut subject, 6, 1);
     subject.advance_time(2 * DELTA_MS + 2);
@@ -137,7 +143,7 @@ fn late_validator_abstains_if_a_joining_member_has_not_answered() {
     subject.apply_input(Input::Disconnected(joining_member));
     let mut ending = EndingEpoch::lock_boundary(subject, set_transport_key(joining_member), true);
     ending.subject.advance_time(20 * DELTA_MS);
-    let mut subject = ending.enter_epoch(true);
+    let mut subject = ending.enter_epoch(keep_connections());
     receive_answers(&mut subject, 5, 1);
     subject.advance_time(2 * DELTA_MS + 2);
     assert_eq!(get_phase(&subject), Phase::Abstaining);
@@ -147,7 +153,8 @@ fn late_validator_abstains_if_a_joining_member_has_not_answered() {
 #[test]
 fn joining_member_waits_for_every_peer_or_the_timeout() {
     let index = start_subject().index;
-    let mut subject = EndingEpoch::new(set_transport_key(index)).enter_epoch(false);
+    let mut subject =
+        EndingEpoch::new(set_transport_key(index)).enter_epoch(Continuity::Reconnecting);
     receive_answers(&mut subject, 5, 1);
     subject.advance_time(subject.config.parameters.startup_timeout_ms - 1);
     assert_eq!(get_phase(&subject), Phase::Starting);
@@ -159,7 +166,8 @@ fn joining_member_waits_for_every_peer_or_the_timeout() {
 #[test]
 fn reconnecting_member_abstains_although_every_peer_has_answered() {
     let index = start_subject().index;
-    let mut subject = EndingEpoch::new(set_transport_key(index)).enter_epoch(false);
+    let mut subject =
+        EndingEpoch::new(set_transport_key(index)).enter_epoch(Continuity::Reconnecting);
     receive_answers(&mut subject, 6, 1);
     subject.advance_time(2 * DELTA_MS + 2);
     assert_eq!(get_phase(&subject), Phase::Abstaining);
@@ -170,7 +178,10 @@ fn validator_that_restarted_at_the_boundary_runs_startup() {
     let mut ending = EndingEpoch::new(set_interval());
     ending.subject.restart_machine();
     ending.subject.finish_startup(1);
-    assert_eq!(get_phase(&ending.enter_epoch(true)), Phase::Starting);
+    assert_eq!(
+        get_phase(&ending.enter_epoch(keep_connections())),
+        Phase::Starting
+    );
 }
 
 /// The missing peer may have voted in the new epoch, on a leader signature that was lost with its connection.
@@ -182,10 +193,47 @@ fn validator_that_lost_messages_at_the_boundary_abstains() {
     subject.apply_input(Input::Disconnected(subject.list_peers()[5]));
     receive_answers(subject, 5, 1);
     subject.advance_time(6_000);
-    let mut subject = ending.enter_epoch(true);
+    let mut subject = ending.enter_epoch(keep_connections());
     receive_answers(&mut subject, 6, 1);
     subject.advance_time(2 * DELTA_MS + 2);
     assert_eq!(get_phase(&subject), Phase::Abstaining);
+}
+
+/// Returns after how many whole seconds start-up ends if only the first three peers, which may be Byzantine, answer.
+fn measure_startup_s(mut subject: Subject) -> Option<u64> {
+    receive_answers(&mut subject, 3, 1);
+    (0..70).find(|_| {
+        subject.advance_time(1_000);
+        get_phase(&subject) != Phase::Starting
+    })
+}
+
+/// The other peers may have committed a block of the new epoch, and then stalled.
+#[test]
+fn validator_that_enters_during_a_recovery_waits_for_stalled_peers() {
+    let mut ending = EndingEpoch::new(set_interval());
+    ending.subject.apply_input(Input::InputInterrupted);
+    assert_eq!(
+        measure_startup_s(ending.enter_epoch(keep_connections())),
+        Some(66)
+    );
+}
+
+#[test]
+fn late_validator_waits_for_a_stalled_peer_only_if_its_frames_were_dropped() {
+    for (overflow_count, expected_s) in [(0, 5), (1, 66)] {
+        let mut ending = EndingEpoch::new(set_interval());
+        ending.subject.advance_time(20 * DELTA_MS);
+        let overflowed_peers = ending
+            .subject
+            .list_peers()
+            .into_iter()
+            .rev()
+            .take(overflow_count)
+            .collect();
+        let subject = ending.enter_epoch(Continuity::Connected { overflowed_peers });
+        assert_eq!(measure_startup_s(subject), Some(expected_s));
+    }
 }
 
 /// The others may have committed the boundary and blocks of the next epoch, whether or not the header has arrived.

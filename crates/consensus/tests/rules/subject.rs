@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use vatrena_consensus::{
-    Action, BarrierToken, Blame, Config, Consensus, FastVote, Input, Message, Now, Phase,
-    SignedProposal, StateSource, SyncToken, VoteCertificate, WalRecord,
+    Action, BarrierToken, Blame, Config, Consensus, Continuity, FastVote, Input, Message, Now,
+    Phase, SignedProposal, StateSource, SyncToken, VoteCertificate, WalRecord,
 };
 use vatrena_types::{
     BlockFields, BlockHeader, Certificate, CommitVote, Committee, Digest, Height, Proposal,
@@ -113,15 +113,11 @@ impl Subject {
     }
 
     /// Replaces the machine by its successor in the epoch of `network`, which uses nonce 1.
-    pub fn enter_epoch(&mut self, keeps_connections: bool) {
+    pub fn enter_epoch(&mut self, continuity: Continuity) {
         let signer = self.network.signers[self.index].clone();
-        self.machine = self.machine.create_successor(
-            self.config,
-            signer,
-            1,
-            self.get_time(),
-            keeps_connections,
-        );
+        self.machine =
+            self.machine
+                .create_successor(self.config, signer, 1, self.get_time(), continuity);
         (self.pending_sync, self.pending_barrier) = (None, None);
         self.actions.clear();
     }

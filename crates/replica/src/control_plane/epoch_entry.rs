@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Config, Input, MAX_ENTRY_DELTAS};
-use vatrena_types::Signer;
+use vatrena_consensus::{Config, Continuity, Input, MAX_ENTRY_DELTAS, Now};
+use vatrena_types::{Signer, ValidatorIndex};
 
-use super::{ControlEvent, ControlIo, ControlPlane, ReceiveBudget, budget::get_send_limit};
+use super::{
+    ControlIo, ControlPlane, ReceiveBudget, budget::get_send_limit, epoch_gate::EarlyEvent,
+};
 
 impl ControlPlane {
     /// Returns the most that a correct peer can send for the next epoch before a timely entry.
@@ -29,10 +31,7 @@ impl ControlPlane {
         let (now, committee) = (io.read_clock(), signer.get_committee().clone());
         // The old machine notices a stall or a suspension that has just ended.
         self.apply_input(io, now, Input::Tick);
-        let capacity_bytes = self.get_gate_capacity();
-        let early =
-            self.gate
-                .enter_epoch(committee.get_epoch(), committee.get_size(), capacity_bytes);
+        let links = self.gate.enter_epoch(&committee);
         self.has_epoch_ended = false;
 
         self.validator_count = committee.get_size();
@@ -48,22 +47,40 @@ impl ControlPlane {
         self.send_marker(self.gate.get_connected_peers());
 
         io.record_epoch_entry();
-        self.consensus =
-            self.consensus
-                .create_successor(config, signer, nonce, now, !is_reconnecting);
-        for peer in self.gate.get_connected_peers().iter() {
+        let continuity = match is_reconnecting {
+            true => Continuity::Reconnecting,
+            false => Continuity::Connected {
+                overflowed_peers: links.overflowed_peers,
+            },
+        };
+        self.consensus = self
+            .consensus
+            .create_successor(config, signer, nonce, now, continuity);
+        for peer in links.connected_peers.iter() {
             self.apply_input(io, now, Input::Connected(peer));
             let round_trip = io.get_round_trip(peer);
             self.apply_input(io, now, Input::LinkMeasured { peer, round_trip });
         }
-        early
-            .overflowed_peers
-            .iter()
-            .for_each(|peer| io.disconnect_peer(peer));
-        // No barrier of the new machine can pass before these.
-        for (peer, frame) in early.frames.into_iter().rev() {
-            self.events
-                .push_front(ControlEvent::Frame(peer, frame.encode()));
+        for peer in links.overflowed_peers.iter() {
+            io.disconnect_peer(peer);
+            self.gate.discard_input(peer);
+        }
+    }
+
+    pub(super) fn handle_early_event(
+        &mut self,
+        io: &mut impl ControlIo,
+        now: Now,
+        peer: ValidatorIndex,
+        event: EarlyEvent,
+    ) {
+        let input = match event {
+            EarlyEvent::Connected => Some(Input::Connected(peer)),
+            EarlyEvent::Frame(frame) => self.decode_message(io, peer, frame),
+            EarlyEvent::Disconnected => Some(Input::Disconnected(peer)),
+        };
+        if let Some(input) = input {
+            self.apply_input(io, now, input);
         }
     }
 }

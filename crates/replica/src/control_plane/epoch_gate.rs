@@ -3,25 +3,38 @@
 //! Validators enter an epoch at different times. The frames of a peer that is ahead wait here, as they would in
 //! the socket during a stall, and those of a peer that is behind are dropped.
 
-use vatrena_types::{ValidatorIndex, ValidatorSet, decode};
+use std::collections::VecDeque;
+
+use vatrena_types::{Committee, ValidatorIndex, ValidatorSet, decode};
 
 use super::{ControlChannel, ControlFrame, budget::get_frame_cost};
 
-#[derive(Debug, Default)]
-struct Link {
-    epoch: u64,
-    /// All that followed the marker of `epoch`, which is a later one than the own. That includes further markers.
-    frames: Vec<ControlFrame>,
-    /// Includes the frames that were dropped above the capacity.
-    cost_bytes: u64,
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum EarlyEvent {
+    Connected,
+    Frame(ControlFrame),
+    Disconnected,
 }
 
-/// What the connections had received for an epoch before this validator entered it.
 #[derive(Debug, Default)]
-pub(super) struct EarlyInput {
-    pub frames: Vec<(ValidatorIndex, ControlFrame)>,
-    /// The peers that have exceeded the capacity.
-    pub overflowed_peers: ValidatorSet,
+struct Link {
+    /// Of the last marker on the open connection.
+    epoch: u64,
+    /// The number of closed connections.
+    connection: u64,
+    /// The frames of later epochs, also of closed connections: they may have the only copy of a lock.
+    frames: Vec<EarlyFrame>,
+    cost_bytes: u64,
+    /// The latest epoch of a frame that exceeded the capacity.
+    overflow_epoch: u64,
+    is_discarded: bool,
+}
+
+#[derive(Debug)]
+struct EarlyFrame {
+    epoch: u64,
+    connection: u64,
+    frame: ControlFrame,
 }
 
 #[derive(Debug)]
@@ -29,17 +42,58 @@ pub(super) struct EpochGate {
     epoch: u64,
     links: Vec<Link>,
     connected_peers: ValidatorSet,
+    /// What had arrived for the own epoch before this validator entered it. It precedes all other events.
+    early_events: VecDeque<(ValidatorIndex, EarlyEvent)>,
+}
+
+/// The state of the links at the entry into an epoch.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct EntryLinks {
+    /// The peers that are connected before the first [`EarlyEvent`].
+    pub connected_peers: ValidatorSet,
+    /// The peers whose last frames of the epoch have exceeded the capacity.
+    pub overflowed_peers: ValidatorSet,
+}
+
+impl Link {
+    /// Removes the frames up to `epoch`, and returns the events of that epoch. The first connection is open.
+    fn take_events(&mut self, epoch: u64, is_connected: bool) -> Vec<EarlyEvent> {
+        let (mut events, mut connection) = (Vec::new(), None);
+        for early in self.frames.extract_if(.., |early| early.epoch <= epoch) {
+            if early.epoch < epoch {
+                continue;
+            }
+            if connection
+                .replace(early.connection)
+                .is_some_and(|last| last != early.connection)
+            {
+                events.extend([EarlyEvent::Disconnected, EarlyEvent::Connected]);
+            }
+            events.push(EarlyEvent::Frame(early.frame));
+        }
+        if connection.is_some_and(|last| last != self.connection) {
+            events.push(EarlyEvent::Disconnected);
+            events.extend(is_connected.then_some(EarlyEvent::Connected));
+        }
+        self.cost_bytes = self.frames.iter().map(|early| get_cost(&early.frame)).sum();
+        events
+    }
+}
+
+fn get_cost(frame: &ControlFrame) -> u64 {
+    get_frame_cost(frame.payload.len() as u64)
 }
 
 impl EpochGate {
     pub fn new(epoch: u64, validator_count: usize) -> Self {
-        let mut gate = Self {
+        Self {
             epoch,
-            links: Vec::new(),
+            links: std::iter::repeat_with(Link::default)
+                .take(validator_count)
+                .collect(),
             connected_peers: ValidatorSet::default(),
-        };
-        gate.links.resize_with(validator_count, Link::default);
-        gate
+            early_events: VecDeque::new(),
+        }
     }
 
     pub fn get_epoch(&self) -> u64 {
@@ -59,12 +113,20 @@ impl EpochGate {
         })
     }
 
-    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
-        self.links[peer] = Link::default();
+    pub fn record_connection(&mut self, peer: ValidatorIndex) {
+        self.connected_peers.insert(peer);
+    }
+
+    pub fn record_disconnection(&mut self, peer: ValidatorIndex) {
         self.connected_peers.remove(peer);
-        if is_connected {
-            self.connected_peers.insert(peer);
-        }
+        let link = &mut self.links[peer];
+        (link.epoch, link.is_discarded) = (0, false);
+        link.connection += 1;
+    }
+
+    /// Drops all further frames of the open connection to `peer`, which would follow a gap.
+    pub fn discard_input(&mut self, peer: ValidatorIndex) {
+        self.links[peer].is_discarded = self.connected_peers.contains(peer);
     }
 
     /// Returns `frame` if it is of the own epoch, and no marker.
@@ -75,107 +137,188 @@ impl EpochGate {
         capacity_bytes: u64,
     ) -> Option<ControlFrame> {
         let link = &mut self.links[peer];
-        if link.epoch > self.epoch {
-            link.cost_bytes += get_frame_cost(frame.payload.len() as u64);
-            if link.cost_bytes <= capacity_bytes {
-                // The copy releases the buffer of the connection.
-                frame.payload = frame.payload.to_vec().into();
-                link.frames.push(frame);
-            }
-        } else if frame.channel == ControlChannel::Epoch {
+        if frame.channel == ControlChannel::Epoch {
             link.epoch = link.epoch.max(decode(&frame.payload).unwrap_or(0));
-        } else if link.epoch == self.epoch {
-            return Some(frame);
+            return None;
+        }
+        if link.epoch <= self.epoch {
+            return (link.epoch == self.epoch && !link.is_discarded).then_some(frame);
+        }
+        link.cost_bytes += get_cost(&frame);
+        if link.cost_bytes > capacity_bytes || link.is_discarded {
+            link.overflow_epoch = link.overflow_epoch.max(link.epoch);
+        } else {
+            // The copy releases the buffer of the connection.
+            frame.payload = frame.payload.to_vec().into();
+            let (epoch, connection) = (link.epoch, link.connection);
+            link.frames.push(EarlyFrame {
+                epoch,
+                connection,
+                frame,
+            });
         }
         None
     }
 
-    pub fn enter_epoch(
-        &mut self,
-        epoch: u64,
-        validator_count: usize,
-        capacity_bytes: u64,
-    ) -> EarlyInput {
-        self.epoch = epoch;
-        self.links.resize_with(validator_count, Link::default);
-        let mut input = EarlyInput::default();
-        for (peer, link) in
-            ValidatorIndex::enumerate(&mut self.links).filter(|(_, link)| link.epoch <= epoch)
-        {
-            let (frames, cost_bytes) = (
-                std::mem::take(&mut link.frames),
-                std::mem::take(&mut link.cost_bytes),
-            );
-            if cost_bytes > capacity_bytes {
-                input.overflowed_peers.insert(peer);
-            } else {
-                input
-                    .frames
-                    .extend(frames.into_iter().map(|frame| (peer, frame)));
+    /// The connections that the change ends must be recorded as closed.
+    pub fn enter_epoch(&mut self, committee: &Committee) -> EntryLinks {
+        let previous_epoch = std::mem::replace(&mut self.epoch, committee.get_epoch());
+        let joining_voters = committee.list_joining_voters_since(previous_epoch);
+        self.links.resize_with(committee.get_size(), Link::default);
+        let mut entry = EntryLinks {
+            connected_peers: self.connected_peers,
+            overflowed_peers: ValidatorSet::default(),
+        };
+        for (peer, link) in ValidatorIndex::enumerate(&mut self.links) {
+            // The closed connections of such a peer may have been those of a retired key.
+            if joining_voters.contains(peer) || committee.get_key(peer).is_none() {
+                link.frames
+                    .retain(|early| early.connection == link.connection);
+            }
+            for event in link.take_events(self.epoch, self.connected_peers.contains(peer)) {
+                entry.connected_peers.insert(peer);
+                self.early_events.push_back((peer, event));
+            }
+            if link.overflow_epoch >= self.epoch {
+                entry.overflowed_peers.insert(peer);
             }
         }
-        input
+        entry
+    }
+
+    pub fn has_early_events(&self) -> bool {
+        !self.early_events.is_empty()
+    }
+
+    pub fn pop_early_event(&mut self) -> Option<(ValidatorIndex, EarlyEvent)> {
+        self.early_events.pop_front()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use vatrena_types::{
+        ChangeAction, Height, MemberStatus, ParameterName,
+        testing::{TestNetwork, derive_key, parse_account},
+    };
+
     use super::*;
 
     const PEER: ValidatorIndex = ValidatorIndex(1);
+    const SET_INTERVAL: ChangeAction = ChangeAction::SetParameter {
+        name: ParameterName::BlockIntervalMs,
+        value: 60,
+    };
 
-    /// Returns the marker of `epoch`, and one message of that epoch.
-    fn create_frames(epoch: u64) -> [ControlFrame; 2] {
-        let marker = EpochGate::new(epoch, 2).create_marker().unwrap();
-        [
-            marker.clone(),
-            ControlFrame {
-                channel: ControlChannel::Consensus,
-                ..marker
-            },
-        ]
+    struct Subject {
+        gate: EpochGate,
+        network: TestNetwork,
+        capacity_bytes: u64,
     }
 
-    fn admit_frames(
-        gate: &mut EpochGate,
-        frames: impl IntoIterator<Item = ControlFrame>,
-    ) -> Vec<ControlFrame> {
-        frames
-            .into_iter()
-            .filter_map(|frame| gate.admit_frame(PEER, frame, u64::MAX))
-            .collect()
+    fn create_frame(number: u64) -> ControlFrame {
+        ControlFrame {
+            channel: ControlChannel::Consensus,
+            timestamp_us: number,
+            payload: Default::default(),
+        }
+    }
+
+    impl Subject {
+        fn new() -> Self {
+            let mut gate = EpochGate::new(0, 5);
+            gate.record_connection(PEER);
+            Self {
+                gate,
+                network: TestNetwork::new(5),
+                capacity_bytes: u64::MAX,
+            }
+        }
+
+        /// Receives the marker of `epoch` and the frame `number`, and returns whether that is admitted at once.
+        fn receive_frame(&mut self, epoch: u64, number: u64) -> bool {
+            let marker = EpochGate::new(epoch, 0).create_marker().unwrap();
+            assert_eq!(
+                self.gate.admit_frame(PEER, marker, self.capacity_bytes),
+                None
+            );
+            self.gate
+                .admit_frame(PEER, create_frame(number), self.capacity_bytes)
+                .is_some()
+        }
+
+        fn enter_epoch(&mut self, action: ChangeAction) -> (EntryLinks, Vec<EarlyEvent>) {
+            let height = self.network.committee.get_first_height() + 10;
+            self.network
+                .apply_change(vec![action], height, Height::into(height));
+            let links = self.gate.enter_epoch(&self.network.committee);
+            let events = std::iter::from_fn(|| self.gate.pop_early_event());
+            (links, events.map(|(_, event)| event).collect())
+        }
     }
 
     #[test]
-    fn each_early_frame_is_admitted_in_its_own_epoch() {
-        let mut gate = EpochGate::new(0, 2);
-        assert_eq!(
-            admit_frames(&mut gate, [1, 2].map(create_frames).concat()),
-            []
-        );
-        for epoch in [1, 2] {
-            let early = gate.enter_epoch(epoch, 2, u64::MAX).frames.into_iter();
+    fn each_frame_is_admitted_in_its_own_epoch_only() {
+        let mut subject = Subject::new();
+        assert!(!subject.receive_frame(1, 1) && !subject.receive_frame(2, 2));
+        for number in [1, 2] {
             assert_eq!(
-                admit_frames(&mut gate, early.map(|(_, frame)| frame)),
-                create_frames(epoch)[1..]
+                subject.enter_epoch(SET_INTERVAL).1,
+                [EarlyEvent::Frame(create_frame(number))]
             );
         }
+        assert!(subject.receive_frame(2, 3));
+        subject.enter_epoch(SET_INTERVAL);
+        assert!(!subject.receive_frame(2, 4));
+        assert_eq!(subject.enter_epoch(SET_INTERVAL).1, []);
     }
 
     #[test]
-    fn frames_of_an_earlier_epoch_are_dropped() {
+    fn frames_of_closed_connections_are_kept() {
+        use EarlyEvent::*;
+        let mut subject = Subject::new();
+        subject.receive_frame(1, 1);
+        subject.gate.record_disconnection(PEER);
+        subject.gate.record_connection(PEER);
+        subject.receive_frame(1, 2);
+        subject.gate.record_disconnection(PEER);
+        let (links, events) = subject.enter_epoch(SET_INTERVAL);
+        assert!(links.connected_peers.contains(PEER));
+        let [first, second] = [1, 2].map(|number| Frame(create_frame(number)));
         assert_eq!(
-            admit_frames(&mut EpochGate::new(2, 2), create_frames(1)),
-            []
+            events,
+            [first, Disconnected, Connected, second, Disconnected]
         );
     }
 
     #[test]
-    fn peer_above_the_capacity_is_reported() {
-        let mut gate = EpochGate::new(0, 2);
-        for frame in create_frames(1) {
-            gate.admit_frame(PEER, frame, 1);
+    fn frames_of_a_retired_key_or_member_are_dropped() {
+        let (member, key) = (
+            parse_account("member-1"),
+            derive_key("new").get_public_key(),
+        );
+        for action in [
+            ChangeAction::SetTransportKey { member, key },
+            ChangeAction::SetStatus {
+                member,
+                status: MemberStatus::Removed,
+            },
+        ] {
+            let mut subject = Subject::new();
+            subject.receive_frame(1, 1);
+            subject.gate.record_disconnection(PEER);
+            assert_eq!(subject.enter_epoch(action), Default::default());
         }
-        assert!(gate.enter_epoch(1, 2, 1).overflowed_peers.contains(PEER));
+    }
+
+    #[test]
+    fn peer_above_the_capacity_is_reported_and_keeps_its_first_frames() {
+        let mut subject = Subject::new();
+        subject.capacity_bytes = get_cost(&create_frame(1));
+        subject.receive_frame(1, 1);
+        subject.receive_frame(1, 2);
+        let (links, events) = subject.enter_epoch(SET_INTERVAL);
+        assert!(links.overflowed_peers.contains(PEER));
+        assert_eq!(events, [EarlyEvent::Frame(create_frame(1))]);
     }
 }

@@ -130,7 +130,7 @@ impl ControlPlane {
 
     /// Returns the time by which the next iteration must run, even without an event.
     pub fn get_next_deadline(&self) -> Duration {
-        if !self.events.is_empty() {
+        if self.has_events() {
             return Duration::ZERO;
         }
         (self.consensus.get_next_deadline())
@@ -138,10 +138,14 @@ impl ControlPlane {
             .min(self.links_checked_at + self.delta / 2)
     }
 
+    fn has_events(&self) -> bool {
+        !self.events.is_empty() || self.gate.has_early_events()
+    }
+
     /// Waits for an event or the next deadline, handles events for at most one time slice, and
     /// writes the messages that they caused.
     pub fn run_iteration(&mut self, io: &mut impl ControlIo) {
-        if self.events.is_empty() {
+        if !self.has_events() {
             let timeout = self
                 .get_next_deadline()
                 .saturating_sub(io.read_clock().monotonic);
@@ -149,10 +153,14 @@ impl ControlPlane {
         }
         let mut now = io.read_clock();
         let slice_end = now.monotonic + TIME_SLICE;
-        while now.monotonic < slice_end
-            && let Some(event) = self.events.pop_front()
-        {
-            self.handle_event(io, now, event);
+        while now.monotonic < slice_end {
+            if let Some((peer, event)) = self.gate.pop_early_event() {
+                self.handle_early_event(io, now, peer, event);
+            } else if let Some(event) = self.events.pop_front() {
+                self.handle_event(io, now, event);
+            } else {
+                break;
+            }
             now = io.read_clock();
         }
         if now.monotonic >= self.links_checked_at + self.delta / 2
@@ -174,12 +182,12 @@ impl ControlPlane {
         let input = match event {
             ControlEvent::Frame(peer, frame) => self.decode_frame(io, peer, frame),
             ControlEvent::Connected(peer) => {
-                self.gate.set_connected(peer, true);
+                self.gate.record_connection(peer);
                 self.send_marker(ValidatorSet::from_iter([peer]));
                 Some(Input::Connected(peer))
             }
             ControlEvent::Disconnected(peer) => {
-                self.gate.set_connected(peer, false);
+                self.gate.record_disconnection(peer);
                 self.outbox.clear_link(peer);
                 Some(Input::Disconnected(peer))
             }
@@ -212,7 +220,6 @@ impl ControlPlane {
             io.forward_result_signatures(peer, frame.payload);
             return None;
         }
-
         if frame.channel == ControlChannel::Monitoring {
             io.record_faults(peer, &frame.payload);
             return None;
@@ -220,6 +227,18 @@ impl ControlPlane {
         let frame = self
             .gate
             .admit_frame(peer, frame, self.get_gate_capacity())?;
+        let timestamp_us = frame.timestamp_us;
+        self.decode_message(io, peer, frame)
+            .inspect(|_| io.record_message(peer, timestamp_us))
+    }
+
+    /// `frame` is of the own epoch.
+    fn decode_message(
+        &self,
+        io: &mut impl ControlIo,
+        peer: ValidatorIndex,
+        frame: ControlFrame,
+    ) -> Option<Input> {
         if frame.channel == ControlChannel::Freshness {
             io.forward_freshness_message(peer, frame.payload);
             return None;
@@ -227,7 +246,6 @@ impl ControlPlane {
         let message = Message::decode_bounded(&frame.payload, self.validator_count)
             .inspect_err(|error| io.record_invalid_message(peer, error))
             .ok()?;
-        io.record_message(peer, frame.timestamp_us);
         Some(Input::Message { peer, message })
     }
 
