@@ -1,20 +1,22 @@
 //! Writes the network of a plan. The files depend on nothing but the plan.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
-use vatrena_node::config::NodeConfig;
+use vatrena_node::config::{NodeConfig, NodeDirectory};
+use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::write_node_directory;
 use vatrena_storage::write_atomically;
-use vatrena_types::{AccountId, Currency, Digest, GENESIS_VERSION, Genesis, Parameters};
+use vatrena_types::{AccountId, Currency, Digest, GENESIS_VERSION, Genesis, Parameters, Validator};
 
 use crate::history::INITIAL_BALANCE;
 use crate::host::remove_path;
-use crate::identity::{derive_key, format_account_id, get_currency};
+use crate::identity::{derive_epoch_key, derive_key, format_account_id, get_currency};
 use crate::old_ids::{link_old_ids, prepare_old_ids};
 use crate::plan::{Plan, RunDirectory};
 use crate::random::Stream;
@@ -34,7 +36,7 @@ pub fn generate_network(
     let workload = &plan.workload;
     let validators = match only_host {
         Some(name) => plan.find_host(name)?.validators.clone(),
-        None => 0..workload.validators,
+        None => 0..workload.get_node_count(),
     };
     let parameters = build_parameters(workload).context("invalid protocol parameters")?;
     let configs: Result<Vec<_>> = validators
@@ -69,10 +71,39 @@ pub fn generate_network(
             let key = derive_key(workload.seed, Stream::ValidatorKey, validator);
             let node = directory.get_node_directory(validator);
             write_node_directory(&node, &genesis, Some(&accounts_path), &config, &key)?;
+            write_later_keys(workload, &node, validator)?;
             old_ids_path
                 .iter()
                 .try_for_each(|path| link_old_ids(path, &node))
         })
+}
+
+/// Writes the keys of `validator` that `node.key` does not have, or that only a change puts in force.
+fn write_later_keys(workload: &Workload, node: &NodeDirectory, validator: usize) -> Result<()> {
+    let write_key = |path: &Path, stream, epoch| {
+        write_secret_key(
+            path,
+            &derive_epoch_key(workload.seed, stream, validator, epoch),
+        )
+    };
+    if validator >= workload.validators {
+        // With a key of this name, the node waits for the change that adds it.
+        std::fs::rename(node.get_key_path(), node.0.join("node-added.key"))?;
+    }
+    if workload.has_transport_key(validator) {
+        write_key(&node.get_transport_key_path(), Stream::TransportKey, 0)?;
+    }
+    for (epoch, change) in (1..).zip(&workload.changes) {
+        for (stem, stream, validators) in [
+            ("node", Stream::ValidatorKey, &change.voting_keys),
+            ("transport", Stream::TransportKey, &change.transport_keys),
+        ] {
+            if validators.contains(&validator) {
+                write_key(&node.0.join(format!("{stem}-{epoch}.key")), stream, epoch)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Creates the directory, or removes an earlier run from it. Any other network in it is an error.
@@ -130,7 +161,7 @@ fn build_node_config(plan: &Plan, validator: usize) -> Result<NodeConfig> {
     override_fields(config, &plan.workload.node)
 }
 
-fn format_member_name(validator: usize) -> AccountId {
+pub fn format_member_name(validator: usize) -> AccountId {
     format!("bank-{validator}")
         .parse()
         .expect("a valid account name")
@@ -157,17 +188,25 @@ fn build_accounts_file(workload: &Workload) -> (Vec<u8>, Digest) {
     writer.finish_file()
 }
 
-fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -> Result<Genesis> {
+/// Returns the entry of `validator` with its first keys.
+pub fn describe_validator(plan: &Plan, validator: usize) -> Result<Validator> {
     let derive_public_key =
-        |stream, index| derive_key(plan.workload.seed, stream, index).get_public_key();
-    let describe_validator = |validator| {
-        Ok(plan.get_ports(validator)?.describe_validator(
+        |stream| derive_key(plan.workload.seed, stream, validator).get_public_key();
+    Ok(Validator {
+        transport_key: plan
+            .workload
+            .has_transport_key(validator)
+            .then(|| derive_public_key(Stream::TransportKey)),
+        ..plan.get_ports(validator)?.describe_validator(
             plan.get_validator_host(validator),
             format_member_name(validator),
-            derive_public_key(Stream::ValidatorKey, validator),
-            derive_public_key(Stream::AdminKey, validator),
-        ))
-    };
+            derive_public_key(Stream::ValidatorKey),
+            derive_public_key(Stream::AdminKey),
+        )
+    })
+}
+
+fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -> Result<Genesis> {
     let genesis = Genesis {
         version: GENESIS_VERSION,
         name: "benchmark".into(),
@@ -177,10 +216,10 @@ fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -
             code: get_currency(),
             decimals: CURRENCY_DECIMALS,
             issuer: "issuer".parse()?,
-            issuer_key: derive_public_key(Stream::IssuerKey, 0),
+            issuer_key: derive_key(plan.workload.seed, Stream::IssuerKey, 0).get_public_key(),
         }],
         validators: (0..plan.workload.validators)
-            .map(describe_validator)
+            .map(|validator| describe_validator(plan, validator))
             .collect::<Result<_>>()?,
         // Every load process adds a sequence range to each payer.
         members: (0..plan.workload.validators)

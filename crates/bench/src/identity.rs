@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use vatrena_client::{ClientGroup, Credential, Grant};
-use vatrena_types::{AccountId, CurrencyCode, Genesis, SecretKey};
+use vatrena_types::{AccountId, CurrencyCode, Genesis, MAX_VALIDATORS, SecretKey};
 
 use crate::random::{Stream, create_generator};
 
@@ -14,6 +14,11 @@ pub fn get_currency() -> CurrencyCode {
 
 pub fn derive_key(seed: u64, stream: Stream, index: usize) -> SecretKey {
     SecretKey::from_seed(create_generator(seed, stream, index as u64).random())
+}
+
+/// Returns the key that the change of `epoch` gives to `validator`. In epoch 0, it is that of [`derive_key`].
+pub fn derive_epoch_key(seed: u64, stream: Stream, validator: usize, epoch: u64) -> SecretKey {
+    derive_key(seed, stream, epoch as usize * MAX_VALIDATORS + validator)
 }
 
 /// Creates a client group with a new credential, of every scope, from the member at `index` modulo

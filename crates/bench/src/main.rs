@@ -190,9 +190,10 @@ fn run_on_one_host(arguments: RunArguments) -> Result<ExitCode> {
     let base_port = match arguments.base_port {
         Some(base_port) => base_port,
         None => {
-            reservation =
-                PortReservation::reserve_ports(workload.validators as u16 * PortBlock::PORT_COUNT)
-                    .context("cannot choose ports; pass --base-port")?;
+            reservation = PortReservation::reserve_ports(
+                workload.get_node_count() as u16 * PortBlock::PORT_COUNT,
+            )
+            .context("cannot choose ports; pass --base-port")?;
             reservation.base_port
         }
     };

@@ -89,9 +89,9 @@ impl Plan {
         let validator_host_count = entries.iter().filter(|host| host.runs_validators).count();
         let load_host_count = entries.iter().filter(|host| host.runs_load).count();
         ensure!(
-            (1..=workload.validators).contains(&validator_host_count),
+            (1..=workload.get_node_count()).contains(&validator_host_count),
             "{validator_host_count} hosts have role validators or both; expected 1 to {}",
-            workload.validators
+            workload.get_node_count()
         );
         ensure!(
             (1..=workload.clients).contains(&load_host_count),
@@ -108,7 +108,7 @@ impl Plan {
             .next_multiple_of(load_host_count)
             .min(workload.clients);
 
-        let mut validator_ranges = split_evenly(workload.validators, validator_host_count);
+        let mut validator_ranges = split_evenly(workload.get_node_count(), validator_host_count);
         let mut process_ranges = split_evenly(load_process_count, load_host_count);
         let reader_process_count = entries.iter().filter(|host| host.runs_readers).count();
         let mut reader_ranges = (load_process_count..).map(|process| process..process + 1);

@@ -21,6 +21,7 @@ pub enum Stream {
     Lookups,
     RegionDelay,
     OldIds,
+    TransportKey,
 }
 
 /// Returns generator number `index` of `stream` under `seed`.

@@ -133,6 +133,24 @@ fn parameter_change_during_a_shaped_run_is_fully_checked() {
 }
 
 #[test]
+fn changes_of_keys_and_members_with_a_liar_are_fully_checked() {
+    let fixture = Fixture::new();
+    let tables = "[[fault]]\nkind = \"byzantine\"\nbehavior = \"false_ack\"\nat_s = 0\nvalidators = [2]\n\
+                  [[change]]\nat_s = 0.5\nvoting_keys = [0]\n\
+                  [[change]]\nat_s = 1\nremove = [1]\n\
+                  [[change]]\nat_s = 1.5\nadd_count = 1";
+    fixture.write_file("change.toml", &format!("{SMALL_WORKLOAD}{tables}"));
+    fixture.run_command(
+        "run change.toml --dir run --report report.json --validators 7 --duration-s 6 --with audit=[7] --with traffic.feed_readers=0",
+        0,
+    );
+    let report = fixture.read_report();
+    assert_fully_checked(&report);
+    assert!(!report.lies.is_empty());
+    assert_eq!(report.validators.len(), 8);
+}
+
+#[test]
 fn archived_and_discarded_log_is_fully_checked() {
     let fixture = Fixture::new();
     let workload = SMALL_WORKLOAD

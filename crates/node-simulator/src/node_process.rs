@@ -89,6 +89,6 @@ fn run_byzantine_node(
         latest_adversary
             .lock()
             .iter()
-            .for_each(|adversary| adversary.attach_node(node.get_status()));
+            .for_each(|adversary| adversary.attach_node(node));
     })
 }

@@ -71,10 +71,12 @@ pub(super) fn inspect_logs(
     };
     let opened: Vec<_> = (honest.par_iter())
         .map(|&validator| {
-            StoredLog::open_stopped(
-                &host.directory.get_node_directory(validator),
-                committee.get_size(),
-            )
+            let (directory, mut genesis) = (
+                host.directory.get_node_directory(validator),
+                genesis.clone(),
+            );
+            vatrena_node::epochs::apply_stored_changes(&directory, &mut genesis)?;
+            StoredLog::open_stopped(&directory, genesis.validators.len())
         })
         .collect();
     let mut report_failure = |validator, error: anyhow::Error| {

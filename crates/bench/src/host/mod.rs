@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::RwLock;
 use vatrena_node::config::read_genesis;
-use vatrena_types::{Committee, Genesis};
+use vatrena_types::Genesis;
 
 pub use disk::remove_path;
 pub use logs::{LogInspection, LogSizes};
@@ -90,17 +90,18 @@ impl HostState {
         self.leaves_down && fault.kind.stops_process() && fault.end_s >= run_end_s
     }
 
+    /// Returns whether `validator` cannot have the end of the log.
     fn is_left_down(&self, validator: usize) -> bool {
-        let schedule = self.schedule.read();
-        (schedule.faults.iter())
-            .any(|fault| self.is_permanent(fault) && fault.affects_validator(validator))
+        let is_permanent =
+            |fault: &ScheduledFault| self.is_permanent(fault) && fault.affects_validator(validator);
+        self.plan.workload.is_removed(validator)
+            || self.schedule.read().faults.iter().any(is_permanent)
     }
 }
 
 struct Host {
     state: Arc<HostState>,
     share: HostShare,
-    committee: Committee,
     supervisors: Vec<SupervisorHandle>,
     archivers: Vec<ArchiverHandle>,
     /// At the start of the first phase and at the end of the last.
@@ -147,7 +148,6 @@ pub fn run_host(
     let host = Host {
         archivers: archivers.collect::<Result<_>>()?,
         supervisors: supervisors.collect::<Result<_>>()?,
-        committee,
         cpu_ticks: Default::default(),
         state,
         share,
@@ -240,7 +240,8 @@ impl Host {
                     bail!(message);
                 }
                 ensure!(!supervisor.has_failed(), "a validator did not start");
-                if !state.status.is_some_and(|status| status::is_ready(&status)) {
+                let is_added = supervisor.validator >= self.state.plan.workload.validators;
+                if !is_added && !state.status.is_some_and(|status| status::is_ready(&status)) {
                     pending.push(supervisor.validator);
                 }
             }
@@ -304,8 +305,8 @@ impl Host {
     fn find_leader(&self) -> Option<usize> {
         let reports =
             (self.supervisors.iter()).filter_map(|supervisor| supervisor.get_state().status);
-        let view = reports.map(|status| status.view).max()?;
-        Some(self.committee.get_leader(view).into())
+        let latest = reports.max_by_key(|status| (status.epoch, status.view))?;
+        Some(monitor::find_validator(&latest, latest.leader?.into()))
     }
 
     fn apply_active_faults(&self, time_s: f64) {

@@ -86,7 +86,6 @@ pub struct Monitor {
     previous_bytes_sent: [u64; 2],
     previous_batch_bytes: BTreeMap<String, u64>,
     previous_stages: StageHistograms,
-    epoch: u64,
     /// By second and peer. A later report of the same second replaces an entry.
     link_delays: BTreeMap<(usize, usize), ControlDelays>,
     catch_up: RecoveryTimer,
@@ -110,16 +109,6 @@ impl Monitor {
         self.previous_stages = StageHistograms::default();
     }
 
-    fn has_decreased_counter(
-        &self,
-        bytes_sent: [u64; 2],
-        batch_bytes: &BTreeMap<String, u64>,
-    ) -> bool {
-        (bytes_sent.iter().zip(&self.previous_bytes_sent)).any(|(count, previous)| count < previous)
-            || (self.previous_batch_bytes.iter())
-                .any(|(cause, previous)| batch_bytes.get(cause).unwrap_or(&0) < previous)
-    }
-
     /// Handles a report from before the start of the first phase.
     pub fn handle_early_status(&mut self, status: &StatusReport) {
         self.observations.initial_view = Some(status.view);
@@ -132,21 +121,20 @@ impl Monitor {
 
     /// Counts the traffic, control delays and views of a report from the measured interval.
     pub fn measure_status(&mut self, status: &StatusReport, clock: &RunClock) {
-        let has_new_epoch = std::mem::replace(&mut self.epoch, status.epoch) != status.epoch;
-        // A node's counters start from zero in every epoch, and again when it ceases to be a follower.
-        if has_new_epoch || self.has_decreased_counter(list_bytes_sent(status), &status.batch_bytes)
-        {
-            self.handle_restart();
+        // The counters of the control links end with a validator's removal.
+        let bytes_sent = list_bytes_sent(status);
+        for (previous, count) in self.previous_bytes_sent.iter_mut().zip(bytes_sent) {
+            *previous = count.min(*previous);
         }
         let observations = &mut self.observations;
-        let [bulk_bytes, control_bytes] = list_bytes_sent(status);
+        let [bulk_bytes, control_bytes] = bytes_sent;
         observations.bulk_bytes_sent += bulk_bytes - self.previous_bytes_sent[0];
         observations.control_bytes_sent += control_bytes - self.previous_bytes_sent[1];
         self.previous_bytes_sent = [bulk_bytes, control_bytes];
         for (cause, &size_bytes) in &status.batch_bytes {
             let previous_bytes = self.previous_batch_bytes.insert(cause.clone(), size_bytes);
             *observations.batch_bytes.entry(cause.clone()).or_default() +=
-                size_bytes - previous_bytes.unwrap_or(0);
+                size_bytes.saturating_sub(previous_bytes.unwrap_or(0));
         }
         let previous_stages = std::mem::replace(
             &mut self.previous_stages,
@@ -156,7 +144,11 @@ impl Monitor {
             .stages
             .add_difference(&self.previous_stages, &previous_stages);
         let view = status.epoch * VIEWS_PER_EPOCH + status.view;
-        (observations.leaders).extend(status.leader.map(|leader| (view, leader.into())));
+        (observations.leaders).extend(
+            status
+                .leader
+                .map(|leader| (view, find_validator(status, leader.into()))),
+        );
         if Some(view) > observations.initial_view {
             observations
                 .view_times_s
@@ -164,6 +156,7 @@ impl Monitor {
                 .or_insert(clock.get_time_s());
         }
         for (peer, link) in status.iter_control_links() {
+            let peer = find_validator(status, peer);
             for second in &link.delay.history {
                 let time_s = clock.convert_timestamp(second.unix_time_s * 1000).round();
                 let delays = ControlDelays {
@@ -269,6 +262,13 @@ fn parse_blame(line: &str) -> Option<(u64, String)> {
     ))
 }
 
+/// Returns the workload's index of the voter at `position` in `status`, which lists no removed member.
+pub fn find_validator(status: &StatusReport, position: usize) -> usize {
+    let name = status.members[position].name.to_string();
+    let (_, index) = name.split_once('-').expect("a generated member name");
+    index.parse().expect("a generated member name")
+}
+
 fn list_bytes_sent(status: &StatusReport) -> [u64; 2] {
     [
         status.bulk_bytes_sent,
@@ -306,20 +306,6 @@ impl RecoveryTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_decrease_of_any_counter_is_a_restart() {
-        let create_batch_bytes = |count| BTreeMap::from([("push".to_owned(), count)]);
-        let monitor = Monitor {
-            previous_bytes_sent: [5, 5],
-            previous_batch_bytes: create_batch_bytes(5),
-            ..Monitor::default()
-        };
-        assert!(!monitor.has_decreased_counter([5, 6], &create_batch_bytes(5)));
-        for (bytes_sent, batch_count) in [([4, 6], 6), ([6, 4], 6), ([6, 6], 4)] {
-            assert!(monitor.has_decreased_counter(bytes_sent, &create_batch_bytes(batch_count)));
-        }
-    }
 
     #[test]
     fn recovery_is_timed_from_the_end_of_each_fault() {

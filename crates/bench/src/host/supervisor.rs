@@ -196,6 +196,9 @@ impl Supervisor {
             .filter(|fault| fault.affects_validator(self.validator));
         let own_kinds: Vec<_> = own_faults.clone().map(|fault| fault.kind).collect();
         self.cpu_limit = own_faults.rev().find_map(|fault| fault.cpu_limit);
+        if own_kinds.contains(&FaultKind::Stop) {
+            self.terminate_process()?;
+        }
         if own_kinds.iter().any(|kind| kind.stops_process()) {
             self.kill_process();
             return Ok(());
@@ -327,9 +330,7 @@ impl Supervisor {
         }
     }
 
-    fn stop_validator(mut self) -> Result<ValidatorResult> {
-        self.check_exit()?;
-        self.sample_status();
+    fn terminate_process(&mut self) -> Result<()> {
         self.sample_usage();
         self.set_paused(false)?;
         if let Some(process) = self.process.take() {
@@ -339,6 +340,13 @@ impl Supervisor {
                 None => self.record_exit(&format!("still ran {SHUTDOWN_TIMEOUT:?} after SIGTERM")),
             }
         }
+        Ok(())
+    }
+
+    fn stop_validator(mut self) -> Result<ValidatorResult> {
+        self.check_exit()?;
+        self.sample_status();
+        self.terminate_process()?;
         let log = self.read_log();
         Ok(ValidatorResult {
             index: self.validator,

@@ -65,7 +65,11 @@ impl ClientPool {
         let mut groups = Vec::new();
         let create_client = |index: usize| {
             if groups.is_empty() || !workload.share_certificates {
-                groups.push(create_client_group(genesis, workload.seed, index));
+                groups.push(create_client_group(
+                    genesis,
+                    workload.seed,
+                    workload.select_member(index),
+                ));
             }
             let mut generator = create_generator(workload.seed, Stream::Ingress, index as u64);
             let preferred_validator = ingress.draw_index(&mut generator) as usize;

@@ -160,7 +160,11 @@ pub async fn run_log_readers(context: Arc<LoadContext>) {
 
 async fn follow_log(context: Arc<LoadContext>, index: usize) {
     let client = create_client(
-        &create_client_group(&context.genesis, context.plan.workload.seed, index),
+        &create_client_group(
+            &context.genesis,
+            context.plan.workload.seed,
+            context.plan.workload.select_member(index),
+        ),
         index % context.plan.workload.validators,
     );
     let mut reader = client.read_log(1, LogContent::Transactions);

@@ -284,6 +284,7 @@ fn build_timeline(
             commit_p99_ms: latencies.commit.get_quantile_ms(0.99),
             commit_max_ms: latencies.commit.get_quantile_ms(1.0),
             settle_p99_ms: latencies.settle.get_quantile_ms(0.99),
+            settle_max_ms: latencies.settle.get_quantile_ms(1.0),
             control_delay_max_ms: sum_second(second).get_max_delay_ms(),
             untimely_count: untimely_by_second[second].len(),
             faulty_count: faults

@@ -85,6 +85,7 @@ pub struct TimelineEntry {
     pub commit_p99_ms: Option<f64>,
     pub commit_max_ms: Option<f64>,
     pub settle_p99_ms: Option<f64>,
+    pub settle_max_ms: Option<f64>,
     pub control_delay_max_ms: f64,
     /// The validators that the breaches of Δ are attributed to.
     pub untimely_count: usize,

@@ -72,7 +72,7 @@ pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
     run_node(
         &directory.get_node_directory(validator).0,
         create_hooks,
-        |node| adversary.attach_node(node.get_status()),
+        |node| adversary.attach_node(node),
     )
 }
 

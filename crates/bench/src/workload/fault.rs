@@ -49,6 +49,8 @@ pub enum Role {
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Kill,
+    /// SIGTERM instead of SIGKILL.
+    Stop,
     Pause,
     Partition,
     WipeDisk,
@@ -70,7 +72,10 @@ impl FaultKind {
 
     /// Returns whether the validator process is down while the fault is active.
     pub fn stops_process(self) -> bool {
-        matches!(self, Self::Kill | Self::WipeDisk | Self::RollbackDisk)
+        matches!(
+            self,
+            Self::Kill | Self::Stop | Self::WipeDisk | Self::RollbackDisk
+        )
     }
 
     /// Returns whether an affected validator counts toward the fault limit.

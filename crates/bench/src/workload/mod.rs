@@ -1,5 +1,6 @@
 //! The workload file: committee size, traffic, link conditions and faults of one run.
 
+mod change;
 mod fault;
 mod overrides;
 mod validation;
@@ -9,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use vatrena_types::ParameterName;
 
+pub use change::PlannedChange;
 pub use fault::{Behavior, Fault, FaultKind, FaultTarget, Role};
 pub use overrides::{Overrides, merge_tables};
 
@@ -53,16 +54,12 @@ pub struct Workload {
     pub network: Option<Network>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
-    pub change: Option<ParameterChange>,
-}
-
-/// A protocol parameter that a quorum of members sets at `at_s`, which begins epoch 1.
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct ParameterChange {
-    pub at_s: f64,
-    pub parameter: ParameterName,
-    pub value: u64,
+    #[serde(
+        default,
+        rename = "change",
+        deserialize_with = "change::deserialize_changes"
+    )]
+    pub changes: Vec<PlannedChange>,
 }
 
 fn get_default_delta_ms() -> u64 {

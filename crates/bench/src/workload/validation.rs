@@ -43,14 +43,20 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
         check_range("phase rate", phase.rate, 0.0..=MAX_RATE)?;
         check_range("end_rate", phase.end_rate.unwrap_or(0.0), 0.0..=MAX_RATE)?;
     }
-    if let Some(change) = workload.change {
-        let duration_s = workload.get_duration().as_secs_f64();
-        check_range("[change] at_s", change.at_s, 0.0..=duration_s)?;
-        ensure!(
-            (workload.faults.iter()).all(|fault| fault.kind != FaultKind::Byzantine),
-            "Byzantine validators sign only for epoch 0, so [change] excludes them"
-        );
+    for (index, change) in workload.changes.iter().enumerate() {
+        change
+            .validate_fields(workload)
+            .with_context(|| format!("invalid [[change]] number {}", index + 1))?;
     }
+    check_range(
+        "validators with add_count",
+        workload.get_node_count(),
+        1..=MAX_VALIDATORS,
+    )?;
+    ensure!(
+        workload.iter_permanent_members().count() > workload.get_node_count() / 2,
+        "the changes add or remove half of the validators; expected that the others can approve each one"
+    );
     if let Some(network) = &workload.network {
         validate_network(network, workload.validators).context("invalid [network]")?;
     }
@@ -154,7 +160,7 @@ fn validate_fault(fault: &Fault, workload: &Workload) -> Result<()> {
     Ok(())
 }
 
-fn check_indexes(indexes: &[usize], validator_count: usize) -> Result<()> {
+pub(super) fn check_indexes(indexes: &[usize], validator_count: usize) -> Result<()> {
     indexes
         .iter()
         .try_for_each(|&index| check_range("validator index", index, 0..=validator_count - 1))

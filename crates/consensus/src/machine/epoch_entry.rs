@@ -31,7 +31,7 @@ pub(super) struct EpochHistory {
     pub recovered_block: Option<BlockRef>,
     /// The peers whose messages an interruption may have lost, and that did not answer then.
     pub lost_peers: ValidatorSet,
-    /// The highest certified block at intervals of Δ, for the last [`MAX_ENTRY_DELTAS`].
+    /// The highest certified blocks of the last [`MAX_ENTRY_DELTAS`], each with the last time at which it was that.
     samples: VecDeque<(Duration, BlockRef)>,
 }
 
@@ -101,18 +101,19 @@ impl Consensus {
         samples.any(|&(time, block)| now <= time + max_age && precedes_round(block, boundary))
     }
 
-    pub(super) fn sample_highest_block(&mut self) {
-        let (now, block) = (self.clock.now, self.get_highest_certified_block());
+    /// Call when a barrier has passed. Only then is every lock handled that had arrived at `started_at`.
+    pub(super) fn sample_highest_block(&mut self, started_at: Duration) {
+        let (block, max_age) = (
+            self.get_highest_certified_block(),
+            MAX_ENTRY_DELTAS * self.settings.delta,
+        );
         let samples = &mut self.history.samples;
-        if samples
-            .back()
-            .is_none_or(|&(time, _)| now >= time + self.settings.delta)
-        {
-            if samples.len() > MAX_ENTRY_DELTAS as usize {
-                samples.pop_front();
-            }
-            samples.push_back((now, block));
-        }
+        samples.pop_back_if(|(_, last_block)| *last_block == block);
+        while samples
+            .pop_front_if(|(time, _)| *time + max_age < started_at)
+            .is_some()
+        {}
+        samples.push_back((started_at, block));
     }
 
     pub(super) fn get_highest_certified_block(&self) -> BlockRef {

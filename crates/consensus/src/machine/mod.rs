@@ -205,7 +205,6 @@ impl Consensus {
         if is_timer_input {
             self.peers.expire_silent_peers(&mut self.clock);
             self.answer_state_request();
-            self.sample_highest_block();
             // A clock step that is due to be accepted must not wait again after the next finalization.
             self.read_ledger_time_ms();
         }
@@ -322,6 +321,7 @@ impl Consensus {
             }
             Input::Tick => self.clock.start_tick(),
             Input::BarrierPassed { token, started_at } => {
+                self.sample_highest_block(started_at);
                 self.clock.complete_barrier(token, started_at)
             }
             Input::Synced(token) => self.wal.complete_sync(token, &self.clock),

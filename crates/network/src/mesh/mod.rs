@@ -377,7 +377,9 @@ impl Mesh {
             .extend(output.inbound.into_iter().map(to_event));
         for (peer, priority, frame) in output.outbound {
             // `FilterOutput::send_frame` documents that an undeliverable frame is dropped.
-            let _ = self.enqueue_frame(peer, priority, frame, None);
+            if peer < self.peers.len() {
+                let _ = self.enqueue_frame(peer, priority, frame, None);
+            }
         }
     }
 }

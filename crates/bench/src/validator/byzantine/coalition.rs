@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use vatrena_consensus::{Message, Phase};
 use vatrena_node::get_unix_time_ms;
 use vatrena_types::{
-    Batch, BatchId, Committee, Height, Parameters, Signature, Signer, Statement, Transaction,
-    ValidatorIndex, ValidatorSet,
+    Batch, BatchId, Committee, Genesis, Height, Parameters, Signature, Signer, Statement,
+    Transaction, ValidatorIndex, ValidatorSet,
 };
 
 use super::Identity;
@@ -18,6 +18,8 @@ use crate::workload::Behavior;
 
 pub struct Coalition {
     identity: Arc<Identity>,
+    genesis: Arc<Genesis>,
+    committee: Arc<Committee>,
     pub behavior: Behavior,
     pub members: ValidatorSet,
     /// The validators outside the coalition, in ascending order.
@@ -30,25 +32,35 @@ pub struct Coalition {
 }
 
 impl Coalition {
-    pub(super) fn new(identity: &Arc<Identity>, behavior: Behavior, members: ValidatorSet) -> Self {
+    /// Of `members`, it has those that vote with their first keys in the epoch of `genesis`.
+    /// Returns `None` unless this validator is one of them.
+    pub(super) fn new(
+        identity: &Arc<Identity>,
+        genesis: Arc<Genesis>,
+        behavior: Behavior,
+        members: ValidatorSet,
+    ) -> Option<Self> {
+        let committee = Arc::new(genesis.build_committee());
         let create_signer = |member: ValidatorIndex| {
             let key = derive_key(identity.seed, Stream::ValidatorKey, member.into());
-            Signer::new(identity.committee.clone(), key)
-                .expect("the genesis file was generated from the same seed")
+            Signer::new(committee.clone(), key)
         };
-        let outsiders = identity
-            .committee
-            .iter_validators()
-            .filter(|&index| !members.contains(index));
-        Self {
-            identity: identity.clone(),
-            behavior,
-            members,
-            outsiders: outsiders.map(usize::from).collect(),
-            signers: members.iter().map(create_signer).collect(),
-            formed_at: Instant::now(),
-            pending_batches: Mutex::default(),
-        }
+        let signers = Vec::from_iter(members.iter().filter_map(create_signer));
+        let members = ValidatorSet::from_iter(signers.iter().map(Signer::get_index));
+        let outsiders = committee.get_voters().subtract(&members);
+        members
+            .contains(ValidatorIndex::from_usize(identity.validator))
+            .then(|| Self {
+                identity: identity.clone(),
+                genesis,
+                committee,
+                behavior,
+                members,
+                outsiders: outsiders.iter().map(usize::from).collect(),
+                signers,
+                formed_at: Instant::now(),
+                pending_batches: Mutex::default(),
+            })
     }
 
     pub fn count_lie(&self, name: &str) {
@@ -60,11 +72,11 @@ impl Coalition {
     }
 
     pub fn get_committee(&self) -> &Committee {
-        &self.identity.committee
+        &self.committee
     }
 
     pub fn get_parameters(&self) -> &Parameters {
-        &self.identity.parameters
+        &self.genesis.parameters
     }
 
     pub fn get_delta(&self) -> Duration {
@@ -77,14 +89,17 @@ impl Coalition {
     }
 
     pub fn get_view(&self) -> u64 {
-        self.identity.node.get().map_or(0, |node| node.view.get())
+        self.identity
+            .node
+            .get()
+            .map_or(0, |(node, _)| node.view.get())
     }
 
     pub fn get_finalized_height(&self) -> Height {
         self.identity
             .node
             .get()
-            .map_or(Height(0), |node| Height(node.finalized_height.get()))
+            .map_or(Height(0), |(node, _)| Height(node.finalized_height.get()))
     }
 
     pub fn get_leader(&self) -> ValidatorIndex {
@@ -124,7 +139,7 @@ impl Coalition {
 
     /// Returns the address of the control port of `peer`.
     pub fn get_control_address(&self, peer: usize) -> &str {
-        &self.identity.control_addresses[peer]
+        &self.genesis.validators[peer].control_address
     }
 
     pub fn iter_victims(&self) -> impl Iterator<Item = usize> {

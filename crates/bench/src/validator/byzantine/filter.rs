@@ -141,7 +141,10 @@ impl<M: WireMessage> FrameFilter for StrategyFilter<M> {
         frame: Frame,
         output: &mut FilterOutput,
     ) {
-        let Some(active) = self.refresh_strategy(now) else {
+        let Some(active) = self
+            .refresh_strategy(now)
+            .filter(|_| !M::is_epoch_marker(&frame))
+        else {
             return output.send_frame(peer, priority, frame);
         };
         let coalition = &active.coalition;

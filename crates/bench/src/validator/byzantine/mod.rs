@@ -31,10 +31,12 @@ mod withhold_body;
 
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::{Mutex, RwLock};
-use vatrena_node::Hooks;
+use parking_lot::Mutex;
 use vatrena_node::status::Status;
-use vatrena_types::{Committee, Genesis, Parameters, ValidatorIndex, ValidatorSet};
+use vatrena_node::{Hooks, Node};
+use vatrena_replica::Membership;
+use vatrena_runtime::SharedWatch;
+use vatrena_types::{Genesis, ValidatorIndex, ValidatorSet};
 
 use self::coalition::Coalition;
 use self::filter::{Strategy, StrategyFilter};
@@ -47,20 +49,35 @@ use crate::workload::Behavior;
 struct Identity {
     seed: u64,
     validator: usize,
-    committee: Arc<Committee>,
-    parameters: Parameters,
-    control_addresses: Vec<String>,
+    first_genesis: Arc<Genesis>,
     /// The honest node behind the filters, once it has started.
-    node: OnceLock<Arc<Status>>,
+    node: OnceLock<(Arc<Status>, SharedWatch<Membership>)>,
     lie_counts: Mutex<Counters>,
+}
+
+impl Identity {
+    fn get_genesis(&self) -> Arc<Genesis> {
+        match self.node.get() {
+            Some((_, membership)) => membership.get_value().genesis.clone(),
+            None => self.first_genesis.clone(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Assignment {
+    behavior: Option<(Behavior, ValidatorSet)>,
+    /// The epoch of `coalition`. `None` if that must be formed again.
+    epoch: Option<u64>,
+    /// `None` while the validator is honest, or does not vote with its first key.
+    coalition: Option<Arc<Coalition>>,
 }
 
 /// The current behavior of one validator. Clones share it.
 #[derive(Clone)]
 pub struct Adversary {
     identity: Arc<Identity>,
-    /// `None` while the validator is honest.
-    coalition: Arc<RwLock<Option<Arc<Coalition>>>>,
+    assignment: Arc<Mutex<Assignment>>,
 }
 
 impl Adversary {
@@ -69,19 +86,13 @@ impl Adversary {
         let identity = Identity {
             seed,
             validator,
-            committee: Arc::new(genesis.build_committee()),
-            parameters: genesis.parameters,
-            control_addresses: genesis
-                .validators
-                .iter()
-                .map(|entry| entry.control_address.clone())
-                .collect(),
+            first_genesis: Arc::new(genesis.clone()),
             node: OnceLock::new(),
             lie_counts: Mutex::new(lie_counts),
         };
         Self {
             identity: Arc::new(identity),
-            coalition: Arc::default(),
+            assignment: Arc::default(),
         }
     }
 
@@ -97,8 +108,10 @@ impl Adversary {
         hooks.api_filter = Some(Arc::new(api::ApiSwitch::new(self.clone())));
     }
 
-    pub fn attach_node(&self, status: &Arc<Status>) {
-        self.identity.node.get_or_init(|| status.clone());
+    pub fn attach_node(&self, node: &Node) {
+        self.identity
+            .node
+            .get_or_init(|| (node.get_status().clone(), node.get_membership().clone()));
     }
 
     /// Replaces the active faults.
@@ -120,17 +133,11 @@ impl Adversary {
         self.set_behavior(assignment);
     }
 
-    /// Makes the validator lie together with the members of `assignment`, or else be honest.
-    pub fn set_behavior(&self, assignment: Option<(Behavior, ValidatorSet)>) {
-        let mut coalition = self.coalition.write();
-        if coalition
-            .as_ref()
-            .map(|current| (current.behavior, current.members))
-            != assignment
-        {
-            *coalition = assignment.map(|(behavior, members)| {
-                Arc::new(Coalition::new(&self.identity, behavior, members))
-            });
+    /// Makes the validator lie together with the members of `behavior`, or else be honest.
+    pub fn set_behavior(&self, behavior: Option<(Behavior, ValidatorSet)>) {
+        let mut assignment = self.assignment.lock();
+        if assignment.behavior != behavior {
+            (assignment.behavior, assignment.epoch) = (behavior, None);
         }
     }
 
@@ -139,7 +146,16 @@ impl Adversary {
     }
 
     fn get_coalition(&self) -> Option<Arc<Coalition>> {
-        self.coalition.read().clone()
+        let (mut assignment, genesis) = (self.assignment.lock(), self.identity.get_genesis());
+        if assignment.epoch.replace(genesis.get_epoch()) != assignment.epoch {
+            assignment.coalition = assignment
+                .behavior
+                .and_then(|(behavior, members)| {
+                    Coalition::new(&self.identity, genesis, behavior, members)
+                })
+                .map(Arc::new);
+        }
+        assignment.coalition.clone()
     }
 }
 

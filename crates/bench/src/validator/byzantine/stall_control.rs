@@ -140,7 +140,11 @@ fn flood_handshakes(coalition: &Coalition, target: usize, burst_at: Instant) {
     let committee = coalition.get_committee();
     let get_key = |index| committee.get_key(index).expect("a member of the committee");
     // The validator with the highest index may dial all others, and its key is public.
-    let dialer = ValidatorIndex::from_usize(committee.get_size() - 1);
+    let dialer = committee
+        .get_voters()
+        .iter()
+        .last()
+        .expect("a committee has a voter");
     let preface = encode_dialer_preface(Plane::Control, committee.get_chain_id(), get_key(dialer));
     let config = Arc::new(tls::build_client_config(get_key(
         ValidatorIndex::from_usize(target),

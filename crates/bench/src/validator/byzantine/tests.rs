@@ -115,7 +115,7 @@ fn equivocating_leader_certifies_a_rival_with_the_victims_votes() {
     for victim in coalition.iter_victims() {
         let identity = &fixture.adversary.identity;
         let key = derive_key(identity.seed, Stream::ValidatorKey, victim);
-        let signer = Signer::new(identity.committee.clone(), key).unwrap();
+        let signer = Signer::new(identity.first_genesis.build_committee().into(), key).unwrap();
         assert_eq!(signer.get_index(), ValidatorIndex::from_usize(victim));
         let (block, signature) = (second.block, signer.sign_statement(&Vote(second.block)));
         sent = fixture.receive_message(victim, Message::Vote { block, signature });

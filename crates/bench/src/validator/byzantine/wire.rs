@@ -15,6 +15,11 @@ use super::Coalition;
 pub type LanesMessage = vatrena_lanes::Message;
 
 pub trait WireMessage: Sized + Send + Sync + 'static {
+    /// Without that frame, the peers would ignore every lie of the new epoch.
+    fn is_epoch_marker(_frame: &Frame) -> bool {
+        false
+    }
+
     fn decode_frame(frame: Bytes, coalition: &Coalition) -> Self;
 
     fn encode_frame(self, coalition: &Coalition) -> (Priority, Frame);
@@ -63,6 +68,11 @@ impl WireMessage for ControlMessage {
             }
         };
         (Priority::Live, frame)
+    }
+
+    fn is_epoch_marker(frame: &Frame) -> bool {
+        ControlFrame::decode(frame.to_bytes())
+            .is_some_and(|envelope| envelope.channel == ControlChannel::Epoch)
     }
 
     fn postdate_frame(frame: Frame, delay: Duration) -> Frame {

@@ -54,7 +54,9 @@ impl Shaper {
         Self {
             workload: Arc::new(workload.clone()),
             validator,
-            peers: (0..workload.validators).map(|_| Arc::default()).collect(),
+            peers: (0..workload.get_node_count())
+                .map(|_| Arc::default())
+                .collect(),
             ingress_cap: mbit_s.map(BandwidthCap::new),
             egress_cap: mbit_s.map(BandwidthCap::new),
         }
