@@ -72,6 +72,28 @@ def certify_results(
     return ResultCertificate(header, signatures)
 
 
+def test_change_of_a_parameter_keeps_the_connection(
+    binary: str, devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    commands = [
+        "propose --output change.toml --set max_clock_skew_ms=1001",
+        "approve change.toml --member member-0 --output 0.approval",
+        "approve change.toml --member member-1 --output 1.approval",
+        "submit --timeout 100 change.toml 0.approval 1.approval",
+    ]
+    with Client(devnet / "genesis.toml", timeout_s=100) as client:
+        client.get_balance("bob")
+        for command in commands:
+            subprocess.run([binary, "change", *command.split()], cwd=devnet, check=True)
+        closed: list[Connection] = []
+        monkeypatch.setattr(Connection, "close", lambda connection: closed.append(connection))
+        settlement = client.send_payment(
+            key, payer="alice", payee="bob", amount="0.01", currency="EUR", sequence=1
+        )
+        assert (settlement.is_settled, client.genesis.epoch, closed) == (True, 1, [])
+
+
 def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path) -> None:
     def run_command(arguments: str) -> str:
         command = [binary, *arguments.split()]

@@ -31,6 +31,7 @@ _ENDORSEMENT_DOMAIN = "vatrena/1/api-certificate"
 _ENDORSEMENT_PREFIX = "vatrena:endorsement:"
 _GRANT_PREFIX = "vatrena:credential:"
 _CHAIN_ID_BYTES = 32
+_MAX_EPOCH_DIGITS = 20
 _SERVICE_PATH = "/vatrena.v1.Ledger/"
 _MAX_CREDENTIAL_BYTES = 65_536
 _MAX_FEED_PAGE_BYTES = 9 << 20
@@ -129,6 +130,12 @@ def _check_endorsement(address: str, pem: bytes, key: bytes) -> None:
     raise VerificationError(f"the certificate of {address} is not endorsed by key {key.hex()}")
 
 
+def _read_stated_epoch(call: Any) -> int:
+    """Wait for the headers of a response, and return the node's epoch in them."""
+    text = dict(call.initial_metadata() or ()).get("vatrena-epoch", "0")
+    return int(text) if len(text) <= _MAX_EPOCH_DIGITS and text.isdecimal() else 0
+
+
 class Connection:
     """A validator generates its certificate at start, so discard a connection after a failure."""
 
@@ -157,6 +164,11 @@ class Connection:
             ],
         )
 
+        # Called with the epoch that the node states, before the answer to a read is returned.
+        self.handle_epoch: Callable[[int], None] = lambda _: None
+        # The epoch that the node stated when it opened the last stream of submissions.
+        self.stream_epoch = 0
+
     def close(self) -> None:
         self._channel.close()
 
@@ -166,8 +178,11 @@ class Connection:
         call: Any = self._channel.unary_unary(
             _SERVICE_PATH + method, type(request).SerializeToString, response_type.FromString
         )
+        response, status = call.with_call(request, timeout=timeout)
+        if method != "GetChanges":
+            self.handle_epoch(_read_stated_epoch(status))
         # gRPC returns `None` if the server ends the call with the status OK and no message.
-        if (response := call(request, timeout=timeout)) is None:
+        if response is None:
             raise VerificationError(f"the answer to {method} has no message")
         return cast(_Response, response)
 
@@ -206,6 +221,9 @@ class Connection:
         )
         responses = call(iter(requests), timeout=timeout)
         try:
+            # A log stream has no timeout, and its node ends it at a change.
+            if timeout is not None:
+                self.stream_epoch = _read_stated_epoch(responses)
             yield responses
         finally:
             responses.cancel()

@@ -114,11 +114,16 @@ def _submit_to_validator(
     """Yield each tag with its verified answer, or with an unproven outcome or refusal."""
     requests = _create_request_batches(pending)
     certificates: _Certificates = {}
-    with pool.connect_validator(index).open_stream(
+    connection = pool.connect_validator(index)
+    with connection.open_stream(
         "SubmitBatches", requests, ledger_pb2.SubmitBatchesResponse, timeout_s
     ) as batches:
+        if connection.stream_epoch > pool.genesis.epoch:
+            pool.follow_changes(index, timeout_s)
         for response in (response for batch in batches for response in batch.responses):
             kind = response.WhichOneof("event")
+            if kind == "new_epoch" and response.new_epoch.epoch > pool.genesis.epoch:
+                pool.follow_changes(index, timeout_s)
             if kind not in _LAST_ANSWER_KINDS or response.tag not in pending:
                 continue
             submitted = pending.pop(response.tag)

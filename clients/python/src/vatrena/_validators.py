@@ -215,21 +215,42 @@ class ValidatorPool:
             address, key = self.genesis.api_addresses[index], self.genesis.get_transport_key(index)
             timeout_s = min(self.attempt_timeout_s, self.timeout_s)
             self._connections[index] = Connection(address, key, timeout_s, self.credential)
-            self._follow_changes(self._connections[index], timeout_s)
+            connection = self._connections[index]
+            connection.handle_epoch = lambda epoch: self._restart_attempt(index, epoch, timeout_s)
+            if self.follow_changes(index, timeout_s):
+                raise ConnectionError(f"the network has entered epoch {self.genesis.epoch}")
         return self._connections[index]
 
-    def _follow_changes(self, connection: Connection, timeout_s: float) -> None:
-        """A node closes its connections when it enters an epoch, so each is asked only once."""
+    def _restart_attempt(self, index: int, stated_epoch: int, timeout_s: float) -> None:
+        """End a read whose answer is of a later epoch, since its request was made for this one."""
+        if stated_epoch > self.genesis.epoch:
+            self.follow_changes(index, timeout_s)
+            raise ConnectionError(f"the validator states that it has entered epoch {stated_epoch}")
+
+    def follow_changes(self, index: int, timeout_s: float) -> bool:
+        """Ask a connected validator for later changes, and return whether it has any.
+
+        Raises `ConnectionError` if one of them ends the connection to that validator.
+        """
         request = ledger_pb2.GetChangesRequest(after_epoch=self.genesis.epoch)
-        response_type = ledger_pb2.GetChangesResponse
-        response = connection.call_method("GetChanges", request, response_type, timeout_s)
-        genesis = apply_changes(self.genesis, response.changes)
-        if genesis.epoch > self.genesis.epoch:
-            self.genesis = genesis
-            self._enter_epoch()
-            # Any of them, this one included, may be to a retired key.
-            self.close()
-            raise ConnectionError(f"the network has entered epoch {genesis.epoch}")
+        response = self._connections[index].call_method(
+            "GetChanges", request, ledger_pb2.GetChangesResponse, timeout_s
+        )
+        previous, genesis = self.genesis, apply_changes(self.genesis, response.changes)
+        if genesis.epoch == previous.epoch:
+            return False
+        self.genesis = genesis
+        self._enter_epoch()
+        for other in list(self._connections):
+            if (
+                other not in self.queue
+                or previous.get_transport_key(other) != genesis.get_transport_key(other)
+                or previous.api_addresses[other] != genesis.api_addresses[other]
+            ):
+                self._connections.pop(other).close()
+        if index not in self._connections:
+            raise ConnectionError(f"epoch {genesis.epoch} has replaced the validator")
+        return True
 
     def check_freshness(
         self,

@@ -24,7 +24,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     check_range("clients", workload.clients, 1..=MAX_CLIENTS)?;
     check_range("accounts", workload.accounts, 2..=MAX_ACCOUNTS)?;
     check_range("old_id_count", workload.old_id_count, 0..=MAX_OLD_ID_COUNT)?;
-    check_indexes(&workload.audit, workload.validators).context("invalid audit list")?;
+    check_indexes(&workload.audit, workload.get_node_count()).context("invalid audit list")?;
     check_range(
         "max_wait_ms",
         workload.max_wait_ms.unwrap_or(0.0),

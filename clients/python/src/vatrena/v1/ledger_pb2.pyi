@@ -55,7 +55,7 @@ class SubmitRequest(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., transaction: _Optional[bytes] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("tag", "refusal", "commit", "settlement", "expected_delay_ms", "non_final_outcome", "unreadable_settlement")
+    __slots__ = ("tag", "refusal", "commit", "settlement", "expected_delay_ms", "non_final_outcome", "unreadable_settlement", "new_epoch")
     TAG_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
@@ -63,6 +63,7 @@ class SubmitResponse(_message.Message):
     EXPECTED_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     NON_FINAL_OUTCOME_FIELD_NUMBER: _ClassVar[int]
     UNREADABLE_SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
+    NEW_EPOCH_FIELD_NUMBER: _ClassVar[int]
     tag: int
     refusal: Refusal
     commit: Commit
@@ -70,7 +71,16 @@ class SubmitResponse(_message.Message):
     expected_delay_ms: int
     non_final_outcome: int
     unreadable_settlement: str
-    def __init__(self, tag: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., expected_delay_ms: _Optional[int] = ..., non_final_outcome: _Optional[int] = ..., unreadable_settlement: _Optional[str] = ...) -> None: ...
+    new_epoch: NewEpoch
+    def __init__(self, tag: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., expected_delay_ms: _Optional[int] = ..., non_final_outcome: _Optional[int] = ..., unreadable_settlement: _Optional[str] = ..., new_epoch: _Optional[_Union[NewEpoch, _Mapping]] = ...) -> None: ...
+
+class NewEpoch(_message.Message):
+    __slots__ = ("epoch", "change")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    CHANGE_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    change: bytes
+    def __init__(self, epoch: _Optional[int] = ..., change: _Optional[bytes] = ...) -> None: ...
 
 class SubmitBatchesRequest(_message.Message):
     __slots__ = ("requests",)
