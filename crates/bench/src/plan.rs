@@ -98,7 +98,10 @@ impl Plan {
             "{load_host_count} hosts have role load or both; expected 1 to {}",
             workload.clients
         );
-        let peak_rate = workload.get_peak_rate() + workload.traffic.lookups_per_second;
+        // An instant payment has an answer, and five feed entries that cost as much again.
+        let payment_cost = workload.traffic.instant.map_or(1.0, |_| 3.0);
+        let peak_rate =
+            payment_cost * workload.get_peak_rate() + workload.traffic.lookups_per_second;
         let max_client_count = match workload.share_certificates {
             true => MAX_CLIENTS_PER_PROCESS,
             false => MAX_UNSHARED_CLIENTS_PER_PROCESS,

@@ -22,6 +22,7 @@ pub enum Stream {
     RegionDelay,
     OldIds,
     TransportKey,
+    Answers,
 }
 
 /// Returns generator number `index` of `stream` under `seed`.

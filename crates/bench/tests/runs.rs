@@ -332,3 +332,41 @@ fn wiped_validator_gets_the_state_and_the_log_beside_lying_peers() {
     let log = std::fs::read_to_string(fixture.get_path("run/validator-0.log")).unwrap();
     assert!(log.contains("stored the transferred snapshot"), "{log}");
 }
+
+#[test]
+fn instant_payments_are_answered_or_time_out_while_a_validator_restarts() {
+    let fixture = Fixture::new();
+    let suffix = r#"
+        [traffic.instant]
+        reject_percent = 10
+        ignore_percent = 10
+
+        [parameters]
+        instant_timeout_ms = 4000
+
+        [[fault]]
+        at_s = 1
+        duration_s = 1
+        kind = "kill"
+        validators = [2]
+    "#;
+    fixture.write_file("instant.toml", &format!("{SMALL_WORKLOAD}{suffix}"));
+    fixture.run_command(
+        "run instant.toml --dir run --report report.json --with traffic.payment_ids=2 \
+         --with traffic.overdraft_percent=5 --with audit=[0]",
+        0,
+    );
+    let report = fixture.read_report();
+    assert_fully_checked(&report);
+    assert_eq!(report.load.instant.unwrap().unresolved, 0);
+    assert!(report.checked.feed_entry_count > 0);
+    let counts = [
+        "instant_settled",
+        "instant_declined",
+        "instant_timed_out",
+        "rejected",
+    ]
+    .map(|name| report.load.counters.get_count(name));
+    assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
+    assert_eq!(counts.iter().sum::<u64>(), report.submitted);
+}

@@ -101,10 +101,12 @@ impl ExpectedFeeds {
         }
     }
 
-    /// Records the first occurrence of `payment` in the log. A rejected one concerns only its payer.
+    /// Records the first occurrence of `payment` in the log, or its resolution. A rejected one concerns only its payer.
     pub fn record_outcome(&mut self, payment: &PaymentRecord, height: u64, verdict: Verdict) {
         let payee = match verdict {
-            Verdict::Settled => payment.payee,
+            Verdict::Settled | Verdict::Reserved | Verdict::Declined | Verdict::TimedOut => {
+                payment.payee
+            }
             _ => payment.payer,
         };
         let member_count = self.members.len() as u32;
@@ -124,7 +126,7 @@ impl ExpectedFeeds {
         }
         if is_sampled_payment(payment.tag) {
             let heights = self.sampled_heights.entry(payment.tag.process).or_default();
-            heights.insert(payment.tag.serial, height);
+            heights.entry(payment.tag.serial).or_insert(height);
         }
     }
 

@@ -10,6 +10,7 @@ mod client;
 mod feeds;
 mod payments;
 mod replay;
+mod reservations;
 mod serials;
 mod state;
 #[cfg(test)]
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use checker::{CheckCoverage, check_history};
 pub use client::{BalanceRead, ClientHistory, ClientRecorder, ReadMonitor};
 pub use feeds::{AbsenceRead, FeedHistory, FeedOwner, is_sampled_payment};
-pub use payments::{PaymentClass, PaymentRecord, PaymentTag, Verdict};
+pub use payments::{LogEntry, PaymentClass, PaymentRecord, PaymentTag, Verdict};
 pub use replay::{INITIAL_BALANCE, Replay, Replayer, list_tracked_accounts};
 pub use state::StoredState;
 

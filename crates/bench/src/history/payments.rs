@@ -35,6 +35,13 @@ impl PaymentTag {
         [self.class as u8, p0, p1, s0, s1, s2, s3]
     }
 
+    pub fn to_number(self) -> u64 {
+        let bytes = self.encode_bytes();
+        bytes
+            .iter()
+            .fold(0, |number, &byte| number << 8 | u64::from(byte))
+    }
+
     /// Decodes the tag at the start of `remittance`.
     pub fn decode_bytes(remittance: &[u8]) -> Option<Self> {
         use PaymentClass::{Funded, InvalidSignature, Overdraft};
@@ -74,19 +81,47 @@ impl PaymentRecord {
     }
 }
 
+/// A transaction in the log.
+#[derive(Clone, Copy, Debug)]
+pub enum LogEntry {
+    Payment(PaymentRecord),
+    /// An instant payment, with the key by which its answer names it.
+    Reserve(PaymentRecord, [u8; 16]),
+    Answer {
+        signer: u32,
+        key: [u8; 16],
+        accepts: bool,
+    },
+    /// No load process can have generated it.
+    Foreign,
+}
+
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Verdict {
     Settled,
     InsufficientFunds,
+    Reserved,
+    Declined,
+    TimedOut,
+    MemberLimit,
     /// Any other outcome. No generated payment has one in a correct run.
     Other,
 }
 
 impl Verdict {
+    /// Returns whether the ledger has done what the payment's transaction asks for.
+    pub fn is_success(self) -> bool {
+        matches!(self, Self::Settled | Self::Reserved)
+    }
+
     pub fn from_outcome(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Settled => Self::Settled,
             Outcome::InsufficientFunds => Self::InsufficientFunds,
+            Outcome::Reserved => Self::Reserved,
+            Outcome::Declined => Self::Declined,
+            Outcome::TimedOut => Self::TimedOut,
+            Outcome::MemberLimit => Self::MemberLimit,
             _ => Self::Other,
         }
     }
@@ -149,9 +184,9 @@ impl PaymentRecorder {
     pub fn record_outcome(&mut self, payment: &PaymentRecord, height: u64, verdict: Verdict) {
         let serial = payment.tag.serial;
         let stream = self.get_stream(payment.tag);
-        match verdict {
-            Verdict::Settled => stream.settled.insert_serial(serial),
-            _ => stream.rejected.insert_serial(serial),
+        match verdict.is_success() {
+            true => stream.settled.insert_serial(serial),
+            false => stream.rejected.insert_serial(serial),
         };
         let bucket_index = (serial / BUCKET_SIZE) as usize;
         if bucket_index >= stream.outcomes.len() {

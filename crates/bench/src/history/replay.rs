@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::feeds::ExpectedFeeds;
 use super::payments::{BUCKET_SIZE, PaymentRecorder, StreamHistory};
+use super::reservations::Reservations;
 use super::serials::Approximation;
-use super::{PaymentClass, PaymentRecord, PaymentTag, StoredState, Verdict, Violations};
+use super::{LogEntry, PaymentClass, PaymentRecord, PaymentTag, StoredState, Verdict, Violations};
 
 /// Every account's genesis balance in minor units. It covers all funded payments of a run.
 pub const INITIAL_BALANCE: u64 = 100_000_000_000;
@@ -27,6 +28,7 @@ pub fn list_tracked_accounts(account_count: u32) -> impl Iterator<Item = u32> {
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(super) struct AccountState {
     pub balance: u64,
+    pub reserved: u64,
     pub changed_height: u64,
 }
 
@@ -54,6 +56,7 @@ pub struct Replay {
 
 pub struct Replayer {
     accounts: Vec<AccountState>,
+    reservations: Reservations,
     payments: PaymentRecorder,
     feeds: ExpectedFeeds,
     /// By stream, bucket and serial: the checksum of the first occurrence of each recent tag.
@@ -69,13 +72,15 @@ pub struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(account_count: u32, member_count: usize) -> Self {
+    pub fn new(account_count: u32, member_count: usize, instant_timeout_ms: u64) -> Self {
         let initial_state = AccountState {
             balance: INITIAL_BALANCE,
+            reserved: 0,
             changed_height: 0,
         };
         Self {
             accounts: vec![initial_state; account_count as usize],
+            reservations: Reservations::new(member_count, instant_timeout_ms),
             payments: PaymentRecorder::default(),
             feeds: ExpectedFeeds::new(member_count),
             checksums: BTreeMap::new(),
@@ -89,15 +94,38 @@ impl Replayer {
         }
     }
 
-    /// Applies the next block. `None` stands for a transaction that is not a generated payment.
-    pub fn apply_block(&mut self, transactions: impl IntoIterator<Item = Option<PaymentRecord>>) {
+    /// Applies a block of payments in one phase. `None` stands for a foreign transaction.
+    #[cfg(test)]
+    pub fn apply_payments(&mut self, payments: impl IntoIterator<Item = Option<PaymentRecord>>) {
+        let entries = payments.into_iter();
+        self.apply_block(
+            0,
+            entries.map(|payment| payment.map_or(LogEntry::Foreign, LogEntry::Payment)),
+        );
+    }
+
+    /// Applies the next block.
+    pub fn apply_block(&mut self, timestamp_ms: u64, entries: impl IntoIterator<Item = LogEntry>) {
         self.height += 1;
-        for transaction in transactions {
-            let account_count = self.accounts.len() as u32;
-            match transaction.filter(|payment| payment.payer.max(payment.payee) < account_count) {
-                Some(payment) => self.apply_payment(&payment),
-                None => self.foreign_count += 1,
+        while let Some(payment) = self.reservations.expire_reservation(timestamp_ms) {
+            self.accounts[payment.payer as usize].reserved -= payment.amount;
+        }
+        for entry in entries {
+            match entry {
+                LogEntry::Payment(payment) => self.apply_payment(&payment, None, timestamp_ms),
+                LogEntry::Reserve(payment, key) => {
+                    self.apply_payment(&payment, Some(key), timestamp_ms)
+                }
+                LogEntry::Answer {
+                    signer,
+                    key,
+                    accepts,
+                } => self.apply_answer(signer, key, accepts),
+                LogEntry::Foreign => self.foreign_count += 1,
             }
+        }
+        for (payment, verdict) in self.reservations.take_resolutions() {
+            self.feeds.record_outcome(&payment, self.height, verdict);
         }
         let height = self.height;
         for state in Vec::from_iter(self.states.extract_if(.., |state| state.height == height)) {
@@ -129,7 +157,11 @@ impl Replayer {
         }
     }
 
-    fn apply_payment(&mut self, payment: &PaymentRecord) {
+    /// Only an instant payment has a `key`.
+    fn apply_payment(&mut self, payment: &PaymentRecord, key: Option<[u8; 16]>, timestamp_ms: u64) {
+        if payment.payer.max(payment.payee) as usize >= self.accounts.len() {
+            return self.foreign_count += 1;
+        }
         // The generator assigns tags and (payer, sequence) pairs one to one.
         let checksum = payment.compute_checksum();
         let PaymentTag {
@@ -155,18 +187,46 @@ impl Replayer {
             buckets.pop_first();
         }
         let payer = &mut self.accounts[payment.payer as usize];
-        let verdict = if payer.balance < payment.amount {
-            Verdict::InsufficientFunds
-        } else {
-            payer.balance -= payment.amount;
-            payer.changed_height = self.height;
-            let payee = &mut self.accounts[payment.payee as usize];
-            payee.balance += payment.amount;
-            payee.changed_height = self.height;
-            Verdict::Settled
+        let verdict = match key {
+            _ if payer.balance - payer.reserved < payment.amount => Verdict::InsufficientFunds,
+            None => {
+                self.move_funds(payment);
+                Verdict::Settled
+            }
+            Some(key)
+                if self
+                    .reservations
+                    .open_reservation(*payment, key, timestamp_ms) =>
+            {
+                payer.reserved += payment.amount;
+                Verdict::Reserved
+            }
+            Some(_) => Verdict::MemberLimit,
         };
         self.payments.record_outcome(payment, self.height, verdict);
         self.feeds.record_outcome(payment, self.height, verdict);
+    }
+
+    fn apply_answer(&mut self, signer: u32, key: [u8; 16], accepts: bool) {
+        let verdict = if accepts {
+            Verdict::Settled
+        } else {
+            Verdict::Declined
+        };
+        if let Some(payment) = self.reservations.answer_reservation(signer, key, verdict) {
+            self.accounts[payment.payer as usize].reserved -= payment.amount;
+            if accepts {
+                self.move_funds(&payment);
+            }
+        }
+    }
+
+    fn move_funds(&mut self, payment: &PaymentRecord) {
+        self.accounts[payment.payer as usize].balance -= payment.amount;
+        self.accounts[payment.payee as usize].balance += payment.amount;
+        for index in [payment.payer, payment.payee] {
+            self.accounts[index as usize].changed_height = self.height;
+        }
     }
 
     pub fn build_replay(&self, validator: usize) -> Replay {
@@ -192,6 +252,56 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_timely_acceptance_by_the_payee_moves_reserved_funds() {
+        let create_reserve = |serial: u8, amount| {
+            let tag = PaymentTag {
+                process: 0,
+                class: PaymentClass::Funded,
+                serial: serial.into(),
+            };
+            let payment = PaymentRecord {
+                tag,
+                payer: 0,
+                payee: 1,
+                amount,
+                sequence: 0,
+                fingerprint: 0,
+            };
+            LogEntry::Reserve(payment, [serial; 16])
+        };
+        let create_answer = |signer, serial, accepts| LogEntry::Answer {
+            signer,
+            key: [serial; 16],
+            accepts,
+        };
+        let mut replayer = Replayer::new(2, 1, 100);
+        let amounts = [1, 10, 100, 1_000, INITIAL_BALANCE];
+        replayer.apply_block(
+            0,
+            (0..)
+                .zip(amounts)
+                .map(|(serial, amount)| create_reserve(serial, amount)),
+        );
+        assert_eq!(replayer.accounts[0].reserved, 1_111);
+        let answers = [
+            (1, 0, true),
+            (1, 1, false),
+            (1, 1, true),
+            (0, 2, true),
+            (1, 4, true),
+        ];
+        replayer.apply_block(
+            100,
+            answers.map(|(signer, serial, accepts)| create_answer(signer, serial, accepts)),
+        );
+        replayer.apply_block(101, [create_answer(1, 3, true)]);
+        assert_eq!(
+            (replayer.accounts[0].reserved, replayer.accounts[1].balance),
+            (0, INITIAL_BALANCE + 1)
+        );
+    }
+
+    #[test]
     fn copy_beyond_the_retained_checksums_moves_no_money_and_is_reported() {
         let create_payment = |bucket_index: u32, amount| {
             let tag = PaymentTag {
@@ -208,13 +318,13 @@ mod tests {
                 fingerprint: 0,
             })
         };
-        let (mut replayer, payment_count) = (Replayer::new(2, 1), MAX_BUCKET_COUNT as u32 + 1);
-        replayer.apply_block((0..payment_count).map(|index| create_payment(index, 1)));
-        replayer.apply_block([create_payment(1, 1), create_payment(1, 2)]);
+        let (mut replayer, payment_count) = (Replayer::new(2, 1, 0), MAX_BUCKET_COUNT as u32 + 1);
+        replayer.apply_payments((0..payment_count).map(|index| create_payment(index, 1)));
+        replayer.apply_payments([create_payment(1, 1), create_payment(1, 2)]);
         assert_eq!((replayer.repeated_count, replayer.foreign_count), (1, 1));
         assert!(!replayer.has_uncompared_copy);
 
-        replayer.apply_block([create_payment(0, 1)]);
+        replayer.apply_payments([create_payment(0, 1)]);
         assert!(replayer.has_uncompared_copy);
         assert_eq!(
             replayer.accounts[1].balance,

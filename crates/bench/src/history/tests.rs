@@ -69,8 +69,8 @@ impl Scenario {
             height: BLOCK_COUNT,
             balance: self.payer_balance as i64,
         });
-        let mut replayer = Replayer::new(ACCOUNT_COUNT, 3);
-        (self.blocks.into_iter()).for_each(|block| replayer.apply_block(block));
+        let mut replayer = Replayer::new(ACCOUNT_COUNT, 3, 0);
+        (self.blocks.into_iter()).for_each(|block| replayer.apply_payments(block));
         // Both sides pass through JSON, as they do between hosts.
         let json = serde_json::to_string(&(self.clients.build_history(), replayer.build_replay(0)));
         let (clients, replay) = serde_json::from_str(&json.unwrap()).unwrap();
@@ -271,9 +271,9 @@ fn false_chunk_in_a_transferred_snapshot_is_reported() {
             encoder.append_chunk(StateChunk { path, accounts });
         }
         let state = StoredState::parse_snapshot(2, &encoder.finish_contents()).unwrap();
-        let mut replayer = Replayer::new(ACCOUNT_COUNT, 3);
+        let mut replayer = Replayer::new(ACCOUNT_COUNT, 3, 0);
         replayer.add_states(vec![state]);
-        (Scenario::new().blocks.into_iter()).for_each(|block| replayer.apply_block(block));
+        (Scenario::new().blocks.into_iter()).for_each(|block| replayer.apply_payments(block));
         let replay = replayer.build_replay(0);
         assert_eq!(replay.snapshot_count, 1);
         replay.snapshot_violations.0

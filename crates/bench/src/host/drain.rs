@@ -12,7 +12,7 @@ use vatrena_node::operator::StatusReport;
 use super::supervisor::SupervisorHandle;
 use super::{HostOptions, HostState};
 use crate::clock::RunClock;
-use crate::load::RECEIPT_TIMEOUT;
+use crate::load::{FEED_IDLE_S, RECEIPT_TIMEOUT};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -49,6 +49,10 @@ pub fn wait_for_drain(
         let last_recovery_s = recoveries.map(|fault| fault.end_s).fold(f64::MIN, f64::max);
         earliest_exit_s = earliest_exit_s.max(last_recovery_s + RESTART_ALLOWANCE_S);
         idle_window_s = IDLE_WINDOW_S + round_trip_s / 2.0;
+        if workload.traffic.instant.is_some() {
+            // A reservation expires without a transaction.
+            idle_window_s += workload.get_instant_timeout_ms() as f64 / 1e3 + FEED_IDLE_S;
+        }
         deadline_s += RECEIPT_TIMEOUT.as_secs_f64();
     } else {
         host.stop_measuring();

@@ -16,10 +16,10 @@ use vatrena_types::{
 
 use super::HostState;
 use crate::history::{
-    HashPrefix, LogSummary, PaymentClass, PaymentRecord, Replay, Replayer, StoredState, Violations,
+    HashPrefix, LogEntry, LogSummary, PaymentClass, Replay, Replayer, StoredState, Violations,
     get_hash_prefix,
 };
-use crate::load::describe_payment;
+use crate::load::describe_entry;
 use crate::workload::FaultKind;
 
 /// Blocks whose bodies are verified in parallel before they are replayed in order.
@@ -44,7 +44,8 @@ pub struct LogInspection {
 }
 
 struct BlockBody {
-    payments: Vec<Option<PaymentRecord>>,
+    timestamp_ms: u64,
+    payments: Vec<LogEntry>,
     size_bytes: u64,
 }
 
@@ -233,8 +234,14 @@ impl LogScanner {
                 .iter_validators()
                 .filter(|&lane| host.schedule.read().is_byzantine(lane.into()))
                 .collect(),
-            replayer: is_replayed
-                .then(|| Replayer::new(host.plan.workload.accounts, host.plan.workload.validators)),
+            replayer: is_replayed.then(|| {
+                let workload = &host.plan.workload;
+                Replayer::new(
+                    workload.accounts,
+                    workload.validators,
+                    workload.get_instant_timeout_ms(),
+                )
+            }),
         }
     }
 
@@ -282,7 +289,7 @@ impl LogScanner {
             for body in bodies.into_iter().map_while(|body| body) {
                 self.block_sizes.push(body.size_bytes);
                 if let Some(replayer) = &mut self.replayer {
-                    replayer.apply_block(body.payments);
+                    replayer.apply_block(body.timestamp_ms, body.payments);
                 }
             }
         }
@@ -320,6 +327,7 @@ impl StoredLog {
         byzantine_lanes: &ValidatorSet,
     ) -> Option<BlockBody> {
         let mut body = BlockBody {
+            timestamp_ms: header.timestamp_ms,
             payments: Vec::new(),
             size_bytes: 0,
         };
@@ -331,13 +339,14 @@ impl StoredLog {
                     let payments = (batch.get_transactions().iter()).filter(|transaction| {
                         transaction.get_body().operation != Operation::ApproveChange
                     });
-                    let is_skipped = |payment: &PaymentRecord| {
-                        payment.tag.class == PaymentClass::InvalidSignature
+                    let is_skipped = |entry: &LogEntry| {
+                        matches!(entry, LogEntry::Payment(payment) | LogEntry::Reserve(payment, _)
+                            if payment.tag.class == PaymentClass::InvalidSignature)
                             && byzantine_lanes.contains(lane)
                     };
-                    let records = payments.map(describe_payment);
+                    let records = payments.map(describe_entry);
                     body.payments
-                        .extend(records.filter(|record| !record.as_ref().is_some_and(is_skipped)));
+                        .extend(records.filter(|record| !is_skipped(record)));
                 }
             }
         }

@@ -7,6 +7,7 @@ mod change;
 mod clients;
 mod dispatch;
 mod feeds;
+mod instant;
 mod payments;
 mod reads;
 mod signing;
@@ -26,7 +27,8 @@ use vatrena_node::config::read_genesis;
 use vatrena_runtime::spawn_thread;
 use vatrena_types::Genesis;
 
-pub use signing::describe_payment;
+pub use instant::FEED_IDLE_S;
+pub use signing::{describe_entry, describe_payment};
 pub use statistics::{LoadStatistics, PaymentLatencies};
 pub use tail::TailReport;
 
@@ -144,6 +146,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
     let feed_readers = reader_runtime.spawn(feeds::run_feed_readers(context.clone()));
     let change = reader_runtime.spawn(change::run_change(context.clone()));
+    let mut banks = instant::start_banks(&context, runtime.handle(), core_count)?;
     std::thread::scope(|scope| {
         scope.spawn(|| reads::run_lookups(&context, &runtime));
         payments::submit_payments(&context, &runtime, payments);
@@ -151,6 +154,9 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let usage = runtime.block_on(async {
         log_readers.await?;
         feed_readers.await?;
+        if let Some((_, banks)) = &mut banks {
+            banks.await?;
+        }
         reads::read_final_balances(&context).await;
         change.await?.context("the [change] has failed")?;
         anyhow::Ok(usage.await?)
@@ -173,7 +179,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         })?
     );
     // A handshake that is still running would race the exit handlers of the TLS library.
-    drop((runtime, reader_runtime));
+    drop((runtime, reader_runtime, banks));
     Ok(())
 }
 

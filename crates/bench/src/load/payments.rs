@@ -212,7 +212,7 @@ async fn wait_for_receipts(
     let block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
     let block_age = context.clock.get_elapsed(block_time_s);
     (records.statistics.settlement_lag).record_read(planned.submit_time, Some(block_age));
-    if verdict != Verdict::Settled {
+    if !verdict.is_success() {
         records.statistics.counters.add_count("rejected", 1);
     }
     Ok(())

@@ -9,6 +9,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vatrena_client::{LogContent, NodeError, ReadError};
+use vatrena_types::Outcome;
 
 use super::LoadContext;
 use super::clients::{KnownOutcome, READ_TIMEOUT, TrackedClient, create_client};
@@ -85,8 +86,13 @@ async fn look_up_payment(
 ) -> Result<(), ReadError> {
     let claim = known.claim.clone();
     let answer = tracked.client.get_settlement_by_claim(claim).await?;
+    let is_resolved = answer.as_ref().is_some_and(|settled| {
+        known.outcome == Outcome::Reserved
+            && settled.receipt.is_resolution()
+            && settled.get_height() >= known.height
+    });
     let actual = answer.map(|settled| (settled.get_height(), settled.get_outcome()));
-    if actual != Some((known.height, known.outcome)) {
+    if !is_resolved && actual != Some((known.height, known.outcome)) {
         let message = format!(
             "client {} holds {known:?}, but a lookup gave {actual:?}",
             tracked.index

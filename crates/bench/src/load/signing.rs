@@ -2,19 +2,20 @@
 
 use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
 use vatrena_runtime::spawn_thread;
 use vatrena_types::{
-    Day, Digest, Operation, PaymentDetails, SecretKey, Transaction, TransactionBody, Uetr,
-    ValidatorIndex,
+    Day, Digest, IdNamespace, Operation, PaymentDetails, ReservationKey, SecretKey, Transaction,
+    TransactionBody, Uetr, ValidatorIndex,
 };
 
 use super::traffic::{PaymentPlanner, PlannedPayment};
 use crate::clock::get_unix_time_s;
-use crate::history::{PaymentClass, PaymentRecord, PaymentTag};
+use crate::history::{LogEntry, PaymentClass, PaymentRecord, PaymentTag};
 use crate::identity::{derive_key, format_account_id, get_currency, parse_account_index};
 use crate::random::{Stream, create_generator};
 use crate::workload::Workload;
@@ -30,6 +31,9 @@ const EXPIRY_MARGIN_S: f64 = 3_600.0;
 /// Signing must not delay the threads that measure latency.
 const SIGNER_NICENESS: i32 = 10;
 
+/// 32 bits of it exceed the longest run.
+const SUBMIT_TIME_UNIT: Duration = Duration::from_micros(100);
+
 const SIGNATURE_BYTES: usize = 64;
 
 pub struct SignedPayment {
@@ -40,7 +44,9 @@ pub struct SignedPayment {
 /// Extracts what the history checker needs. `None` if `transaction` is not a generated payment.
 pub fn describe_payment(transaction: &Transaction) -> Option<PaymentRecord> {
     let body = transaction.get_body();
-    let Operation::Pay { payee, amount, .. } = body.operation else {
+    let (Operation::Pay { payee, amount, .. } | Operation::Reserve { payee, amount, .. }) =
+        body.operation
+    else {
         return None;
     };
     let signature = transaction.get_bytes().last_chunk::<SIGNATURE_BYTES>()?;
@@ -55,12 +61,43 @@ pub fn describe_payment(transaction: &Transaction) -> Option<PaymentRecord> {
     })
 }
 
+/// Returns what the reference ledger needs of any transaction.
+pub fn describe_entry(transaction: &Transaction) -> LogEntry {
+    let body = transaction.get_body();
+    let entry = match body.operation {
+        Operation::Accept { payment } | Operation::Reject { payment, .. } => {
+            let accepts = matches!(body.operation, Operation::Accept { .. });
+            parse_account_index(&body.payer).map(|signer| LogEntry::Answer {
+                signer,
+                key: payment.0,
+                accepts,
+            })
+        }
+        _ => describe_payment(transaction).map(|payment| {
+            match ReservationKey::from_transaction(transaction) {
+                Some(key) => LogEntry::Reserve(payment, key.0),
+                None => LogEntry::Payment(payment),
+            }
+        }),
+    };
+    entry.unwrap_or(LogEntry::Foreign)
+}
+
+/// Returns the scheduled submit time of an instant payment, which follows the tag in its remittance.
+pub fn get_submit_time(transaction: &Transaction) -> Option<Duration> {
+    let bytes = transaction
+        .get_remittance()
+        .get(PaymentTag::ENCODED_BYTES..)?;
+    Some(SUBMIT_TIME_UNIT * u32::from_le_bytes(*bytes.first_chunk()?))
+}
+
 pub struct PaymentSigner {
     seed: u64,
     chain_id: Digest,
     expires_at_ms: u64,
     member_count: usize,
     payment_id_count: u8,
+    is_instant: bool,
     business_date: Option<Day>,
     /// Each payer's key, derived on first use.
     keys: Vec<OnceLock<Box<SecretKey>>>,
@@ -76,32 +113,68 @@ impl PaymentSigner {
             expires_at_ms: (expires_at_s * 1e3) as u64,
             member_count: workload.validators,
             payment_id_count: workload.traffic.payment_ids,
+            is_instant: workload.traffic.instant.is_some(),
             business_date: (workload.parameters.contains_key("id_retention_days"))
                 .then(|| Day::from_timestamp_ms((get_unix_time_s() * 1e3) as u64)),
             keys: vec![OnceLock::new(); workload.accounts as usize],
         }
     }
 
+    fn get_key(&self, account: u32) -> &SecretKey {
+        let index = account as usize;
+        self.keys[index].get_or_init(|| Box::new(derive_key(self.seed, Stream::AccountKey, index)))
+    }
+
+    /// Signs `operation`, which is an `Accept` or a `Reject`, as the account with the index `payee`.
+    pub fn sign_answer(&self, payee: u32, operation: Operation, id_bytes: [u8; 16]) -> Transaction {
+        let key = self.get_key(payee);
+        let body = TransactionBody {
+            chain_id: self.chain_id,
+            key: key.get_public_key(),
+            payer: format_account_id(payee),
+            sequence: 0,
+            expires_at_ms: self.expires_at_ms,
+            operation,
+        };
+        let details = PaymentDetails {
+            namespace: IdNamespace::Answer,
+            member: ValidatorIndex::from_usize(payee as usize % self.member_count),
+            uetr: Some(Uetr::from_random_bytes(id_bytes)),
+            business_date: self.business_date,
+            ..PaymentDetails::default()
+        };
+        Transaction::sign_with_ids(body, &details, id_bytes, &[], key).expect("an answer is small")
+    }
+
     pub fn sign_payment(&self, planned: PlannedPayment) -> SignedPayment {
-        let payer = planned.payer as usize;
-        let key = self.keys[payer]
-            .get_or_init(|| Box::new(derive_key(self.seed, Stream::AccountKey, payer)));
+        let (payer, key) = (planned.payer as usize, self.get_key(planned.payer));
+        let (payee, currency, amount) = (
+            format_account_id(planned.payee),
+            get_currency(),
+            planned.amount,
+        );
         let body = TransactionBody {
             chain_id: self.chain_id,
             key: key.get_public_key(),
             payer: format_account_id(planned.payer),
             sequence: planned.sequence,
             expires_at_ms: self.expires_at_ms,
-            operation: Operation::Pay {
-                payee: format_account_id(planned.payee),
-                currency: get_currency(),
-                amount: planned.amount,
+            operation: match self.is_instant {
+                true => Operation::Reserve {
+                    payee,
+                    currency,
+                    amount,
+                    accepted_at_ms: None,
+                },
+                false => Operation::Pay {
+                    payee,
+                    currency,
+                    amount,
+                },
             },
         };
         let tag_bytes = planned.tag.encode_bytes();
-        let tag_number = tag_bytes
-            .iter()
-            .fold(0, |number, &byte| number << 8 | u64::from(byte));
+        let tag_number = planned.tag.to_number();
         let mut generator = create_generator(self.seed, Stream::Remittance, tag_number);
         let create_text_id = |min_id_count, prefix| {
             (self.payment_id_count >= min_id_count).then(|| {
@@ -126,6 +199,11 @@ impl PaymentSigner {
         let mut remittance = vec![0; planned.size_bytes - fixed_length];
         generator.fill_bytes(&mut remittance);
         remittance[..tag_bytes.len()].copy_from_slice(&tag_bytes);
+        if self.is_instant {
+            let unit_count = planned.submit_time.div_duration_f64(SUBMIT_TIME_UNIT) as u32;
+            remittance[tag_bytes.len()..][..size_of::<u32>()]
+                .copy_from_slice(&unit_count.to_le_bytes());
+        }
         let mut transaction =
             Transaction::sign_with_details(body, details.as_ref(), &remittance, key)
                 .expect("the size was validated");
@@ -223,6 +301,28 @@ mod tests {
             assert_eq!(
                 is_valid,
                 planned.tag.class != PaymentClass::InvalidSignature
+            );
+        }
+    }
+
+    #[test]
+    fn smallest_instant_payment_has_its_submit_time() {
+        let mut workload = build_workload("[parameters]\nid_retention_days = 1");
+        workload.traffic.payment_bytes = vec![PaymentSize {
+            size: 256,
+            weight: 1.0,
+        }];
+        (workload.accounts, workload.traffic.payment_ids) = (2_000_000, 2);
+        workload.traffic.instant = Some(Default::default());
+        let signer = PaymentSigner::new(&workload, Digest::ZERO);
+        for planned in PaymentPlanner::new(&workload, 1, 10).take(50) {
+            let transaction = signer.sign_payment(planned).transaction;
+            assert!(matches!(
+                describe_entry(&transaction),
+                LogEntry::Reserve(..)
+            ));
+            assert!(
+                planned.submit_time - get_submit_time(&transaction).unwrap() < SUBMIT_TIME_UNIT
             );
         }
     }

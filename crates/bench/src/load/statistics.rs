@@ -89,6 +89,10 @@ pub struct LoadStatistics {
     /// How far each feed reader is behind when the phases end.
     pub feed_backlog: LatencyHistogram,
     pub absence_lookup: ReadLatencies,
+    /// From an instant payment's scheduled submit time to its verification by the creditor's bank, and to that
+    /// of its final status by the debtor's bank.
+    pub creditor_notice: ReadLatencies,
+    pub final_status: ReadLatencies,
     /// Commits that count toward the throughput.
     pub timely_commit_count: u64,
     pub counters: Counters,
@@ -183,6 +187,8 @@ impl LoadStatistics {
         self.account_feed_lag.merge_from(&other.account_feed_lag);
         self.feed_backlog.merge_from(&other.feed_backlog);
         self.absence_lookup.merge_from(&other.absence_lookup);
+        self.creditor_notice.merge_from(&other.creditor_notice);
+        self.final_status.merge_from(&other.final_status);
         self.timely_commit_count += other.timely_commit_count;
         self.counters.merge_from(&other.counters);
     }

@@ -39,7 +39,7 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         .collect();
 
     let empty_replay = (
-        Replayer::new(0, workload.validators).build_replay(0),
+        Replayer::new(0, workload.validators, 0).build_replay(0),
         LogSizes::default(),
     );
     let replays = hosts.iter().filter_map(|host| host.logs.replay.as_ref());
@@ -389,6 +389,33 @@ fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
             absence_lookup_ms: statistics.absence_lookup.total.get_percentiles(),
             steady_absence_lookup_ms: statistics.absence_lookup.steady.get_percentiles(),
         }),
+        instant: plan
+            .workload
+            .traffic
+            .instant
+            .map(|_| build_instant_report(statistics)),
         counters: statistics.counters.clone(),
+    }
+}
+
+/// One load process submits a payment and another sees its final status, so only their sum shows what is missing.
+fn build_instant_report(statistics: &LoadStatistics) -> super::InstantReport {
+    let mut final_status = statistics.final_status.clone();
+    let unresolved = statistics
+        .total
+        .submitted_count
+        .saturating_sub(final_status.total.get_finite_count());
+    final_status
+        .total
+        .fill_with_infinite(statistics.total.submitted_count);
+    final_status
+        .steady
+        .fill_with_infinite(statistics.steady.submitted_count);
+    super::InstantReport {
+        unresolved,
+        final_status_ms: final_status.total.get_percentiles(),
+        steady_final_status_ms: final_status.steady.get_percentiles(),
+        creditor_ms: statistics.creditor_notice.total.get_percentiles(),
+        steady_creditor_ms: statistics.creditor_notice.steady.get_percentiles(),
     }
 }

@@ -141,6 +141,8 @@ pub struct LoadReport {
     pub steady_log_read_lag_ms: Percentiles,
     #[serde(default)]
     pub feeds: Option<FeedReport>,
+    #[serde(default)]
+    pub instant: Option<InstantReport>,
     pub counters: Counters,
 }
 
@@ -159,6 +161,19 @@ pub struct FeedReport {
     pub backlog_ms: Percentiles,
     pub absence_lookup_ms: Percentiles,
     pub steady_absence_lookup_ms: Percentiles,
+}
+
+/// The figures of a workload of instant payments. A latency runs from the scheduled submit time.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct InstantReport {
+    /// The payments whose final status the debtor's bank has not seen. They count as infinitely slow.
+    pub unresolved: u64,
+    /// Until the debtor's bank has verified the final status in its feed.
+    pub final_status_ms: Percentiles,
+    pub steady_final_status_ms: Percentiles,
+    /// Until the creditor's bank has verified the reservation in its feed.
+    pub creditor_ms: Percentiles,
+    pub steady_creditor_ms: Percentiles,
 }
 
 /// Hosts with identical hardware.

@@ -253,6 +253,26 @@ impl Display for Report {
                 format_latencies(load.log_read_lag_ms, load.steady_log_read_lag_ms),
             )?;
         }
+        if let Some(instant) = &load.instant {
+            let [settled, declined, timed_out] =
+                ["instant_settled", "instant_declined", "instant_timed_out"]
+                    .map(|name| load.counters.get_count(name));
+            let unresolved = instant.unresolved;
+            write_row(
+                "instant",
+                format!(
+                    "{settled} settled, {declined} declined, {timed_out} timed out, {unresolved} unresolved"
+                ),
+            )?;
+            write_row(
+                "creditor",
+                format_latencies(instant.creditor_ms, instant.steady_creditor_ms),
+            )?;
+            write_row(
+                "final status",
+                format_latencies(instant.final_status_ms, instant.steady_final_status_ms),
+            )?;
+        }
         if let Some(feeds) = &load.feeds {
             write_row(
                 "feed readers",

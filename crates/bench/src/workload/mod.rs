@@ -96,6 +96,17 @@ pub struct Traffic {
     pub feed_readers: usize,
     #[serde(default)]
     pub lookups_per_second: f64,
+    /// Makes every payment an instant one.
+    pub instant: Option<InstantTraffic>,
+}
+
+/// How the creditors answer instant payments. They accept all others.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct InstantTraffic {
+    pub reject_percent: f64,
+    /// These get no answer, and time out.
+    pub ignore_percent: f64,
 }
 
 /// The size in bytes of a whole encoded payment, and its relative frequency.
@@ -148,6 +159,14 @@ pub struct SlowValidators {
 }
 
 impl Workload {
+    pub fn get_instant_timeout_ms(&self) -> u64 {
+        let value = self
+            .parameters
+            .get("instant_timeout_ms")
+            .and_then(toml::Value::as_integer);
+        value.map_or(vatrena_types::DEFAULT_INSTANT_TIMEOUT_MS, i64::unsigned_abs)
+    }
+
     /// Reads the workload file at `path`, applies `overrides` and validates the result.
     pub fn read_file(path: &Path, overrides: &Overrides) -> Result<Self> {
         std::fs::read_to_string(path)

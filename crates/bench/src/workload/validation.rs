@@ -87,6 +87,15 @@ fn validate_traffic(traffic: &Traffic) -> Result<()> {
         0.0..=MAX_RATE,
     )?;
     check_range("payment_ids", traffic.payment_ids, 0..=3)?;
+    if let Some(instant) = traffic.instant {
+        check_range("with instant, payment_ids", traffic.payment_ids, 1..=2)?;
+        check_range("reject_percent", instant.reject_percent, 0.0..=100.0)?;
+        check_range(
+            "ignore_percent",
+            instant.ignore_percent,
+            0.0..=100.0 - instant.reject_percent,
+        )?;
+    }
     for entry in &traffic.payment_bytes {
         check_range("payment_bytes size", entry.size, PAYMENT_SIZE_RANGE)?;
         if traffic.payment_ids > 0 {

@@ -1,0 +1,259 @@
+//! The banks of a workload of instant payments.
+//!
+//! Each follows its member's feed. As the creditor's bank it answers each reservation, and as the debtor's bank it
+//! measures the time to the final status. A payment carries its scheduled submit time, so any load process can
+//! have submitted it.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::RngExt;
+use tokio::runtime::{Handle, Runtime};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout_at};
+use vatrena_client::{FeedPage, SubmitError};
+use vatrena_types::{
+    FeedCursor, FeedSubject, Operation, ReasonCode, ReservationKey, SettlementReceipt,
+    ValidatorIndex,
+};
+
+use super::clients::create_client;
+use super::signing::{PaymentSigner, get_submit_time};
+use super::{LoadContext, LoadStatistics, RECEIPT_TIMEOUT, build_runtime, describe_payment};
+use crate::history::{FeedHistory, FeedOwner, PaymentRecord, Verdict};
+use crate::identity::create_client_group;
+use crate::random::{Stream, create_generator};
+use crate::workload::InstantTraffic;
+
+/// After the phases, a bank without open reservations stops once its feed has had no entry for this long.
+pub const FEED_IDLE_S: f64 = 2.0;
+
+/// What the banks of one load process share.
+struct BankContext {
+    load: Arc<LoadContext>,
+    traffic: InstantTraffic,
+    signer: PaymentSigner,
+    /// The runtime of the clients' connections.
+    client_runtime: Handle,
+    deadline: Instant,
+}
+
+struct Bank {
+    context: Arc<BankContext>,
+    member: usize,
+    history: FeedHistory,
+    /// The reservations in the feed that have no resolution yet.
+    open_count: u64,
+    /// The time in the run of the last entry's block, or the end of the phases if that is later.
+    idle_since_s: f64,
+}
+
+/// Starts this process's share of the banks, unless the workload has no instant payments.
+pub fn start_banks(
+    load: &Arc<LoadContext>,
+    client_runtime: &Handle,
+    core_count: usize,
+) -> Result<Option<(Runtime, JoinHandle<()>)>> {
+    let workload = &load.plan.workload;
+    let members = load
+        .plan
+        .list_process_share(load.process, workload.validators);
+    let Some(traffic) = workload.traffic.instant.filter(|_| !members.is_empty()) else {
+        return Ok(None);
+    };
+    let context = Arc::new(BankContext {
+        load: load.clone(),
+        traffic,
+        signer: PaymentSigner::new(workload, load.genesis.compute_chain_id()),
+        client_runtime: client_runtime.clone(),
+        deadline: Instant::now()
+            + load
+                .clock
+                .get_remaining((load.run_duration + RECEIPT_TIMEOUT).as_secs_f64()),
+    });
+    let runtime = build_runtime("bank", core_count.min(members.len()))?;
+    let banks = runtime.spawn(async move {
+        let banks = members
+            .into_iter()
+            .map(|member| run_bank(context.clone(), member));
+        JoinSet::from_iter(banks).join_all().await;
+    });
+    Ok(Some((runtime, banks)))
+}
+
+async fn run_bank(context: Arc<BankContext>, member: usize) {
+    let load = context.load.clone();
+    let client = create_client(
+        &create_client_group(&load.genesis, load.plan.workload.seed, member),
+        member,
+    );
+    let mut bank = Bank {
+        context,
+        member,
+        history: FeedHistory::new(FeedOwner::Member(member as u32)),
+        open_count: 0,
+        idle_since_s: load.run_duration.as_secs_f64(),
+    };
+    let deadline = bank.context.deadline;
+    // This reveals whether the member's own validator has slow links.
+    _ = timeout_at(deadline, client.connect()).await;
+    sleep(load.clock.get_remaining(0.0)).await;
+    let subject = FeedSubject::Member(ValidatorIndex::from_usize(member));
+    let mut reader = client.read_feed(subject, FeedCursor::default());
+    while let Ok(result) = timeout_at(deadline, reader.wait_for_page()).await {
+        let Ok(page) = result else {
+            load.records
+                .lock()
+                .statistics
+                .counters
+                .add_count("feed_timeouts", 1);
+            continue;
+        };
+        bank.handle_page(&page);
+        if bank.is_finished(&page) {
+            break;
+        }
+    }
+    load.records.lock().history.record_feed(bank.history);
+}
+
+impl Bank {
+    fn handle_page(&mut self, page: &FeedPage) {
+        // A later copy of a payment is a duplicate. The bank's own answers are no payments.
+        let entries = page
+            .entries
+            .iter()
+            .filter(|entry| !entry.proof.outcome.is_duplicate());
+        let payments = Vec::from_iter(
+            entries.filter_map(|entry| Some((entry, describe_payment(&entry.transaction)?))),
+        );
+        for &(entry, payment) in &payments {
+            self.handle_entry(entry, payment);
+        }
+        self.history.next_height = page.next_cursor.height.0;
+        let statistics = &mut self.context.load.records.lock().statistics;
+        statistics.counters.add_count("feed_pages", 1);
+        statistics
+            .counters
+            .add_count("feed_entries", page.entries.len() as u64);
+        for (entry, payment) in &payments {
+            self.record_latency(statistics, entry, payment);
+        }
+    }
+
+    fn handle_entry(&mut self, entry: &SettlementReceipt, payment: PaymentRecord) {
+        let (header, verdict) = (
+            &entry.proof.header,
+            Verdict::from_outcome(entry.proof.outcome),
+        );
+        self.history
+            .record_entry(&payment, header.height.0, verdict);
+        self.idle_since_s = self.idle_since_s.max(
+            self.context
+                .load
+                .clock
+                .convert_timestamp(header.timestamp_ms),
+        );
+        self.open_count = self.open_count.saturating_sub(entry.is_resolution().into());
+        if verdict == Verdict::Reserved {
+            self.open_count += 1;
+            if self.has_account(payment.payee)
+                && let Some(key) = ReservationKey::from_transaction(&entry.transaction)
+            {
+                let answer = send_answer(self.context.clone(), payment, key);
+                self.context.client_runtime.spawn(answer);
+            }
+        }
+    }
+
+    fn record_latency(
+        &self,
+        statistics: &mut LoadStatistics,
+        entry: &SettlementReceipt,
+        payment: &PaymentRecord,
+    ) {
+        let verdict = Verdict::from_outcome(entry.proof.outcome);
+        let (account, latencies) = match verdict {
+            Verdict::Reserved => (payment.payee, &mut statistics.creditor_notice),
+            _ => (payment.payer, &mut statistics.final_status),
+        };
+        let Some(submit_time) =
+            get_submit_time(&entry.transaction).filter(|_| self.has_account(account))
+        else {
+            return;
+        };
+        let latency = self
+            .context
+            .load
+            .clock
+            .get_elapsed(submit_time.as_secs_f64());
+        latencies.record_read(submit_time, Some(latency));
+        let counter_name = match verdict {
+            Verdict::Settled => "instant_settled",
+            Verdict::Declined => "instant_declined",
+            Verdict::TimedOut => "instant_timed_out",
+            _ => return,
+        };
+        statistics.counters.add_count(counter_name, 1);
+    }
+
+    fn has_account(&self, account: u32) -> bool {
+        account as usize % self.context.load.plan.workload.validators == self.member
+    }
+
+    fn is_finished(&self, page: &FeedPage) -> bool {
+        let head_time_s = self
+            .context
+            .load
+            .clock
+            .convert_timestamp(page.get_last_assertion().timestamp_ms);
+        page.is_at_head() && self.open_count == 0 && head_time_s >= self.idle_since_s + FEED_IDLE_S
+    }
+}
+
+/// Submits the creditor's answer, if the workload has one for `payment`, until it has an outcome.
+async fn send_answer(context: Arc<BankContext>, payment: PaymentRecord, key: ReservationKey) {
+    let BankContext { load, traffic, .. } = &*context;
+    let mut generator = create_generator(
+        load.plan.workload.seed,
+        Stream::Answers,
+        payment.tag.to_number(),
+    );
+    let operation = match generator.random_range(0.0..100.0) - traffic.ignore_percent {
+        ..0.0 => return,
+        percent if percent < traffic.reject_percent => Operation::Reject {
+            payment: key,
+            reason: ReasonCode::NARRATIVE,
+        },
+        _ => Operation::Accept { payment: key },
+    };
+    let answer = context
+        .signer
+        .sign_answer(payment.payee, operation, generator.random());
+    let tracked = &load.pool.clients[generator.random_range(0..load.pool.clients.len())];
+    let repeat_until_settled = async {
+        loop {
+            match tracked
+                .client
+                .submit(answer.clone())
+                .wait_for_settlement()
+                .await
+            {
+                Ok(settled) => return tracked.raise_seen_height(settled.get_height()),
+                Err(SubmitError::NotSent { .. } | SubmitError::Unknown { .. }) => {
+                    load.records
+                        .lock()
+                        .statistics
+                        .counters
+                        .add_count("answers_repeated", 1);
+                }
+                Err(error) => {
+                    let message =
+                        format!("the answer to payment {:?} failed: {error}", payment.tag);
+                    return load.records.lock().history.add_violation("P6", message);
+                }
+            }
+        }
+    };
+    _ = timeout_at(context.deadline, repeat_until_settled).await;
+}
