@@ -300,7 +300,7 @@ fn network_of_0_1_0_changes_its_committee_and_keeps_its_chain_id() {
 fn old_network_adopts_a_directory_and_keeps_its_chain_id() {
     let mut devnet = Devnet::start_in(extract_network("0.1.0"), VALIDATOR_COUNT);
     let send_payment = |devnet: &Devnet, reference: &str| {
-        devnet.run_command(&format!("pay --from alice --to bob --amount 1 --reference {reference} --creditor-agent BANKBBBBXXX"))
+        devnet.run_command(&format!("pay --from alice --to bob --amount 1 --reference {reference} --creditor-agent BANKBBBBXXX --unpaid-before-upgrade"))
     };
     let template = devnet
         .run_command("member directory")

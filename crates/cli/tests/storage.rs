@@ -15,7 +15,7 @@ use vatrena_node::config::read_genesis;
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::FindingCode;
 use vatrena_storage::BatchStore;
-use vatrena_types::{Batch, Digest, Signer, Transaction, testing::TestNetwork};
+use vatrena_types::{Batch, Digest, Signer, Transaction, TransactionBody, testing::TestNetwork};
 
 const DAMAGED: &str = "validator-0";
 
@@ -482,7 +482,7 @@ fn validator_that_needs_its_unmounted_archive_fetches_from_peers() {
 }
 
 #[test]
-fn stored_batch_with_a_forged_transaction_is_not_ordered_after_a_restart() {
+fn stored_batch_with_a_forged_transaction_pays_nothing_after_a_restart() {
     const LANE: u16 = 1;
     let mut cluster = Cluster::create_stopped(3);
     let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
@@ -493,13 +493,18 @@ fn stored_batch_with_a_forged_transaction_is_not_ordered_after_a_restart() {
     };
     let owner_key = read_secret_key(&cluster.get_path("validator-1/node.key")).unwrap();
     let owner = Signer::new(network.committee.clone(), owner_key).unwrap();
-    let mut forged_bytes = network
-        .sign_payment("carol", 1, "bob", 1)
-        .get_bytes()
-        .to_vec();
+    let payer_key = read_secret_key(&cluster.get_path("keys/alice.key")).unwrap();
+    let sign_payment = |sequence| {
+        let body = TransactionBody {
+            key: payer_key.get_public_key(),
+            ..*network.sign_payment("alice", sequence, "bob", 1).get_body()
+        };
+        Transaction::sign_body(body, &[], &payer_key).unwrap()
+    };
+    let mut forged_bytes = sign_payment(1).get_bytes().to_vec();
     *forged_bytes.iter_mut().nth_back(40).unwrap() ^= 1;
     let forged = Transaction::decode(forged_bytes.into()).unwrap();
-    let genuine = network.sign_payment("carol", 0, "bob", 1);
+    let genuine = sign_payment(0);
     let first = Batch::seal_transactions(&owner, 1, Digest::ZERO, vec![genuine]);
     let second = Batch::seal_transactions(&owner, 2, first.get_id().digest, vec![forged]);
 
@@ -513,21 +518,21 @@ fn stored_batch_with_a_forged_transaction_is_not_ordered_after_a_restart() {
         writer.sync_batches().unwrap();
     }
     quorum.iter().for_each(|name| cluster.start_node(name));
-    let lane = usize::from(LANE);
-    for name in quorum {
-        let report = cluster.wait_for_report(name, "a held batch", |report| {
-            (report.members.get(lane)).is_some_and(|member| member.lane_held_height > 0)
-        });
-        assert_eq!(report.members[lane].lane_held_height, 1);
-    }
     // The owner continues its lane from what the others hold.
     cluster.start_node("validator-1");
-    cluster.wait_for_report(DAMAGED, "an ordered batch", |report| {
-        report.members[lane].lane_finalized_height > 0
+    let lane = usize::from(LANE);
+    cluster.wait_for_report(DAMAGED, "both batches are ordered", |report| {
+        (report.members.get(lane)).is_some_and(|member| member.lane_finalized_height >= 2)
     });
     cluster.send_payments(10);
-    let log = cluster.stop_node("validator-2", Signal::TERM);
-    assert_eq!(log.matches("ignoring a stored batch").count(), 1, "{log}");
+    // Ten payments of 1.00, and the genuine one of 0.01.
+    assert_eq!(
+        cluster
+            .run_command("balance --json bob")
+            .assert_exit(0)
+            .parse_json()["balance"],
+        "1000010.01"
+    );
     cluster.assert_passes_audit(DAMAGED);
 }
 

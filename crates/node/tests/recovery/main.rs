@@ -232,7 +232,7 @@ fn recovered_node_refuses_only_the_abandoned_change() {
     assert!(!accepts_change(&chain[2].header, &boundary));
     assert!(accepts_change(&boundary.header, &boundary));
     boundary.header = BlockHeader::new(BlockFields {
-        view: 5 << 24,
+        view: 5 << 32,
         ..BlockFields::clone(&boundary.header)
     });
     assert!(accepts_change(&chain[2].header, &boundary));

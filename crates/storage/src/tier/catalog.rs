@@ -241,6 +241,7 @@ mod tests {
                 Some((first, first + 3))
             );
         }
-        assert_eq!(root.len(), 2);
+        // The 2,560 segments are two catalogs of 1,024, and sixteen of 32.
+        assert_eq!(root.len(), 2 + 16);
     }
 }
