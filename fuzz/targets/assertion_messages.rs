@@ -110,7 +110,7 @@ fn check_witness_queue(payloads: &[&[u8]]) {
         );
     }
     while let Some((_, query)) = queue.pop_query(Duration::ZERO) {
-        let (Query::Check(Assertion { height, .. }) | Query::Block { height, .. }) = query;
+        let height = query.get_height();
         assert!(height <= progress.certified_height);
     }
     queue.release_requests(REQUEST_TIMEOUT, progress);

@@ -62,10 +62,11 @@ pub(crate) const MAX_HEADER_BYTES: u32 = 4 << 10;
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 pub(crate) const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
-const METHODS: [&str; 10] = [
+const METHODS: [&str; 11] = [
     "Submit",
     "SubmitBatches",
     "GetFeed",
+    "FollowFeed",
     "GetCertificate",
     "GetSettlement",
     "GetAccount",

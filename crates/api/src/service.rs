@@ -113,6 +113,7 @@ impl LedgerService {
 impl Ledger for LedgerService {
     type SubmitStream = SubmitStream;
     type SubmitBatchesStream = BoxStream<'static, Result<proto::SubmitBatchesResponse, Status>>;
+    type FollowFeedStream = BoxStream<'static, Result<proto::GetFeedResponse, Status>>;
     type ReadLogStream = BoxStream<'static, Result<proto::ReadLogResponse, Status>>;
 
     async fn submit(
@@ -180,10 +181,22 @@ impl Ledger for LedgerService {
             .run_authorized(feed::read_page(
                 &self.api,
                 &self.connection.principal,
-                &request,
+                request,
             ))
             .await;
         self.filter_result(result, |filter, result| filter.filter_feed(result))
+    }
+
+    async fn follow_feed(
+        &self,
+        request: Request<proto::GetFeedRequest>,
+    ) -> Result<Response<Self::FollowFeedStream>, Status> {
+        feed::open_stream(
+            self.api.clone(),
+            self.connection.clone(),
+            request.into_inner(),
+        )
+        .map(Response::new)
     }
 
     async fn get_head(

@@ -14,8 +14,8 @@ use rustix::{
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex, FeedKey};
 use vatrena_types::{
-    AccountId, Digest, FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES, Operation, Outcome,
-    Role, SecretKey, Transaction, TransactionBody, ValidatorIndex, encode,
+    AccountId, Digest, FeedCursor, FeedPartition, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES,
+    Operation, Outcome, Role, SecretKey, Transaction, TransactionBody, ValidatorIndex, encode,
 };
 
 const ACCOUNT_COUNT: usize = 1_000_000;
@@ -127,7 +127,13 @@ fn main() -> Result<()> {
         let range = FeedCursor::default()..FeedCursor::from_height(Height(block_count as u64 + 1));
         for cache_state in ["evicted", "cached"] {
             let started_at = Instant::now();
-            let positions = index.list_positions(key, range.clone(), MAX_FEED_PAGE_ENTRIES)?;
+            let listing = index.list_positions(
+                key,
+                FeedPartition::WHOLE,
+                range.clone(),
+                MAX_FEED_PAGE_ENTRIES,
+            )?;
+            let positions = listing.map(|listing| listing.positions);
             let (entry_count, elapsed) = (positions.context("a gap")?.len(), started_at.elapsed());
             println!("{name}, {cache_state}: {entry_count} entries in {elapsed:.1?}");
         }

@@ -6,7 +6,8 @@ use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
 use vatrena_types::{
-    Certificate, Claim, FeedCursor, FeedSubject, Height, PaymentId, ValidatorIndex, decode,
+    Certificate, Claim, FeedCursor, FeedPartition, FeedSubject, Height, PaymentId, ValidatorIndex,
+    decode,
 };
 
 tonic::include_proto!("vatrena.v1");
@@ -152,22 +153,34 @@ fn parse_tag<T: borsh::BorshDeserialize>(field_name: &str, tag: u32) -> Result<T
 
 impl GetFeedRequest {
     pub fn from_subject(subject: FeedSubject) -> Self {
+        let partition = subject.get_partition();
         let subject = match subject {
-            FeedSubject::Member(member) => get_feed_request::Subject::Member(member.into()),
+            FeedSubject::Member(member) | FeedSubject::Partition(member, _) => {
+                get_feed_request::Subject::Member(member.into())
+            }
             FeedSubject::Account(name) => get_feed_request::Subject::Account(name.to_string()),
         };
         Self {
             subject: Some(subject),
+            partition_index: partition.get_index().into(),
+            partition_count: partition.get_count().into(),
             ..Self::default()
         }
     }
 
     /// Returns the requested feed, or the reason why the fields name none.
     pub fn parse_subject(&self) -> Result<FeedSubject, String> {
+        let partition = FeedPartition::new(self.partition_index, self.partition_count.max(1))
+            .map_err(|error| error.to_string())?;
         match &self.subject {
             Some(get_feed_request::Subject::Member(member)) => (u16::try_from(*member))
-                .map(|index| FeedSubject::Member(ValidatorIndex(index)))
+                .map(|index| FeedSubject::from_partition(ValidatorIndex(index), partition))
                 .map_err(|_| format!("member {member} is out of range")),
+            Some(get_feed_request::Subject::Account(name)) if partition != FeedPartition::WHOLE => {
+                Err(format!(
+                    "the feed of account {name:?} has no partition {partition}; only a member's feed has partitions"
+                ))
+            }
             Some(get_feed_request::Subject::Account(name)) => (name.parse())
                 .map(FeedSubject::Account)
                 .map_err(|error| error.to_string()),

@@ -20,8 +20,8 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{
-    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height,
-    MAX_FEED_PAGE_ENTRIES, MAX_FEED_RANGE_RESULTS, PeerIndex, Predicate, Signer, ValidatorIndex,
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedPartition, FeedSubject, Height,
+    MAX_FEED_RANGE_RESULTS, PeerIndex, Predicate, Signer, ValidatorIndex,
 };
 
 use crate::{ExecutionContext, LookupError, Settlements, feeds::MAX_PAGE_RUN_COUNT};
@@ -59,22 +59,23 @@ impl Settlements {
         self.certify_query(requester, Query::Check(assertion)).await
     }
 
-    /// Like [`Self::certify_assertion`], for the entries of `member` in the block at `height`.
+    /// Like [`Self::certify_assertion`], for the entries of `member` in the block at `height`. Only a
+    /// client of that member may ask.
     pub async fn certify_block(
         &self,
-        requester: ValidatorIndex,
         member: ValidatorIndex,
+        partition: FeedPartition,
         height: Height,
     ) -> Option<Arc<AssertionCertificate>> {
-        self.certify_query(requester, Query::Block { member, height })
+        self.certify_query(member, Query::from_block(member, partition, height))
             .await
     }
 
     /// Starts the work of a later [`Self::certify_block`]. The block need not exist yet.
-    pub fn prepare_block(&self, requester: ValidatorIndex, member: ValidatorIndex, height: Height) {
+    pub fn prepare_block(&self, member: ValidatorIndex, partition: FeedPartition, height: Height) {
         let request = Request {
-            requester,
-            query: Query::Block { member, height },
+            requester: member,
+            query: Query::from_block(member, partition, height),
         };
         (self.shared.assertions).push_or_drop(AssertionInput::Local(request, None), 0);
     }
@@ -96,12 +97,10 @@ impl Settlements {
         context: &ExecutionContext,
         query: &Query,
     ) -> Result<Option<Assertion>, LookupError> {
-        let (subject, height) = match *query {
-            Query::Block { member, height } => (FeedSubject::Member(member), height),
-            Query::Check(ref assertion) => {
-                return Ok(self.check_assertion(assertion)?.then(|| assertion.clone()));
-            }
-        };
+        if let Query::Check(assertion) = query {
+            return Ok(self.check_assertion(assertion)?.then(|| assertion.clone()));
+        }
+        let (subject, height) = query.get_block().expect("the query is no check");
         let Ok(Some(header)) = context.log.get_header(height) else {
             return Ok(None);
         };
@@ -130,8 +129,8 @@ impl Settlements {
         if (self.shared.feed_index).find_prefix_end(start..end, MAX_WITNESS_RUN_COUNT) < end {
             return Ok(None);
         }
-        let positions = self.list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)?;
-        Ok((positions.len() <= MAX_FEED_PAGE_ENTRIES).then_some(positions))
+        let listing = self.list_feed_positions(subject, start..end)?;
+        Ok((listing.end == end).then_some(listing.positions))
     }
 
     /// Returns whether `digest` is that of `positions`, with or without the results of ended epochs.
@@ -361,7 +360,7 @@ fn run_witness(
                 .entry(peer)
                 .or_default()
                 .push((digest, signature));
-            if Some(peer) == outbox.own_index && matches!(query, Query::Block { .. }) {
+            if Some(peer) == outbox.own_index && query.get_block().is_some() {
                 (outbox.own_queue).push_or_drop(AssertionInput::Answer(digest, assertion), 0);
             }
         }

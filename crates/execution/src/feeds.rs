@@ -9,8 +9,12 @@ use std::{
 use anyhow::Result;
 use vatrena_ledger::SettledBlock;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::feed_index::{BlockPostings, FeedIndex, FeedKey, is_run_complete};
-use vatrena_types::{FeedCursor, FeedSubject, Height, SettlementProof, Transaction};
+use vatrena_storage::feed_index::{
+    BlockPostings, FeedIndex, FeedKey, FeedListing, is_run_complete,
+};
+use vatrena_types::{
+    FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES, SettlementProof, Transaction,
+};
 
 use crate::{ExecutionContext, LookupError, ReserveReader, Settlements};
 
@@ -39,18 +43,20 @@ impl Settlements {
         (self.shared.feed_index).find_prefix_end(range, MAX_PAGE_RUN_COUNT)
     }
 
-    /// Returns the first `max_count` positions in `range` of the feed of `subject`. The range must end within
+    /// Lists as much of `range` of the feed of `subject` as one page may have. The range must end within
     /// the executed log. Blocks.
     pub fn list_feed_positions(
         &self,
         subject: FeedSubject,
         range: Range<FeedCursor>,
-        max_count: usize,
-    ) -> Result<Vec<FeedCursor>, LookupError> {
+    ) -> Result<FeedListing, LookupError> {
         let Some(key) = self.read_ledger(|ledger| FeedKey::find_subject(ledger, subject)) else {
-            return Ok(Vec::new());
+            let (positions, end) = (Vec::new(), range.end);
+            return Ok(FeedListing { positions, end });
         };
-        (self.shared.feed_index.list_positions(key, range, max_count))
+        let index = &self.shared.feed_index;
+        index
+            .list_positions(key, subject.get_partition(), range, MAX_FEED_PAGE_ENTRIES)
             .map_err(|error| LookupError::Internal(error.into()))?
             .ok_or(LookupError::Unavailable("feed index"))
     }

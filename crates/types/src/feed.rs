@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Digest, Height, ResultHeader, SettlementProof, ValidatorIndex,
+    AccountId, Digest, FeedPartition, Height, ResultHeader, SettlementProof, ValidatorIndex,
     crypto::implement_serde_as_text,
 };
 
@@ -15,7 +15,7 @@ pub const MAX_FEED_PAGE_ENTRIES: usize = 8_192;
 pub const MAX_FEED_RANGE_RESULTS: usize = 512;
 /// The most assertions that cover one page.
 pub const MAX_FEED_PAGE_RANGES: usize = 32;
-/// Bounds the encoding of one response of `GetFeed`.
+/// Bounds the encoding of one response of `GetFeed` or `FollowFeed`.
 pub const MAX_FEED_PAGE_BYTES: usize = 9 << 20;
 
 /// An account's feed has each transaction that the account signed and that has a final outcome, and each
@@ -24,6 +24,33 @@ pub const MAX_FEED_PAGE_BYTES: usize = 9 << 20;
 pub enum FeedSubject {
     Member(ValidatorIndex),
     Account(AccountId),
+    /// A part of a member's feed.
+    Partition(ValidatorIndex, FeedPartition),
+}
+
+impl FeedSubject {
+    /// Returns the subject of `partition` of the feed of `member`.
+    pub fn from_partition(member: ValidatorIndex, partition: FeedPartition) -> Self {
+        match partition {
+            FeedPartition::WHOLE => Self::Member(member),
+            _ => Self::Partition(member, partition),
+        }
+    }
+
+    /// Returns `None` for the feed of an account.
+    pub fn get_member(self) -> Option<ValidatorIndex> {
+        match self {
+            Self::Member(member) | Self::Partition(member, _) => Some(member),
+            Self::Account(_) => None,
+        }
+    }
+
+    pub fn get_partition(self) -> FeedPartition {
+        match self {
+            Self::Partition(_, partition) => partition,
+            Self::Member(_) | Self::Account(_) => FeedPartition::WHOLE,
+        }
+    }
 }
 
 impl fmt::Display for FeedSubject {
@@ -31,6 +58,11 @@ impl fmt::Display for FeedSubject {
         match self {
             Self::Member(index) => write!(formatter, "the feed of the member at index {index}"),
             Self::Account(name) => write!(formatter, "the feed of account {name}"),
+            Self::Partition(member, partition) => write!(
+                formatter,
+                "partition {partition} of {}",
+                Self::Member(*member)
+            ),
         }
     }
 }

@@ -23,6 +23,7 @@ mod encoding;
 mod epoch;
 mod execution;
 mod feed;
+mod feed_partition;
 mod follow_up;
 mod genesis;
 mod head_proof;
@@ -86,6 +87,9 @@ pub use execution::{
 pub use feed::{
     FeedCursor, FeedCursorError, FeedSubject, MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_ENTRIES,
     MAX_FEED_PAGE_RANGES, MAX_FEED_RANGE_RESULTS,
+};
+pub use feed_partition::{
+    FeedPartition, FeedPartitionError, MAX_FEED_PARTITION_COUNT, PartitionKey,
 };
 pub use follow_up::{FollowUp, Original};
 pub use genesis::{

@@ -1,18 +1,22 @@
 //! Feed readers, and lookups of payments that have not settled yet.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use vatrena_client::FeedPage;
-use vatrena_types::{Claim, FeedCursor, FeedSubject, ValidatorIndex};
+use vatrena_client::{Client, FeedPage};
+use vatrena_types::{Claim, FeedCursor, FeedPartition, FeedSubject, ValidatorIndex};
 
 use super::clients::{READ_TIMEOUT, create_client};
 use super::signing::SignedPayment;
 use super::traffic::PlannedPayment;
 use super::{LoadContext, describe_payment};
-use crate::history::{AbsenceRead, FeedHistory, FeedOwner, Verdict, is_sampled_payment};
+use crate::history::{
+    AbsenceRead, FeedHistory, FeedOwner, PaymentRecord, Verdict, is_sampled_payment,
+};
 use crate::identity::{create_client_group, format_account_id};
 
 /// Runs this process's feed readers during the phases.
@@ -25,15 +29,88 @@ pub async fn run_feed_readers(context: Arc<LoadContext>) {
     readers.join_all().await;
 }
 
+/// Records the entries of all partitions of one feed in log order, so the history check also shows that the
+/// partitions are disjoint and complete.
+struct MergedFeed {
+    history: FeedHistory,
+    /// By partition.
+    cursors: Vec<FeedCursor>,
+    /// Those beyond the cursor of some partition, by position and partition.
+    pending_entries: BTreeMap<(FeedCursor, u8), (PaymentRecord, Verdict)>,
+}
+
+impl MergedFeed {
+    fn add_page(&mut self, partition: FeedPartition, page: &FeedPage) {
+        for entry in &page.entries {
+            // The replay expects the first copy of each payment. A later copy with ids is a duplicate.
+            if let Some(payment) = describe_payment(&entry.transaction)
+                && !entry.proof.outcome.is_duplicate()
+            {
+                let key = (FeedCursor::from_proof(&entry.proof), partition.get_index());
+                let verdict = Verdict::from_outcome(entry.proof.outcome);
+                self.pending_entries.insert(key, (payment, verdict));
+            }
+        }
+        self.cursors[usize::from(partition.get_index())] = page.next_cursor;
+        let end = *self.cursors.iter().min().expect("a feed has a partition");
+        let later_entries = self.pending_entries.split_off(&(end, 0));
+        for ((position, _), (payment, verdict)) in
+            std::mem::replace(&mut self.pending_entries, later_entries)
+        {
+            self.history
+                .record_entry(&payment, position.height.0, verdict);
+        }
+        self.history.next_height = end.height.0;
+    }
+}
+
 async fn follow_feed(context: Arc<LoadContext>, index: usize) {
     let workload = &context.plan.workload;
     let owner = FeedOwner::select_for_reader(index, workload.validators, workload.accounts);
-    let subject = match owner {
-        FeedOwner::Member(index) => FeedSubject::Member(ValidatorIndex::from_usize(index as usize)),
-        FeedOwner::Account(index) => FeedSubject::Account(format_account_id(index)),
+    let subjects = match owner {
+        FeedOwner::Member(_) => {
+            let count = workload
+                .traffic
+                .feed_partitions
+                .get(index)
+                .map_or(1, |&count| count.into());
+            let partitions = (0..count).map(|partition_index| {
+                FeedPartition::new(partition_index, count).expect("the workload is validated")
+            });
+            Vec::from_iter(partitions.map(|partition| {
+                FeedSubject::from_partition(ValidatorIndex::from_usize(index), partition)
+            }))
+        }
+        FeedOwner::Account(index) => vec![FeedSubject::Account(format_account_id(index))],
     };
-    let group = create_client_group(&context.genesis, workload.seed, index);
-    let client = create_client(&group, index % workload.validators);
+    let feed = Arc::new(Mutex::new(MergedFeed {
+        history: FeedHistory::new(owner),
+        cursors: vec![FeedCursor::default(); subjects.len()],
+        pending_entries: BTreeMap::new(),
+    }));
+    // The partitions are read from different validators.
+    let stride = (workload.validators / subjects.len()).max(1);
+    let readers = JoinSet::from_iter(subjects.into_iter().enumerate().map(
+        |(partition_index, subject)| {
+            let group = create_client_group(&context.genesis, workload.seed, index);
+            let client = create_client(
+                &group,
+                (index + partition_index * stride) % workload.validators,
+            );
+            follow_subject(context.clone(), client, subject, feed.clone())
+        },
+    ));
+    readers.join_all().await;
+    let history = feed.lock().history.clone();
+    context.records.lock().history.record_feed(history);
+}
+
+async fn follow_subject(
+    context: Arc<LoadContext>,
+    client: Client,
+    subject: FeedSubject,
+    feed: Arc<Mutex<MergedFeed>>,
+) {
     let deadline = Instant::now()
         + context
             .clock
@@ -41,53 +118,55 @@ async fn follow_feed(context: Arc<LoadContext>, index: usize) {
     // This reveals whether the preferred validator has slow links.
     _ = timeout_at(deadline, client.connect()).await;
     sleep(context.clock.get_remaining(0.0)).await;
-    let mut reader = client.read_feed(subject, FeedCursor::default());
-    let (mut history, mut read_until_s) = (FeedHistory::new(owner), 0.0);
+    let (mut reader, mut read_until_s) = (client.read_feed(subject, FeedCursor::default()), 0.0);
     while let Ok(result) = timeout_at(deadline, reader.wait_for_page()).await {
         match result {
-            Ok(page) => read_until_s = record_page(&context, &page, &mut history),
-            Err(_) => (context.records.lock().statistics.counters).add_count("feed_timeouts", 1),
+            Ok(page) => {
+                read_until_s = record_lags(&context, subject, &page);
+                feed.lock().add_page(subject.get_partition(), &page);
+            }
+            Err(_) => context
+                .records
+                .lock()
+                .statistics
+                .counters
+                .add_count("feed_timeouts", 1),
         }
     }
     // Otherwise a reader that falls behind would report only its early entries.
-    let records = &mut *context.records.lock();
     let unread_duration = context.clock.get_elapsed(read_until_s);
-    records
+    context
+        .records
+        .lock()
         .statistics
         .feed_backlog
         .record_latency(unread_duration);
-    records.history.record_feed(history);
 }
 
 /// Returns the time in the run up to which the feed is now read.
-fn record_page(context: &LoadContext, page: &FeedPage, history: &mut FeedHistory) -> f64 {
-    let records = &mut *context.records.lock();
+fn record_lags(context: &LoadContext, subject: FeedSubject, page: &FeedPage) -> f64 {
+    let statistics = &mut context.records.lock().statistics;
+    let lags = match subject.get_member() {
+        Some(_) => &mut statistics.feed_lag,
+        None => &mut statistics.account_feed_lag,
+    };
     let mut block_time_s = 0.0;
     for entry in &page.entries {
-        let header = &entry.proof.header;
-        // The replay expects the first copy of each payment. A later copy with ids is a duplicate.
-        if let Some(payment) = describe_payment(&entry.transaction)
-            && !entry.proof.outcome.is_duplicate()
-        {
-            let verdict = Verdict::from_outcome(entry.proof.outcome);
-            history.record_entry(&payment, header.height.0, verdict);
-        }
-        block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
+        block_time_s = context
+            .clock
+            .convert_timestamp(entry.proof.header.timestamp_ms);
         if let Ok(block_time) = Duration::try_from_secs_f64(block_time_s) {
-            let lag = context.clock.get_elapsed(block_time_s);
-            let lags = match history.owner {
-                FeedOwner::Member(_) => &mut records.statistics.feed_lag,
-                FeedOwner::Account(_) => &mut records.statistics.account_feed_lag,
-            };
-            lags.record_read(block_time, Some(lag));
+            lags.record_read(block_time, Some(context.clock.get_elapsed(block_time_s)));
         }
     }
-    history.next_height = page.next_cursor.height.0;
-    let counters = &mut records.statistics.counters;
-    counters.add_count("feed_pages", 1);
-    counters.add_count("feed_entries", page.entries.len() as u64);
+    statistics.counters.add_count("feed_pages", 1);
+    statistics
+        .counters
+        .add_count("feed_entries", page.entries.len() as u64);
     if page.is_at_head() {
-        (context.clock).convert_timestamp(page.get_last_assertion().timestamp_ms)
+        context
+            .clock
+            .convert_timestamp(page.get_last_assertion().timestamp_ms)
     } else {
         block_time_s
     }

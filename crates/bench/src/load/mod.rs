@@ -142,7 +142,11 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     });
     let usage = runtime.spawn(measure_usage(context.clone()));
     // Verifying whole blocks must not delay the payments' receipts.
-    let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
+    let feed_reader_count = context
+        .plan
+        .list_readers(process, context.plan.workload.traffic.feed_readers)
+        .len();
+    let reader_runtime = build_runtime("log-reader", core_count.min(2 + feed_reader_count))?;
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
     let feed_readers = reader_runtime.spawn(feeds::run_feed_readers(context.clone()));
     let change = reader_runtime.spawn(change::run_change(context.clone()));

@@ -94,6 +94,9 @@ pub struct Traffic {
     pub log_readers: usize,
     #[serde(default)]
     pub feed_readers: usize,
+    /// By member, the partitions in which its reader follows its feed. Further members have one.
+    #[serde(default)]
+    pub feed_partitions: Vec<u8>,
     #[serde(default)]
     pub lookups_per_second: f64,
     /// Makes every payment an instant one.

@@ -80,6 +80,13 @@ fn validate_traffic(traffic: &Traffic) -> Result<()> {
         0.0..=max_invalid_percent,
     )?;
     check_range("feed_readers", traffic.feed_readers, 0..=10_000)?;
+    for &count in &traffic.feed_partitions {
+        check_range(
+            "feed_partitions",
+            count,
+            1..=vatrena_types::MAX_FEED_PARTITION_COUNT,
+        )?;
+    }
     check_range("log_readers", traffic.log_readers, 0..=10_000)?;
     check_range(
         "lookups_per_second",

@@ -2,7 +2,10 @@
 
 use anyhow::Result;
 use serde_json::json;
-use vatrena_types::{AccountId, FeedCursor, FeedSubject, Genesis, Outcome, SettlementReceipt};
+use vatrena_types::{
+    AccountId, FeedCursor, FeedCursorError, FeedPartition, FeedSubject, Genesis, Outcome,
+    SettlementReceipt,
+};
 
 use crate::describe::{convert_settlement_to_json, describe_details, describe_settlement};
 use crate::output::{Exit, print_diagnostic, print_stream_line};
@@ -16,9 +19,12 @@ pub struct Arguments {
     /// One account, instead of all accounts of a member
     #[arg(long, value_parser = AccountId::parse_input, conflicts_with = "member")]
     account: Option<AccountId>,
-    /// A height, or the cursor that was printed with the last entry that is not needed again
-    #[arg(long, value_name = "CURSOR", default_value = "1")]
-    from: FeedCursor,
+    /// One of several disjoint parts of the member's feed, from 0/COUNT on
+    #[arg(long, value_name = "INDEX/COUNT", conflicts_with = "account")]
+    partition: Option<FeedPartition>,
+    /// A height, `latest`, or the cursor that was printed with the last entry that is not needed again
+    #[arg(long, value_name = "CURSOR", default_value = "1", value_parser = parse_start)]
+    from: Start,
     /// Keep printing entries as they settle
     #[arg(long)]
     follow: bool,
@@ -32,10 +38,27 @@ pub struct Arguments {
     json: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Start {
+    Cursor(FeedCursor),
+    Latest,
+}
+
+fn parse_start(text: &str) -> Result<Start, FeedCursorError> {
+    match text {
+        "latest" => Ok(Start::Latest),
+        _ => text.parse().map(Start::Cursor),
+    }
+}
+
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     let subject = select_subject(&session, &arguments).await?;
-    let mut reader = session.get_reader().read_feed(subject, arguments.from);
+    let cursor = match arguments.from {
+        Start::Cursor(cursor) => cursor,
+        Start::Latest => session.get_reader().get_latest_cursor().await?,
+    };
+    let mut reader = session.get_reader().read_feed(subject, cursor);
     let mut has_failed = false;
     loop {
         let result = if arguments.follow {
@@ -90,7 +113,11 @@ async fn select_subject(session: &Session, arguments: &Arguments) -> Result<Feed
         Some(name) => name,
         None => session.select_member(None)?,
     };
-    Ok(FeedSubject::Member(session.find_member(name).await?))
+    let member = session.find_member(name).await?;
+    Ok(FeedSubject::from_partition(
+        member,
+        arguments.partition.unwrap_or_default(),
+    ))
 }
 
 fn format_entry(genesis: &Genesis, entry: &SettlementReceipt, is_json: bool) -> String {

@@ -51,7 +51,9 @@ fn assert_unused(sequence: u64) -> Predicate {
 
 fn list_feed(settlements: &Settlements, subject: FeedSubject) -> Option<Vec<FeedCursor>> {
     let range = FeedCursor::default()..FeedCursor::from_height(Height(BLOCK_COUNT + 1));
-    (settlements.list_feed_positions(subject, range, usize::MAX)).ok()
+    (settlements.list_feed_positions(subject, range))
+        .ok()
+        .map(|listing| listing.positions)
 }
 
 /// Finds the feed of `name` by a scan of the log.

@@ -19,8 +19,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{
-    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height, PeerIndex, Predicate,
-    Signature, ValidatorIndex, decode, encode,
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedPartition, FeedSubject, Height,
+    PeerIndex, Predicate, Signature, ValidatorIndex, decode, encode,
 };
 
 pub use self::{
@@ -55,9 +55,48 @@ pub enum Query {
         member: ValidatorIndex,
         height: Height,
     },
+    /// The same for one partition of them.
+    BlockPartition {
+        member: ValidatorIndex,
+        partition: FeedPartition,
+        height: Height,
+    },
 }
 
 impl Query {
+    pub fn from_block(member: ValidatorIndex, partition: FeedPartition, height: Height) -> Self {
+        match partition {
+            FeedPartition::WHOLE => Self::Block { member, height },
+            _ => Self::BlockPartition {
+                member,
+                partition,
+                height,
+            },
+        }
+    }
+
+    /// Returns the feed and the height of a query that is no [`Self::Check`].
+    pub fn get_block(&self) -> Option<(FeedSubject, Height)> {
+        match *self {
+            Self::Check(_) => None,
+            Self::Block { member, height } => Some((FeedSubject::Member(member), height)),
+            Self::BlockPartition {
+                member,
+                partition,
+                height,
+            } => Some((FeedSubject::Partition(member, partition), height)),
+        }
+    }
+
+    /// Returns the height of the block that a witness needs.
+    pub fn get_height(&self) -> Height {
+        match self {
+            Self::Check(Assertion { height, .. })
+            | Self::Block { height, .. }
+            | Self::BlockPartition { height, .. } => *height,
+        }
+    }
+
     /// Identifies the query in messages.
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("vatrena/4/assertion-query", self)
@@ -67,7 +106,7 @@ impl Query {
         match (self, &assertion.predicate) {
             (Self::Check(expected), _) => assertion == expected,
             (
-                &Self::Block { member, height },
+                _,
                 &Predicate::FeedRange {
                     subject,
                     start,
@@ -75,11 +114,12 @@ impl Query {
                     ..
                 },
             ) => {
-                let bounds = [height, height.saturating_add(1)].map(FeedCursor::from_height);
-                (assertion.height, subject, [start, end])
-                    == (height, FeedSubject::Member(member), bounds)
+                let height = assertion.height;
+                self.get_block() == Some((subject, height))
+                    && [start, end]
+                        == [height, height.saturating_add(1)].map(FeedCursor::from_height)
             }
-            (Self::Block { .. }, _) => false,
+            _ => false,
         }
     }
 }

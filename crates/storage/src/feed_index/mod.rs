@@ -4,6 +4,7 @@
 //! enough. Adjacent runs are merged. A range of heights that nothing covers is a *gap*: after a restart, after a
 //! damaged run was deleted, or on a node whose log predates the index. It is rebuilt from the log.
 
+mod listing;
 mod postings;
 mod run;
 #[cfg(test)]
@@ -17,10 +18,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use vatrena_types::{FeedCursor, Height};
+use vatrena_types::{FeedCursor, FeedPartition, Height};
 
-pub use self::postings::{BlockPostings, FeedKey};
+pub use self::{
+    listing::FeedListing,
+    postings::{BlockPostings, FeedKey},
+};
 use self::{
+    listing::ListingBuilder,
     postings::sort_postings,
     run::{Posting, Run},
 };
@@ -152,14 +157,15 @@ impl FeedIndex {
             })
     }
 
-    /// Returns the first `max_count` positions in `range` of the feed with `key`, or `None` if the index
-    /// does not cover them all. A damaged run becomes a gap.
+    /// Lists a prefix of `range` in `partition` of the feed with `key`, with at most `max_count` positions.
+    /// Returns `None` if the index does not cover that prefix. A damaged run becomes a gap.
     pub fn list_positions(
         &self,
         key: FeedKey,
+        partition: FeedPartition,
         range: Range<FeedCursor>,
         max_count: usize,
-    ) -> Result<Option<Vec<FeedCursor>>> {
+    ) -> Result<Option<FeedListing>> {
         let mut next_height = range.start.height.max(Height(1));
         let is_needed = |height| FeedCursor::from_height(height) < range.end;
         let (runs, blocks): (Vec<_>, Vec<_>) = {
@@ -177,19 +183,18 @@ impl FeedIndex {
                 });
             (runs.cloned().collect(), blocks.collect())
         };
-        let mut positions = Vec::new();
+        let mut builder = ListingBuilder::new(partition, range.clone(), max_count);
+        let has_ended = |builder: &ListingBuilder| builder.listing.end < range.end;
         for run in runs {
-            if *run.heights.start() > next_height || positions.len() == max_count {
+            if *run.heights.start() > next_height || has_ended(&builder) {
                 break;
             }
             let mut read_run = || {
-                let postings = run.iter_postings((key, range.start))?;
-                for posting in postings.take(max_count - positions.len()) {
+                for posting in run.iter_postings((key, range.start, None))? {
                     let posting = posting?;
-                    if posting >= (key, range.end) {
+                    if posting.0 != key || !builder.add_posting(posting) {
                         break;
                     }
-                    positions.push(posting.1);
                 }
                 Ok(())
             };
@@ -199,15 +204,15 @@ impl FeedIndex {
             next_height = *run.heights.end() + 1;
         }
         for (height, block) in blocks {
-            if height > next_height || positions.len() == max_count {
+            if height > next_height || has_ended(&builder) {
                 break;
             }
-            let matches = block.iter_positions(height, key);
-            let matches = matches.filter(|position| range.contains(position));
-            positions.extend(matches.take(max_count - positions.len()));
+            block
+                .iter_postings(height, key)
+                .all(|posting| builder.add_posting(posting));
             next_height = height + 1;
         }
-        Ok((positions.len() == max_count || !is_needed(next_height)).then_some(positions))
+        Ok((has_ended(&builder) || !is_needed(next_height)).then_some(builder.listing))
     }
 
     /// Writes the oldest blocks in memory as a run if they are enough for one, and returns whether it did.

@@ -2,7 +2,8 @@
 
 use vatrena_ledger::{AccountIndex, Ledger};
 use vatrena_types::{
-    FeedCursor, FeedSubject, Height, Outcome, Resolution, Role, Transaction, ValidatorIndex,
+    FeedCursor, FeedSubject, Height, Outcome, PartitionKey, Resolution, Role, Transaction,
+    ValidatorIndex,
 };
 
 use super::run::Posting;
@@ -21,7 +22,9 @@ impl FeedKey {
     /// Returns `None` for an account that does not exist.
     pub fn find_subject(ledger: &Ledger, subject: FeedSubject) -> Option<Self> {
         match subject {
-            FeedSubject::Member(member) => Some(Self::from_member(member)),
+            FeedSubject::Member(member) | FeedSubject::Partition(member, _) => {
+                Some(Self::from_member(member))
+            }
             FeedSubject::Account(name) => Some(Self::from_account(ledger.find_account(&name)?.0)),
         }
     }
@@ -33,10 +36,21 @@ impl FeedKey {
     fn from_account(index: AccountIndex) -> Self {
         Self(index + (1 << u16::BITS))
     }
+
+    fn is_member(self) -> bool {
+        self.0 < 1 << u16::BITS
+    }
 }
 
 /// The keys of the signer, its member, the target and its member, without repetitions.
 type TransactionKeys = [FeedKey; 4];
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Entry {
+    pub feed_keys: TransactionKeys,
+    /// `None` if it follows from the position.
+    pub partition_key: Option<PartitionKey>,
+}
 
 /// `accounts` are the signer and the target, as far as the transaction is in their feeds.
 #[inline]
@@ -56,11 +70,11 @@ fn list_keys(ledger: &Ledger, accounts: [Option<AccountIndex>; 2]) -> Transactio
     [signer[0], signer[1], account, member]
 }
 
-/// Takes 16 bytes per transaction.
+/// Takes 20 bytes per transaction.
 #[derive(Debug, Default)]
 pub struct BlockPostings {
     /// In execution order.
-    pub(super) batches: Vec<Vec<TransactionKeys>>,
+    pub(super) batches: Vec<Vec<Entry>>,
 }
 
 impl BlockPostings {
@@ -79,18 +93,22 @@ impl BlockPostings {
                 let body = transaction.get_body();
                 let signer = outcome.consumes_sequence().then_some(&body.payer);
                 let target = (body.operation.get_target()).filter(|_| outcome.concerns_target());
-                list_keys(
-                    ledger,
-                    [signer, target].map(|name| name.and_then(find_index)),
-                )
+                Entry {
+                    feed_keys: list_keys(
+                        ledger,
+                        [signer, target].map(|name| name.and_then(find_index)),
+                    ),
+                    partition_key: PartitionKey::from_transaction(transaction),
+                }
             });
         self.batches.push(keys.collect());
     }
 
     /// Adds the block's next group of resolutions, after all of its batches.
     pub fn add_resolutions(&mut self, ledger: &Ledger, group: &[Resolution]) {
-        let keys = group.iter().map(|Resolution { origin, .. }| {
-            list_keys(ledger, [origin.payer_index, origin.payee_index].map(Some))
+        let keys = group.iter().map(|Resolution { origin, .. }| Entry {
+            feed_keys: list_keys(ledger, [origin.payer_index, origin.payee_index].map(Some)),
+            partition_key: Some(PartitionKey::from_reservation(&origin.transaction_id)),
         });
         self.batches.push(keys.collect());
     }
@@ -99,30 +117,28 @@ impl BlockPostings {
         self.batches.iter().map(Vec::len).sum()
     }
 
-    /// Iterates over the positions in the feed with `key`, if this is the block at `height`.
-    pub(super) fn iter_positions(
+    /// Iterates over the postings of the feed with `key`, if this is the block at `height`.
+    pub(super) fn iter_postings(
         &self,
         height: Height,
         key: FeedKey,
-    ) -> impl Iterator<Item = FeedCursor> {
-        let transactions = self.iter_transactions(height);
-        transactions.filter_map(move |(position, keys)| keys.contains(&key).then_some(position))
+    ) -> impl Iterator<Item = Posting> {
+        self.iter_transactions(height)
+            .filter(move |(_, entry)| entry.feed_keys.contains(&key))
+            .map(move |(position, entry)| (key, position, entry.partition_key))
     }
 
-    fn iter_transactions(
-        &self,
-        height: Height,
-    ) -> impl Iterator<Item = (FeedCursor, &TransactionKeys)> {
+    fn iter_transactions(&self, height: Height) -> impl Iterator<Item = (FeedCursor, &Entry)> {
         (0..)
             .zip(&self.batches)
             .flat_map(move |(batch_index, batch)| {
-                (0..).zip(batch).map(move |(transaction_index, keys)| {
+                (0..).zip(batch).map(move |(transaction_index, entry)| {
                     let position = FeedCursor {
                         height,
                         batch_index,
                         transaction_index,
                     };
-                    (position, keys)
+                    (position, entry)
                 })
             })
     }
@@ -136,10 +152,10 @@ pub(super) fn sort_postings<'a>(
     // Sorting (key, index into `positions`) as one integer moves a third of the bytes.
     let (mut positions, mut order) = (Vec::new(), Vec::<u64>::new());
     for (height, block) in Height::iter_range(first_height..).zip(blocks) {
-        for (position, keys) in block.iter_transactions(height) {
-            let keys = keys.iter().filter(|&&key| key != FeedKey::NONE);
+        for (position, entry) in block.iter_transactions(height) {
+            let keys = entry.feed_keys.iter().filter(|&&key| key != FeedKey::NONE);
             order.extend(keys.map(|key| u64::from(key.0) << 32 | positions.len() as u64));
-            positions.push(position);
+            positions.push((position, entry.partition_key));
         }
     }
     order.sort_unstable();
@@ -149,10 +165,9 @@ pub(super) fn sort_postings<'a>(
         .flat_map(move |start| {
             let pairs = order[start..].iter().take(GATHER_COUNT);
             Vec::from_iter(pairs.map(|&pair| {
-                (
-                    FeedKey((pair >> 32) as u32),
-                    positions[pair as u32 as usize],
-                )
+                let key = FeedKey((pair >> 32) as u32);
+                let (position, partition_key) = positions[pair as u32 as usize];
+                (key, position, partition_key.filter(|_| key.is_member()))
             }))
         })
 }

@@ -3,11 +3,12 @@
 //! ```text
 //! name    = FIRST_HEIGHT "-" LAST_HEIGHT "-" TIER ".run"
 //! page    = checksum: u32 | posting count: u16 | is last: u8 | posting* | padding
-//! posting = varint(increase << 2 | index of the first field that differs) | varint(later field)*
+//! posting = [0x00 | partition key: u16] | varint(increase << 2 | index of the first field that differs) | varint(later field)*
 //! ```
 //!
 //! The fields are the key, the height above `FIRST_HEIGHT`, the batch index and the transaction index. Each
-//! page starts from zeros, so a lookup is a binary search of the file, and a run takes no memory.
+//! page starts from zeros, so a lookup is a binary search of the file, and a run takes no memory. Only the
+//! last field can have an increase of 0, so no varint is mistaken for the marker of a partition key.
 
 use std::{
     io::ErrorKind,
@@ -17,7 +18,7 @@ use std::{
 
 use crc_fast::crc32_iscsi;
 use prost::encoding::{decode_varint, encode_varint};
-use vatrena_types::{FeedCursor, Height, encode};
+use vatrena_types::{FeedCursor, Height, PartitionKey, encode};
 
 use super::FeedKey;
 use crate::disk::{DiskFile, DiskPath, OpenMode};
@@ -30,12 +31,14 @@ use crate::{
 const FORMAT_VERSION: u32 = 1;
 const PAGE_BYTES: usize = 4_096;
 const HEADER_BYTES: usize = 7;
-/// Four varints: of 35, 64, 32 and 32 bits.
-const MAX_POSTING_BYTES: usize = 25;
+/// A partition key, and four varints: of 35, 64, 32 and 32 bits.
+const MAX_POSTING_BYTES: usize = 28;
+const PARTITION_KEY_MARKER: u8 = 0;
 /// A run is synced in steps of this size, so it never holds up the write-ahead log's sync.
 const WRITE_STEP_BYTES: usize = 1 << 20;
 
-pub(super) type Posting = (FeedKey, FeedCursor);
+/// It has a partition key only in the feed of a member, and only if that does not follow from the position.
+pub(super) type Posting = (FeedKey, FeedCursor, Option<PartitionKey>);
 type Fields = [u64; 4];
 
 #[derive(Debug)]
@@ -100,7 +103,12 @@ impl Run {
                 while buffer.len() + MAX_POSTING_BYTES <= page_start + PAGE_BYTES
                     && let Some(posting) = postings.next()
                 {
-                    let fields = run.to_fields(posting?);
+                    let (key, position, partition_key) = posting?;
+                    if let Some(PartitionKey(partition_key)) = partition_key {
+                        buffer.push(PARTITION_KEY_MARKER);
+                        buffer.extend(partition_key.to_le_bytes());
+                    }
+                    let fields = run.to_fields(key, position);
                     encode_posting(previous, fields, &mut buffer);
                     (previous, count) = (fields, count + 1);
                 }
@@ -173,8 +181,9 @@ impl Run {
         let count = usize::from(u16::from_le_bytes([page[4], page[5]])).min(max_count);
         let (mut input, mut fields) = (&page[HEADER_BYTES..], Fields::default());
         let postings = (0..count).map(|_| {
+            let partition_key = decode_partition_key(&mut input);
             decode_posting(&mut fields, &mut input)?;
-            self.to_posting(fields)
+            self.to_posting(fields, partition_key)
         });
         (postings.collect::<Option<_>>())
             .ok_or_else(|| self.describe_damage(index, "malformed posting"))
@@ -226,7 +235,7 @@ impl Run {
         .to_le_bytes()
     }
 
-    fn to_fields(&self, (FeedKey(key), position): Posting) -> Fields {
+    fn to_fields(&self, FeedKey(key): FeedKey, position: FeedCursor) -> Fields {
         [
             key.into(),
             position.height - *self.heights.start(),
@@ -235,13 +244,17 @@ impl Run {
         ]
     }
 
-    fn to_posting(&self, [key, height, batch_index, transaction_index]: Fields) -> Option<Posting> {
+    fn to_posting(
+        &self,
+        [key, height, batch_index, transaction_index]: Fields,
+        partition_key: Option<PartitionKey>,
+    ) -> Option<Posting> {
         let position = FeedCursor {
             height: self.heights.start().checked_add(height)?,
             batch_index: batch_index.try_into().ok()?,
             transaction_index: transaction_index.try_into().ok()?,
         };
-        Some((FeedKey(key.try_into().ok()?), position))
+        Some((FeedKey(key.try_into().ok()?), position, partition_key))
     }
 }
 
@@ -265,6 +278,20 @@ fn encode_posting(previous: Fields, fields: Fields, output: &mut Vec<u8>) {
     for &field in &fields[index + 1..] {
         encode_varint(field, output);
     }
+}
+
+fn decode_partition_key(input: &mut &[u8]) -> Option<PartitionKey> {
+    let [
+        PARTITION_KEY_MARKER,
+        low_byte,
+        high_byte,
+        ref remainder @ ..,
+    ] = **input
+    else {
+        return None;
+    };
+    *input = remainder;
+    Some(PartitionKey(u16::from_le_bytes([low_byte, high_byte])))
 }
 
 /// Replaces the previous posting in `fields` with the next one.

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::*;
+use vatrena_types::PartitionKey;
+
+use super::{postings::Entry, *};
 
 const KEY_COUNT: u32 = 40;
 
@@ -14,7 +16,13 @@ fn create_block(height: Height) -> BlockPostings {
     let batches = (0..random.random_range(0..5)).map(|_| {
         let transactions = (0..random.random_range(0..300)).map(|_| {
             let limit = random.random_range(1..=KEY_COUNT / 4);
-            [0, 1, 2, 3].map(|offset| FeedKey(4 * random.random_range(0..limit) + offset))
+            Entry {
+                feed_keys: [0, 1, 2, 3]
+                    .map(|offset| FeedKey(4 * random.random_range(0..limit) + offset)),
+                partition_key: random
+                    .random_bool(0.3)
+                    .then(|| PartitionKey(random.random_range(0..600))),
+            }
         });
         transactions.collect()
     });
@@ -45,14 +53,48 @@ fn check_queries(index: &FeedIndex, last_height: u64) {
         });
         bounds.sort();
         let (range, max_count) = (bounds[0]..bounds[1], 1 << random.random_range(0..16));
-        let expected: Vec<_> = (Height::iter_range(Height(1)..).zip(&blocks))
-            .flat_map(|(height, block)| block.iter_positions(height, key))
-            .filter(|position| range.contains(position))
-            .take(max_count)
+        let count = random.random_range(1..=5);
+        let partition = FeedPartition::new(random.random_range(0..count), count).unwrap();
+        let listing = index
+            .list_positions(key, partition, range.clone(), max_count)
+            .unwrap()
+            .unwrap();
+        let postings: Vec<_> = (Height::iter_range(Height(1)..).zip(&blocks))
+            .flat_map(|(height, block)| block.iter_postings(height, key))
+            .filter(|(_, position, _)| (range.start..listing.end).contains(position))
             .collect();
-        let actual = index.list_positions(key, range, max_count).unwrap();
-        assert_eq!(actual, Some(expected));
+        let expected = postings.iter().filter_map(|&(_, position, key)| {
+            let key = key.unwrap_or(PartitionKey::from_position(position));
+            partition.contains_key(key).then_some(position)
+        });
+        assert_eq!(listing.positions, Vec::from_iter(expected));
+        assert!(listing.positions.len() <= max_count && listing.end <= range.end);
+        assert!(listing.end == range.end || postings.len() >= max_count);
+        // A witness lists the range of a page with the same limit.
+        let repeated = index.list_positions(key, partition, range.start..listing.end, max_count);
+        assert_eq!(repeated.unwrap(), Some(listing));
     }
+}
+
+#[test]
+fn search_in_an_empty_partition_is_bounded_and_completes_its_first_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = FeedIndex::open(directory.path(), Height(1)).unwrap();
+    let entry = Entry {
+        feed_keys: [0, 1, 2, 3].map(FeedKey),
+        partition_key: Some(PartitionKey(0)),
+    };
+    for height in 1..=3 {
+        let batches = vec![vec![entry; 100]];
+        index.insert_block(Height(height), BlockPostings { batches });
+    }
+    let partition = FeedPartition::new(1, 2).unwrap();
+    let listing = index.list_positions(FeedKey(0), partition, create_range(1, 3), 10);
+    let expected = FeedListing {
+        positions: Vec::new(),
+        end: "2.0.20".parse().unwrap(),
+    };
+    assert_eq!(listing.unwrap(), Some(expected));
 }
 
 /// Performs one pass of the scan.
@@ -128,7 +170,12 @@ fn range_with_an_uncovered_height_has_no_answer() {
     assert_eq!(index.list_gaps(), expected_gaps);
     for first in 1..=11 {
         for last in first..=11 {
-            let positions = index.list_positions(FeedKey(0), create_range(first, last), usize::MAX);
+            let positions = index.list_positions(
+                FeedKey(0),
+                FeedPartition::WHOLE,
+                create_range(first, last),
+                usize::MAX,
+            );
             let is_covered = (first >= 3 && last <= 5) || (first, last) == (10, 10);
             assert_eq!(positions.unwrap().is_some(), is_covered, "{first}..={last}");
         }
@@ -152,7 +199,14 @@ fn damaged_run_is_never_an_answer_and_becomes_a_gap() {
         let open_index = || FeedIndex::open(directory.path(), Height(21)).unwrap();
         let list_feeds = |index: &FeedIndex| -> Vec<_> {
             (0..KEY_COUNT)
-                .map(|key| index.list_positions(FeedKey(key), create_range(1, 20), usize::MAX))
+                .map(|key| {
+                    index.list_positions(
+                        FeedKey(key),
+                        FeedPartition::WHOLE,
+                        create_range(1, 20),
+                        usize::MAX,
+                    )
+                })
                 .map(Result::unwrap)
                 .collect()
         };

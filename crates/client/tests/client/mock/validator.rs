@@ -382,6 +382,30 @@ impl Ledger for MockValidator {
         }))
     }
 
+    type FollowFeedStream =
+        futures_util::stream::BoxStream<'static, Result<GetFeedResponse, Status>>;
+
+    async fn follow_feed(
+        &self,
+        request: Request<GetFeedRequest>,
+    ) -> Result<Response<Self::FollowFeedStream>, Status> {
+        let state = (self.clone(), request.into_inner());
+        let pages =
+            futures_util::stream::try_unfold(state, |(validator, mut request)| async move {
+                while request.get_minimum_height().0 > validator.ledger.lock().blocks.len() as u64 {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                let mut page = validator
+                    .get_feed(Request::new(request.clone()))
+                    .await?
+                    .into_inner();
+                request.start = page.ranges[0].end;
+                page.compress_proofs();
+                Ok(Some((page, (validator, request))))
+            });
+        Ok(Response::new(Box::pin(pages)))
+    }
+
     async fn get_feed(
         &self,
         request: Request<GetFeedRequest>,
@@ -427,6 +451,7 @@ impl Ledger for MockValidator {
             signatures: proof.signatures,
         };
         Ok(Response::new(GetFeedResponse {
+            shared_proof_bytes: Vec::new(),
             entries,
             ranges: vec![range],
         }))

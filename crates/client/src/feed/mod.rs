@@ -1,0 +1,290 @@
+//! Feeds that are verified to be complete.
+//!
+//! Each entry has its settlement proof, which also fixes its position in the log. q validators sign
+//! the digest of a page's positions, so a node can neither omit nor add an entry.
+
+mod page;
+mod stream;
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use vatrena_types::{
+    FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_BYTES, ValidatorIndex, ValidatorSet,
+};
+
+pub use self::page::FeedPage;
+use self::{page::verify_page, stream::FeedStream};
+use crate::{
+    Client, NodeError, NodeIndex, ReadError,
+    clock::get_unix_time_ms,
+    proto::GetFeedRequest,
+    reads::{Answer, Freshness, Purpose},
+    transport::RpcClient,
+};
+
+/// A correct node answers within this time, even on an idle network, and with a block that is no older.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// Hedges share the reader's link with the calls before them, so each asks for a smaller page, down to this.
+const MIN_PAGE_BYTES: u32 = 8 << 10;
+/// A node's rate for reads grows only while it is used. So a reader that is behind stays at one node for
+/// this long, if each page has transactions of [`LARGE_PAGE_BYTES`].
+const CATCH_UP_DURATION: Duration = Duration::from_secs(20);
+const LARGE_PAGE_BYTES: usize = 8 << 10;
+/// Each hedge divides the size of a page by this.
+const PAGE_SIZE_FACTOR: u32 = 8;
+
+/// Returns consecutive pages of one feed. After an error or a cancellation, it resumes at the same cursor.
+pub struct FeedReader {
+    client: Client,
+    subject: FeedSubject,
+    cursor: FeedCursor,
+    purpose: Purpose,
+    /// The size of a page that the link is expected to deliver before a hedge.
+    max_page_bytes: u32,
+    /// Since when the present node has served no current page.
+    behind_since: Option<Instant>,
+    /// It continues at `cursor`.
+    stream: Option<FeedStream>,
+}
+
+impl Client {
+    /// Returns a reader of the feed of `subject`, from `cursor` on. The default cursor is the start of the
+    /// log. The credential needs `read-all`, or `read-own` for its member and that member's accounts.
+    pub fn read_feed(&self, subject: FeedSubject, cursor: FeedCursor) -> FeedReader {
+        FeedReader {
+            client: self.clone(),
+            subject,
+            cursor,
+            purpose: Purpose::FirstPage,
+            max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
+            behind_since: None,
+            stream: None,
+        }
+    }
+
+    /// Returns the cursor that skips every block that was committed when the call began.
+    pub async fn get_latest_cursor(&self) -> Result<FeedCursor, ReadError> {
+        let height = self.find_current_height(self.compute_deadline()).await?;
+        Ok(FeedCursor::from_height(Height(height + 1)))
+    }
+}
+
+impl FeedReader {
+    /// Returns the position at which the next page starts.
+    pub fn get_cursor(&self) -> FeedCursor {
+        self.cursor
+    }
+
+    /// Returns the next entries that have settled. Even a page before the head may have none. A page at
+    /// the head includes every block that [`Client::get_account`] would.
+    pub async fn read_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.stream = None;
+        let deadline = self.client.compute_deadline();
+        let minimum_height = self.client.find_current_height(deadline).await?;
+        self.request_page(minimum_height, false, deadline).await
+    }
+
+    /// Like [`Self::read_page`], but waits for an entry. After about a second without one, it returns an
+    /// empty page with a later cursor. A faulty node can defer the newest entries to a later page.
+    ///
+    /// The reader keeps a stream open, and receives and verifies a few pages ahead of the calls.
+    pub async fn wait_for_page(&mut self) -> Result<FeedPage, ReadError> {
+        let deadline = self.client.compute_deadline();
+        if let Some(page) = self.continue_stream().await {
+            return Ok(page);
+        }
+        self.stream = None;
+        self.request_page(self.client.get_high_water_mark(), true, deadline)
+            .await
+    }
+
+    /// Returns `None` if the reader needs a new stream.
+    async fn continue_stream(&mut self) -> Option<FeedPage> {
+        let (stream, started_at) = (self.stream.as_mut()?, Instant::now());
+        let (node, max_bytes, was_buffered) = (
+            stream.node,
+            stream.max_page_bytes,
+            stream.has_buffered_page(),
+        );
+        let page_timeout = PAGE_HEDGE_DELAY.min(self.client.get_timeout() / 2);
+        let high_water_mark = self.client.get_high_water_mark();
+        let mut page = match timeout(page_timeout, stream.receive_page()).await {
+            Ok(Ok(page)) => page?,
+            result => {
+                match result {
+                    Ok(Err(error)) => self.client.get_group().context.record_error(node, &error),
+                    _ => self.max_page_bytes = reduce_page_bytes(max_bytes, started_at.elapsed()),
+                }
+                self.select_next_node(node, false, false);
+                return None;
+            }
+        };
+        // The page may have waited for the caller, so its age is no fault of the node.
+        page.is_superseded = page.get_last_assertion().height < high_water_mark;
+        let is_fresh = check_freshness(self.client.get_freshness(0), &page).is_ok();
+        let is_size_limiting = max_bytes < MAX_FEED_PAGE_BYTES as u32
+            && !was_buffered
+            && !page.is_at_node_head()
+            && started_at.elapsed() < PAGE_HEDGE_DELAY / (2 * PAGE_SIZE_FACTOR);
+        if is_size_limiting {
+            self.max_page_bytes = (PAGE_SIZE_FACTOR * max_bytes).min(MAX_FEED_PAGE_BYTES as u32);
+            self.stream = None;
+        }
+        is_fresh.then(|| self.accept_page(page, started_at, was_buffered))
+    }
+
+    /// Asks the nodes for one page, or with `opens_stream` for the first page of a stream.
+    async fn request_page(
+        &mut self,
+        minimum_height: u64,
+        opens_stream: bool,
+        deadline: Instant,
+    ) -> Result<FeedPage, ReadError> {
+        let (client, subject, start) = (&self.client, self.subject, self.cursor);
+        let context = &client.get_group().context;
+        let request = &GetFeedRequest {
+            start: Some(start.into()),
+            minimum_height,
+            waits: opens_stream,
+            ..GetFeedRequest::from_subject(subject)
+        };
+        let freshness = client.get_freshness(request.get_minimum_height().0);
+        let (started_at, max_page_bytes) = (Instant::now(), self.max_page_bytes);
+        let ask_node = |node, rpc_client: RpcClient| async move {
+            let max_bytes = reduce_page_bytes(max_page_bytes, started_at.elapsed());
+            let request = GetFeedRequest {
+                max_bytes,
+                ..request.clone()
+            };
+            let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
+            let (page, stream) = if opens_stream {
+                let responses = rpc_client.follow_feed(request).await?.into_inner();
+                let mut stream =
+                    FeedStream::new(context, (subject, start), node, max_bytes, responses);
+                let page = stream.receive_page().await?.ok_or_else(|| {
+                    NodeError::Inconclusive("the stream has ended before its first page".to_owned())
+                })?;
+                (page, Some(stream))
+            } else {
+                let response = rpc_client.get_feed(request).await?.into_inner();
+                (
+                    verify_page(context, subject, start, response, node).await?,
+                    None,
+                )
+            };
+            check_freshness(freshness, &page)?;
+            Ok(Answer::Proven((page, max_bytes, stream)))
+        };
+        let page = client.ask_nodes(deadline, PAGE_HEDGE_DELAY, self.purpose, ask_node);
+        let answer = page.await.inspect_err(|_| {
+            self.max_page_bytes = reduce_page_bytes(max_page_bytes, started_at.elapsed());
+        })?;
+        let (page, max_bytes, stream) = answer.into_option().expect("the call reports no absence");
+        // Latency alone delays every call alike, so only a smaller page that arrives first shows a slow link.
+        self.max_page_bytes = match max_bytes < max_page_bytes {
+            true => max_bytes,
+            false => (2 * max_bytes).min(MAX_FEED_PAGE_BYTES as u32),
+        };
+        self.stream = stream;
+        Ok(self.accept_page(page, started_at, false))
+    }
+
+    /// Advances the cursor. `was_buffered` tells that `page` had arrived before the call, at `started_at`.
+    fn accept_page(&mut self, page: FeedPage, started_at: Instant, was_buffered: bool) -> FeedPage {
+        self.client
+            .raise_high_water_mark(page.get_last_assertion().height);
+        self.cursor = page.next_cursor;
+        // A node could hold a reader back with short or old pages, so it keeps one only for a bounded time.
+        let age_ms = get_unix_time_ms().saturating_sub(page.get_last_assertion().timestamp_ms);
+        let is_current = page.is_at_node_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY;
+        let entry_sizes = page
+            .entries
+            .iter()
+            .map(|entry| entry.transaction.get_bytes().len());
+        let is_large = !page.is_at_node_head() && entry_sizes.sum::<usize>() >= LARGE_PAGE_BYTES;
+        let behind_since = self.behind_since.unwrap_or(started_at);
+        let is_catching_up =
+            !is_current && (is_large || was_buffered) && behind_since.elapsed() < CATCH_UP_DURATION;
+        self.behind_since = is_catching_up.then_some(behind_since);
+        self.select_next_node(page.validator_index, is_current, is_catching_up);
+        page
+    }
+
+    /// Decides whether the reader stays at `previous_node`, and closes the stream if it does not.
+    fn select_next_node(
+        &mut self,
+        previous_node: NodeIndex,
+        is_current: bool,
+        is_catching_up: bool,
+    ) {
+        let group = self.client.get_group();
+        let avoided_nodes = match self.purpose {
+            _ if is_current || group.iter_nodes().len() == 1 => ValidatorSet::default(),
+            Purpose::NextPage {
+                mut avoided_nodes, ..
+            } if is_catching_up => {
+                avoided_nodes.remove(ValidatorIndex(previous_node));
+                avoided_nodes
+            }
+            _ if is_catching_up => ValidatorSet::default(),
+            Purpose::NextPage { avoided_nodes, .. } => {
+                avoid_node(avoided_nodes, previous_node, group.get_witness_count())
+            }
+            _ => ValidatorSet::from_iter([ValidatorIndex(previous_node)]),
+        };
+        self.purpose = Purpose::NextPage {
+            previous_node,
+            avoided_nodes,
+        };
+        if avoided_nodes.contains(ValidatorIndex(previous_node)) {
+            (self.stream, self.behind_since) = (None, None);
+        }
+    }
+}
+
+fn check_freshness(freshness: Freshness<'_>, page: &FeedPage) -> Result<(), NodeError> {
+    let assertion = page.get_last_assertion();
+    freshness.check_block(assertion.height, assertion.timestamp_ms)
+}
+
+/// Returns an eighth of `page_bytes` for each hedge delay in `elapsed`.
+fn reduce_page_bytes(page_bytes: u32, elapsed: Duration) -> u32 {
+    let hedge_count = elapsed.div_duration_f32(PAGE_HEDGE_DELAY) as u32;
+    (page_bytes / PAGE_SIZE_FACTOR.saturating_pow(hedge_count)).max(MIN_PAGE_BYTES)
+}
+
+/// Adds `node` to `avoided_nodes`, and starts anew once `witness_count` nodes, of which one is honest,
+/// have each served a page. If only the last one were avoided, two faulty nodes could alternate.
+fn avoid_node(
+    mut avoided_nodes: ValidatorSet,
+    node: NodeIndex,
+    witness_count: usize,
+) -> ValidatorSet {
+    if avoided_nodes.len() + 1 >= witness_count {
+        avoided_nodes = ValidatorSet::default();
+    }
+    avoided_nodes.insert(ValidatorIndex(node));
+    avoided_nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faulty_nodes_cannot_serve_every_short_page() {
+        const FAULT_LIMIT: u16 = 3;
+        let mut avoided_nodes = ValidatorSet::default();
+        // The faulty nodes have the lowest indexes, and the client ranks them first.
+        let nodes = (0..20).map(|_| {
+            let is_candidate = |&node: &NodeIndex| !avoided_nodes.contains(ValidatorIndex(node));
+            let node = (0..=2 * FAULT_LIMIT).find(is_candidate).unwrap();
+            avoided_nodes = avoid_node(avoided_nodes, node, usize::from(FAULT_LIMIT) + 1);
+            node
+        });
+        for window in Vec::from_iter(nodes).windows(2 * usize::from(FAULT_LIMIT)) {
+            assert!(window.iter().any(|&node| node >= FAULT_LIMIT), "{window:?}");
+        }
+    }
+}

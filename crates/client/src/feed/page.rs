@@ -1,0 +1,234 @@
+//! One page of a feed, and its verification.
+
+use std::sync::Arc;
+
+use vatrena_types::{
+    Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
+    MAX_FEED_PAGE_ENTRIES, MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate,
+    SettlementProof, SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
+};
+
+use crate::{
+    NodeError, NodeIndex,
+    context::GroupContext,
+    proto::{FeedRange, GetFeedResponse, Settlement},
+};
+
+/// Other tasks run after this many entries have been verified.
+const VERIFICATION_GROUP_COUNT: usize = 256;
+/// Exceeds the size of any proof.
+const MAX_SHARED_PROOF_BYTES: usize = 4_096;
+
+/// All entries of a feed between two cursors.
+#[derive(Debug, Clone)]
+pub struct FeedPage {
+    /// In log order. They include the subject's own rejected transactions, and operations other than payments.
+    pub entries: Vec<SettlementReceipt>,
+    /// Where the feed continues. Store it together with the effects of `entries`.
+    pub next_cursor: FeedCursor,
+    /// On consecutive ranges. They show that `entries` is complete.
+    pub(super) certificates: Vec<AssertionCertificate>,
+    /// Whether the client had seen a later block before it asked for the page.
+    pub(super) is_superseded: bool,
+    /// The node that delivered the page.
+    pub validator_index: NodeIndex,
+}
+
+impl FeedPage {
+    /// Iterates over the entries that are payments and have moved money.
+    pub fn iter_settled_payments(&self) -> impl Iterator<Item = &SettlementReceipt> {
+        self.entries.iter().filter(|entry| {
+            entry.proof.outcome == Outcome::Settled
+                && matches!(
+                    entry.transaction.get_body().operation,
+                    Operation::Pay { .. } | Operation::Reserve { .. } | Operation::Return { .. }
+                )
+        })
+    }
+
+    /// Returns the certificates that show the page to be complete, one per range of it.
+    pub fn get_certificates(&self) -> &[AssertionCertificate] {
+        &self.certificates
+    }
+
+    /// Returns the last range's assertion. It has the height and the timestamp of the node's newest block.
+    pub fn get_last_assertion(&self) -> &Assertion {
+        &self
+            .certificates
+            .last()
+            .expect("a page has a range")
+            .statement
+    }
+
+    /// Returns whether the page reaches the end of a current block, so that the reader has caught up.
+    pub fn is_at_head(&self) -> bool {
+        self.is_at_node_head() && !self.is_superseded
+    }
+
+    pub(super) fn is_at_node_head(&self) -> bool {
+        self.next_cursor.height > self.get_last_assertion().height
+    }
+
+    /// Appends the page that follows this one.
+    pub(super) fn append_page(&mut self, page: Self) {
+        self.entries.extend(page.entries);
+        self.certificates.extend(page.certificates);
+        self.next_cursor = page.next_cursor;
+    }
+}
+
+impl GetFeedResponse {
+    /// Removes from each proof the end that it shares with the previous one. Within a batch, that is the
+    /// block's header, the batch's path and the upper part of the result's path.
+    pub fn compress_proofs(&mut self) {
+        let mut previous_proof = bytes::Bytes::new();
+        for entry in &mut self.entries {
+            let byte_pairs = entry.proof.iter().rev().zip(previous_proof.iter().rev());
+            let shared_bytes = byte_pairs
+                .take_while(|(own, previous)| own == previous)
+                .count();
+            previous_proof = entry.proof.clone();
+            entry.proof.truncate(entry.proof.len() - shared_bytes);
+            self.shared_proof_bytes.push(shared_bytes as u32);
+        }
+    }
+
+    fn decode_proofs(&self) -> Result<Vec<SettlementProof>, NodeError> {
+        let entry_count = self.entries.len();
+        if entry_count > MAX_FEED_PAGE_ENTRIES {
+            return Err(NodeError::create_invalid_answer(format!(
+                "the page has {entry_count} entries, expected at most {MAX_FEED_PAGE_ENTRIES}"
+            )));
+        }
+        let (mut encoding, mut proofs) = (Vec::new(), Vec::with_capacity(entry_count));
+        for (index, entry) in self.entries.iter().enumerate() {
+            let shared_bytes = self
+                .shared_proof_bytes
+                .get(index)
+                .map_or(0, |&count| count as usize);
+            if shared_bytes > encoding.len().min(MAX_SHARED_PROOF_BYTES) {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "entry {index} shares {shared_bytes} bytes with a proof of {} bytes",
+                    encoding.len()
+                )));
+            }
+            encoding.splice(..encoding.len() - shared_bytes, entry.proof.iter().copied());
+            proofs.push(decode(&encoding)?);
+        }
+        Ok(proofs)
+    }
+}
+
+pub(super) async fn verify_page(
+    context: &GroupContext,
+    subject: FeedSubject,
+    start: FeedCursor,
+    response: GetFeedResponse,
+    validator_index: NodeIndex,
+) -> Result<FeedPage, NodeError> {
+    let proofs = response.decode_proofs()?;
+    let (certificates, end) = verify_ranges(context, subject, start, &response.ranges, &proofs)?;
+    let mut page = FeedPage {
+        entries: Vec::with_capacity(proofs.len()),
+        next_cursor: end,
+        certificates,
+        is_superseded: false,
+        validator_index,
+    };
+    if proofs.is_empty() && !page.is_at_head() && end.height <= start.height {
+        return Err(NodeError::create_invalid_answer(format!(
+            "an empty page ends at {end}, expected the end of block {} or of a later one",
+            start.height
+        )));
+    }
+    let mut proofs = proofs.into_iter();
+    for group in response.entries.chunks(VERIFICATION_GROUP_COUNT) {
+        let group_start = page.entries.len();
+        for (entry, proof) in group.iter().zip(&mut proofs) {
+            let previous_certificate = page.entries.last().map(|last| &last.certificate);
+            let receipt = check_entry(context, entry, proof, previous_certificate)?;
+            page.entries.push(receipt);
+        }
+        // A proof covers only the id, and a receipt with another signature would fail offline.
+        let checks: Vec<_> = (page.entries[group_start..].iter())
+            .map(|entry| entry.transaction.get_signature_check())
+            .collect();
+        if !verify_signatures(&checks) {
+            return Err(TransactionError::InvalidSignature.into());
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(page)
+}
+
+/// Checks that `ranges` have exactly the entries of `proofs`. Returns their certificates and their end.
+fn verify_ranges(
+    context: &GroupContext,
+    subject: FeedSubject,
+    mut start: FeedCursor,
+    ranges: &[FeedRange],
+    mut proofs: &[SettlementProof],
+) -> Result<(Vec<AssertionCertificate>, FeedCursor), NodeError> {
+    if !(1..=MAX_FEED_PAGE_RANGES).contains(&ranges.len()) {
+        return Err(NodeError::create_invalid_answer(format!(
+            "the page has {} ranges, expected 1 to {MAX_FEED_PAGE_RANGES}",
+            ranges.len()
+        )));
+    }
+    let (mut certificates, committee) = (Vec::new(), context.get_committee());
+    for range in ranges {
+        let end = FeedCursor::from(range.end.unwrap_or_default());
+        let is_last = certificates.len() + 1 == ranges.len();
+        let positions: Vec<_> = (proofs.iter().map(FeedCursor::from_proof))
+            .take_while(|&position| is_last || position < end)
+            .collect();
+        let entry_count = positions.len();
+        // Entries of one height may have different certificates, so each distinct header counts.
+        let headers = proofs[..entry_count].iter().map(|proof| proof.header);
+        let mut results =
+            Vec::from_iter(headers.filter(|header| header.height < committee.get_first_height()));
+        results.dedup();
+        let positions_digest = FeedCursor::hash_entries(&positions, &results);
+        let certificate = Certificate {
+            statement: Assertion {
+                height: Height(range.height),
+                timestamp_ms: range.timestamp_ms,
+                predicate: Predicate::FeedRange {
+                    subject,
+                    start,
+                    end,
+                    positions_digest,
+                },
+            },
+            signatures: decode(&range.signatures)?,
+        };
+        (certificate.verify_quorum(committee)).map_err(|error| {
+            NodeError::create_invalid_answer(format!(
+                "the {entry_count} entries of {subject} from {start} to {end} are not certified as complete: {error}"
+            ))
+        })?;
+        certificates.push(certificate);
+        (start, proofs) = (end, &proofs[entry_count..]);
+    }
+    Ok((certificates, start))
+}
+
+/// Checks everything but the signature of the transaction.
+fn check_entry(
+    context: &GroupContext,
+    entry: &Settlement,
+    proof: SettlementProof,
+    previous_certificate: Option<&Arc<ResultCertificate>>,
+) -> Result<SettlementReceipt, NodeError> {
+    let transaction = Transaction::decode(entry.transaction.clone())?;
+    proof.check_outcome(&transaction.get_id())?;
+    let certificate = match previous_certificate {
+        Some(certificate) if certificate.statement == proof.header => certificate.clone(),
+        _ => (context.result_certificates).verify_encoded(&proof.header, &entry.certificate)?,
+    };
+    Ok(SettlementReceipt {
+        transaction,
+        proof,
+        certificate,
+    })
+}
