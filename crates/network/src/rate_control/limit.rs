@@ -29,6 +29,10 @@ const FAILOVER_FACTOR: f64 = 4.0;
 /// The delivered rate is the highest mean of `MEAN_UPDATE_COUNT` consecutive updates in the history.
 const HISTORY_UPDATE_COUNT: usize = 100;
 const MEAN_UPDATE_COUNT: usize = 5;
+/// A burst of this many updates proves its rate if no queue is seen during it and the further updates in which
+/// its probes return.
+const BURST_UPDATE_COUNT: usize = 2;
+const FEEDBACK_UPDATE_COUNT: usize = 2;
 /// The updates after which a queue of bulk data would have drained.
 const MAX_DRAIN_UPDATE_COUNT: u32 = 15;
 /// Bounds the traffic that a delay with another cause can hold back.
@@ -59,6 +63,9 @@ pub(super) struct Tuning {
     max_overshoot: f64,
     /// Up to this share, the estimate may instead be [`FAILOVER_FACTOR`] times the delivered rate.
     max_failover_share: f64,
+    /// Whether the traffic comes in bursts, as pages do. The rate of a burst then counts as delivered, and
+    /// the overshoot is measured on all traffic of the link, since only that determines a queue.
+    is_bursty: bool,
     /// Whether the previous estimate is tried again after a small queue.
     retries_estimate: bool,
 }
@@ -73,6 +80,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         initial_share: MAX_SHARE,
         max_overshoot: HEADROOM,
         max_failover_share: 0.0,
+        is_bursty: false,
         retries_estimate: false,
     },
     Tuning {
@@ -83,6 +91,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         initial_share: 0.4,
         max_overshoot: HEADROOM,
         max_failover_share: 0.0,
+        is_bursty: false,
         retries_estimate: true,
     },
     Tuning {
@@ -93,6 +102,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         initial_share: 0.25,
         max_overshoot: HEADROOM,
         max_failover_share: 0.0,
+        is_bursty: false,
         retries_estimate: true,
     },
 ];
@@ -113,6 +123,7 @@ pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
         decrease_factor: 0.6,
         initial_share: 0.05,
         max_overshoot: 1.15,
+        is_bursty: true,
         ..TUNINGS[Priority::CatchUp as usize]
     },
 ];
@@ -121,6 +132,7 @@ pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
 struct Measurement {
     delay_s: f64,
     used_share: f64,
+    other_share: f64,
 }
 
 /// The time from the detection of a queue until it has drained.
@@ -169,12 +181,19 @@ impl Limit {
         }
     }
 
-    /// Returns the limit, given the measurements of the last update interval.
-    pub(super) fn update_share(&mut self, delay: Duration, used_share: f64) -> f64 {
+    /// Returns the limit, given the measurements of the last update interval. `other_share` is what the
+    /// link has carried besides in that interval.
+    pub(super) fn update_share(
+        &mut self,
+        delay: Duration,
+        used_share: f64,
+        other_share: f64,
+    ) -> f64 {
         self.history.pop_back();
         self.history.push_front(Measurement {
             delay_s: delay.as_secs_f64(),
             used_share,
+            other_share,
         });
         let target_s = self.target_s + self.compute_jitter_s();
         let list_delays = |count| self.history.iter().take(count).map(|entry| entry.delay_s);
@@ -267,7 +286,19 @@ impl Limit {
         if self.tuning.max_overshoot * self.history[0].used_share >= self.estimate {
             failover_share = failover_share.min(self.estimate);
         }
-        let max_estimate = (self.tuning.max_overshoot * delivered_share)
+        let overshoot_share = if self.tuning.is_bursty {
+            let other_shares = self
+                .history
+                .iter()
+                .take(MEAN_UPDATE_COUNT)
+                .map(|entry| entry.other_share);
+            let other_share = other_shares.sum::<f64>() / MEAN_UPDATE_COUNT as f64;
+            let total_share = delivered_share.max(self.compute_burst_share()) + other_share;
+            self.tuning.max_overshoot * total_share - other_share
+        } else {
+            self.tuning.max_overshoot * delivered_share
+        };
+        let max_estimate = overshoot_share
             .max(failover_share)
             .clamp(self.tuning.initial_share, MAX_SHARE);
         self.estimate =
@@ -287,6 +318,25 @@ impl Limit {
         let differences = windows
             .map(|[third, second, first]| third.delay_s - 2.0 * second.delay_s + first.delay_s);
         differences.map(f64::abs).sum::<f64>() / HISTORY_UPDATE_COUNT as f64
+    }
+
+    /// Returns the highest rate of a burst that has caused no queue.
+    fn compute_burst_share(&mut self) -> f64 {
+        let max_delay_s = self.base_delay_s + self.target_s / 2.0;
+        let windows = self
+            .history
+            .make_contiguous()
+            .windows(FEEDBACK_UPDATE_COUNT + BURST_UPDATE_COUNT);
+        windows
+            .filter(|window| window.iter().all(|entry| entry.delay_s <= max_delay_s))
+            .map(|window| {
+                window[FEEDBACK_UPDATE_COUNT..]
+                    .iter()
+                    .map(|entry| entry.used_share)
+                    .sum::<f64>()
+            })
+            .fold(0.0, f64::max)
+            / BURST_UPDATE_COUNT as f64
     }
 
     /// Bytes that only lengthened the queue do not count as delivered.
@@ -318,8 +368,9 @@ mod tests {
         for used_share in [0.02, 0.05, 0.08] {
             let tuning = CLIENT_TUNINGS[ClientClass::Payments as usize];
             let mut limit = Limit::new(tuning, Duration::from_millis(100));
-            let shares =
-                Vec::from_iter((0..30).map(|_| limit.update_share(Duration::ZERO, used_share)));
+            let shares = Vec::from_iter(
+                (0..30).map(|_| limit.update_share(Duration::ZERO, used_share, 0.0)),
+            );
             assert!(shares[29] >= 3.0 * used_share, "{shares:?}");
         }
     }

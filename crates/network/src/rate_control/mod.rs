@@ -143,11 +143,31 @@ impl RateController {
         received_shares[0] += client_received_shares.iter().sum::<f64>();
         let [client_egress, client_ingress] = &mut self.clients;
         let shares = BulkShares::from_shares(
-            update_limits(&mut self.egress, delay.outbound, sent_shares),
-            update_limits(&mut self.ingress, delay.inbound, received_shares),
+            update_limits(
+                &mut self.egress,
+                delay.outbound,
+                sent_shares,
+                sent_shares[0],
+            ),
+            update_limits(
+                &mut self.ingress,
+                delay.inbound,
+                received_shares,
+                received_shares[0],
+            ),
             [
-                update_limits(client_egress, delay.outbound, client_sent_shares),
-                update_limits(client_ingress, delay.inbound, client_received_shares),
+                update_limits(
+                    client_egress,
+                    delay.outbound,
+                    client_sent_shares,
+                    sent_shares[0],
+                ),
+                update_limits(
+                    client_ingress,
+                    delay.inbound,
+                    client_received_shares,
+                    received_shares[0],
+                ),
             ],
         );
         tracing::debug!(?delay, ?shares, ?usage, "updated the bulk rates");
@@ -167,6 +187,10 @@ fn update_limits<const N: usize>(
     limits: &mut [Limit; N],
     delay: Duration,
     used_shares: [f64; N],
+    total_share: f64,
 ) -> [f64; N] {
-    std::array::from_fn(|index| limits[index].update_share(delay, used_shares[index]))
+    std::array::from_fn(|index| {
+        let used_share = used_shares[index];
+        limits[index].update_share(delay, used_share, total_share - used_share)
+    })
 }

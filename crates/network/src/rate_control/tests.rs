@@ -211,6 +211,54 @@ fn client_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byt
     }
 }
 
+/// Reads that take all they get for 250 ms of every 500, until the flood at `flood_start_ms`.
+fn simulate_intermittent_reads(capacity: f64, live_share: f64, flood_start_ms: usize) -> Trace {
+    simulate_link(60, |time_ms| Conditions {
+        capacity,
+        demands: [live_share, 0.0, 0.0],
+        client_demands: [
+            0.0,
+            f64::from(time_ms % 500 < 250 || time_ms >= flood_start_ms),
+        ],
+        ..HEALTHY
+    })
+}
+
+#[test]
+fn limit_of_reads_grows_although_their_reader_pauses_between_pages() {
+    let read_share = simulate_intermittent_reads(1.0, 0.0, usize::MAX)
+        .get_mean(15..20, |step| step.client_share);
+    assert!(read_share > 0.3, "{read_share}");
+}
+
+#[test]
+fn intermittent_reads_do_not_earn_a_limit_that_the_link_lacks() {
+    for capacity in [SLOW_CAPACITY, 0.4, 0.25, 0.15] {
+        for live_share in [0.0, capacity / 2.0] {
+            for flood_start_ms in (20_000..40_000).step_by(1_700) {
+                let trace = simulate_intermittent_reads(capacity, live_share, flood_start_ms);
+                let queue_ms = trace.get_max(0..60, |step| step.queue_ms);
+                assert!(
+                    queue_ms < 70.0,
+                    "{capacity} {live_share} {flood_start_ms}: {queue_ms}"
+                );
+            }
+        }
+    }
+}
+
+/// Without that headroom, the backlog after a pause of 100 ms takes a feed 700 ms to clear.
+#[test]
+fn steady_reads_beside_the_ledger_have_headroom_for_a_backlog() {
+    let trace = simulate_link(21, |time_ms| Conditions {
+        capacity: 1.0,
+        client_demands: [0.0, if time_ms < 20_000 { 0.1 } else { 1.0 }],
+        ..HEALTHY
+    });
+    let burst_share = trace.0[20_000 / STEP_MS].client_share;
+    assert!(burst_share > 0.16, "{burst_share}");
+}
+
 #[test]
 fn reads_do_not_starve_catch_up_on_an_overstated_link() {
     for capacity in [SLOW_CAPACITY, 0.25] {
