@@ -8,7 +8,7 @@ mod harness;
 use harness::{Devnet, Process, wait_until};
 use serde_json::Value;
 use vatrena_client::{ClientGroup, ClientOptions};
-use vatrena_types::{Claim, Day, Genesis};
+use vatrena_types::{Claim, Day, FeedCursor, Genesis};
 
 fn read_feed(devnet: &Devnet, options: &str) -> Vec<Value> {
     let output = devnet.run_command(&format!("feed --json {options}"));
@@ -154,4 +154,74 @@ async fn consumed_sequence_is_found_for_a_later_business_date() {
     };
     let settled = client.get_dated_settlement(claim, Some(Day::MAX)).await;
     assert!(settled.unwrap().is_some());
+}
+
+#[test]
+fn partitions_divide_a_feed_and_keep_the_entries_of_each_payment_together() {
+    const PARTITION_COUNT: usize = 7;
+    let devnet = Devnet::start(3);
+    let run_command =
+        |arguments: String, exit_code| drop(devnet.run_command(&arguments).assert_exit(exit_code));
+    let payment = "--from alice --to member-1.EUR --amount";
+    // The amount identifies the payment in each of its entries.
+    for amount in 1..=4 {
+        if amount % 2 == 0 {
+            run_command(format!("pay {payment} {amount} --reference P{amount}"), 0);
+        } else {
+            run_command(
+                format!("payment reserve {payment} {amount} --reference P{amount} --no-wait"),
+                4,
+            );
+            run_command(
+                format!("payment accept --from alice --reference P{amount}"),
+                0,
+            );
+        }
+        run_command(
+            format!(
+                "payment return --from alice --reference P{amount} --reason FOCR --id R{amount}"
+            ),
+            0,
+        );
+    }
+    let read_entries = |options: &str| {
+        read_feed(
+            &devnet,
+            &format!("--member member-1 --include-rejected {options}"),
+        )
+    };
+    let partitions = Vec::from_iter(
+        (0..PARTITION_COUNT)
+            .map(|index| read_entries(&format!("--partition {index}/{PARTITION_COUNT}"))),
+    );
+    let mut merged_entries = partitions.concat();
+    merged_entries.sort_by_key(|entry| {
+        entry["cursor"]
+            .as_str()
+            .unwrap()
+            .parse::<FeedCursor>()
+            .unwrap()
+    });
+    assert_eq!(merged_entries, read_entries(""));
+    for (amount, expected_count) in [("1.00", 3), ("2.00", 2), ("3.00", 3), ("4.00", 2)] {
+        let counts = partitions.iter().map(|entries| {
+            entries
+                .iter()
+                .filter(|entry| entry["amount"] == amount)
+                .count()
+        });
+        assert_eq!(
+            counts.max(),
+            Some(expected_count),
+            "{amount}: {partitions:#?}"
+        );
+    }
+    assert!(read_entries("--from latest").is_empty());
+    for options in [
+        "--partition 7/7",
+        "--partition 0/65",
+        "--partition 0/2 --account bob",
+    ] {
+        run_command(format!("feed {options}"), 2);
+    }
 }

@@ -154,9 +154,7 @@ fn upstream_without_its_new_voting_key_and_its_follower_stay_current() {
     }
 }
 
-/// Open bug: see `journal/bugs/bug-retired-node-delays-member-feed.md`.
 #[test]
-#[should_panic(expected = "the member feed lags by more than 5s")]
 fn member_feed_does_not_lag_behind_an_upstream_without_its_new_voting_key() {
     /// Half of the collector's `REQUEST_TIMEOUT`.
     const MAX_LAG: Duration = Duration::from_secs(5);

@@ -31,8 +31,6 @@ const MIN_PAGE_BYTES: u32 = 8 << 10;
 /// this long, if each page has transactions of [`LARGE_PAGE_BYTES`].
 const CATCH_UP_DURATION: Duration = Duration::from_secs(20);
 const LARGE_PAGE_BYTES: usize = 8 << 10;
-/// Each hedge divides the size of a page by this.
-const PAGE_SIZE_FACTOR: u32 = 8;
 
 /// Returns consecutive pages of one feed. After an error or a cancellation, it resumes at the same cursor.
 pub struct FeedReader {
@@ -95,18 +93,28 @@ impl FeedReader {
             return Ok(page);
         }
         self.stream = None;
-        self.request_page(self.client.get_high_water_mark(), true, deadline)
-            .await
+        let started_at = Instant::now();
+        let page = self
+            .request_page(self.client.get_high_water_mark(), true, deadline)
+            .await?;
+        // Only single pages are hedged: on a slow link, abandoned streams would crowd out the chosen one.
+        let is_link_fast = self.max_page_bytes == MAX_FEED_PAGE_BYTES as u32
+            && started_at.elapsed() < PAGE_HEDGE_DELAY;
+        if is_link_fast && !self.is_node_avoided(page.validator_index) {
+            self.stream = Some(FeedStream::new(
+                self.client.get_group(),
+                page.validator_index,
+                self.subject,
+                self.cursor,
+            ));
+        }
+        Ok(page)
     }
 
-    /// Returns `None` if the reader needs a new stream.
+    /// Returns `None` if there is no stream, or it has ended, failed or stalled.
     async fn continue_stream(&mut self) -> Option<FeedPage> {
         let (stream, started_at) = (self.stream.as_mut()?, Instant::now());
-        let (node, max_bytes, was_buffered) = (
-            stream.node,
-            stream.max_page_bytes,
-            stream.has_buffered_page(),
-        );
+        let (node, was_buffered) = (stream.node, stream.has_buffered_page());
         let page_timeout = PAGE_HEDGE_DELAY.min(self.client.get_timeout() / 2);
         let high_water_mark = self.client.get_high_water_mark();
         let mut page = match timeout(page_timeout, stream.receive_page()).await {
@@ -114,7 +122,10 @@ impl FeedReader {
             result => {
                 match result {
                     Ok(Err(error)) => self.client.get_group().context.record_error(node, &error),
-                    _ => self.max_page_bytes = reduce_page_bytes(max_bytes, started_at.elapsed()),
+                    _ => {
+                        self.max_page_bytes =
+                            reduce_page_bytes(self.max_page_bytes, started_at.elapsed())
+                    }
                 }
                 self.select_next_node(node, false, false);
                 return None;
@@ -123,22 +134,13 @@ impl FeedReader {
         // The page may have waited for the caller, so its age is no fault of the node.
         page.is_superseded = page.get_last_assertion().height < high_water_mark;
         let is_fresh = check_freshness(self.client.get_freshness(0), &page).is_ok();
-        let is_size_limiting = max_bytes < MAX_FEED_PAGE_BYTES as u32
-            && !was_buffered
-            && !page.is_at_node_head()
-            && started_at.elapsed() < PAGE_HEDGE_DELAY / (2 * PAGE_SIZE_FACTOR);
-        if is_size_limiting {
-            self.max_page_bytes = (PAGE_SIZE_FACTOR * max_bytes).min(MAX_FEED_PAGE_BYTES as u32);
-            self.stream = None;
-        }
         is_fresh.then(|| self.accept_page(page, started_at, was_buffered))
     }
 
-    /// Asks the nodes for one page, or with `opens_stream` for the first page of a stream.
     async fn request_page(
         &mut self,
         minimum_height: u64,
-        opens_stream: bool,
+        waits: bool,
         deadline: Instant,
     ) -> Result<FeedPage, ReadError> {
         let (client, subject, start) = (&self.client, self.subject, self.cursor);
@@ -146,7 +148,7 @@ impl FeedReader {
         let request = &GetFeedRequest {
             start: Some(start.into()),
             minimum_height,
-            waits: opens_stream,
+            waits,
             ..GetFeedRequest::from_subject(subject)
         };
         let freshness = client.get_freshness(request.get_minimum_height().0);
@@ -158,35 +160,21 @@ impl FeedReader {
                 ..request.clone()
             };
             let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
-            let (page, stream) = if opens_stream {
-                let responses = rpc_client.follow_feed(request).await?.into_inner();
-                let mut stream =
-                    FeedStream::new(context, (subject, start), node, max_bytes, responses);
-                let page = stream.receive_page().await?.ok_or_else(|| {
-                    NodeError::Inconclusive("the stream has ended before its first page".to_owned())
-                })?;
-                (page, Some(stream))
-            } else {
-                let response = rpc_client.get_feed(request).await?.into_inner();
-                (
-                    verify_page(context, subject, start, response, node).await?,
-                    None,
-                )
-            };
+            let response = rpc_client.get_feed(request).await?.into_inner();
+            let page = verify_page(context, subject, start, response, node).await?;
             check_freshness(freshness, &page)?;
-            Ok(Answer::Proven((page, max_bytes, stream)))
+            Ok(Answer::Proven((page, max_bytes)))
         };
         let page = client.ask_nodes(deadline, PAGE_HEDGE_DELAY, self.purpose, ask_node);
         let answer = page.await.inspect_err(|_| {
             self.max_page_bytes = reduce_page_bytes(max_page_bytes, started_at.elapsed());
         })?;
-        let (page, max_bytes, stream) = answer.into_option().expect("the call reports no absence");
+        let (page, max_bytes) = answer.into_option().expect("the call reports no absence");
         // Latency alone delays every call alike, so only a smaller page that arrives first shows a slow link.
         self.max_page_bytes = match max_bytes < max_page_bytes {
             true => max_bytes,
             false => (2 * max_bytes).min(MAX_FEED_PAGE_BYTES as u32),
         };
-        self.stream = stream;
         Ok(self.accept_page(page, started_at, false))
     }
 
@@ -237,9 +225,13 @@ impl FeedReader {
             previous_node,
             avoided_nodes,
         };
-        if avoided_nodes.contains(ValidatorIndex(previous_node)) {
+        if self.is_node_avoided(previous_node) {
             (self.stream, self.behind_since) = (None, None);
         }
+    }
+
+    fn is_node_avoided(&self, node: NodeIndex) -> bool {
+        matches!(self.purpose, Purpose::NextPage { avoided_nodes, .. } if avoided_nodes.contains(ValidatorIndex(node)))
     }
 }
 
@@ -251,7 +243,9 @@ fn check_freshness(freshness: Freshness<'_>, page: &FeedPage) -> Result<(), Node
 /// Returns an eighth of `page_bytes` for each hedge delay in `elapsed`.
 fn reduce_page_bytes(page_bytes: u32, elapsed: Duration) -> u32 {
     let hedge_count = elapsed.div_duration_f32(PAGE_HEDGE_DELAY) as u32;
-    (page_bytes / PAGE_SIZE_FACTOR.saturating_pow(hedge_count)).max(MIN_PAGE_BYTES)
+    page_bytes
+        .unbounded_shr(hedge_count.saturating_mul(3))
+        .max(MIN_PAGE_BYTES)
 }
 
 /// Adds `node` to `avoided_nodes`, and starts anew once `witness_count` nodes, of which one is honest,

@@ -7,12 +7,15 @@ use prost::Message;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::{AbortHandle, JoinHandle},
+    time::Instant,
 };
-use tonic::Streaming;
 use vatrena_types::{FeedCursor, FeedSubject, MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_ENTRIES};
 
 use super::{FeedPage, verify_page};
-use crate::{NodeError, NodeIndex, context::GroupContext, proto::GetFeedResponse};
+use crate::{
+    ClientGroup, NodeError, NodeIndex, connection::Connection, context::GroupContext,
+    proto::GetFeedRequest,
+};
 
 /// The pages that are received but not yet read are bounded by count and by their encoded size.
 const MAX_BUFFERED_PAGE_COUNT: usize = 64;
@@ -26,8 +29,6 @@ struct BufferedPage {
 
 pub(super) struct FeedStream {
     pub node: NodeIndex,
-    /// The size that was requested.
-    pub max_page_bytes: u32,
     pages: mpsc::Receiver<Result<BufferedPage, NodeError>>,
     /// The first of `pages`. It is kept here so that a cancelled call loses nothing.
     next_page: Option<Result<BufferedPage, NodeError>>,
@@ -36,50 +37,24 @@ pub(super) struct FeedStream {
 
 impl FeedStream {
     pub fn new(
-        context: &Arc<GroupContext>,
-        (subject, mut start): (FeedSubject, FeedCursor),
+        group: &ClientGroup,
         node: NodeIndex,
-        max_page_bytes: u32,
-        mut responses: Streaming<GetFeedResponse>,
+        subject: FeedSubject,
+        start: FeedCursor,
     ) -> Self {
-        let ((sender, pages), context) = (mpsc::channel(MAX_BUFFERED_PAGE_COUNT), context.clone());
+        let (context, connection) = (
+            group.context.clone(),
+            group.get_read_connection(node, Instant::now()),
+        );
+        let (sender, pages) = mpsc::channel(MAX_BUFFERED_PAGE_COUNT);
         let receiver = tokio::spawn(async move {
-            let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
-            loop {
-                let response = match responses.message().await {
-                    Ok(Some(response)) => response,
-                    Ok(None) => return,
-                    Err(status) => return drop(sender.send(Err(status.into())).await),
-                };
-                let size_bytes = response.encoded_len().min(MAX_BUFFERED_BYTES);
-                let permit = buffer.clone().acquire_many_owned(size_bytes as u32).await;
-                // This end is unverified, but no later page is read unless this one is valid.
-                let end = response.ranges.last().and_then(|range| range.end);
-                let (context, start) = (
-                    context.clone(),
-                    std::mem::replace(&mut start, end.unwrap_or_default().into()),
-                );
-                let page = BufferedPage {
-                    entry_count: response.entries.len(),
-                    verification: tokio::spawn(async move {
-                        let page = verify_page(&context, subject, start, response, node).await?;
-                        if page.next_cursor <= start {
-                            return Err(NodeError::create_invalid_answer(format!(
-                                "the page does not advance beyond cursor {start}"
-                            )));
-                        }
-                        Ok(page)
-                    }),
-                    _buffer_permit: permit.expect("the semaphore is never closed"),
-                };
-                if sender.send(Ok(page)).await.is_err() {
-                    return;
-                }
+            if let Err(error) = receive_pages(&context, &connection, subject, start, &sender).await
+            {
+                _ = sender.send(Err(error)).await;
             }
         });
         Self {
             node,
-            max_page_bytes,
             pages,
             next_page: None,
             receiver: receiver.abort_handle(),
@@ -133,4 +108,54 @@ impl Drop for FeedStream {
     fn drop(&mut self) {
         self.receiver.abort();
     }
+}
+
+async fn receive_pages(
+    context: &Arc<GroupContext>,
+    connection: &Connection,
+    subject: FeedSubject,
+    mut next_start: FeedCursor,
+    sender: &mpsc::Sender<Result<BufferedPage, NodeError>>,
+) -> Result<(), NodeError> {
+    let request = GetFeedRequest {
+        start: Some(next_start.into()),
+        waits: true,
+        ..GetFeedRequest::from_subject(subject)
+    };
+    let mut rpc_client = connection
+        .get_rpc_client()
+        .await?
+        .max_decoding_message_size(MAX_FEED_PAGE_BYTES);
+    let mut responses = rpc_client.follow_feed(request).await?.into_inner();
+    let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
+    while let Ok(slot) = sender.reserve().await
+        && let Some(response) = responses.message().await?
+    {
+        let size_bytes = response.encoded_len().min(MAX_BUFFERED_BYTES);
+        let permit = buffer.clone().acquire_many_owned(size_bytes as u32).await;
+        let (context, node, start) = (context.clone(), connection.validator_index, next_start);
+        // This end is unverified, but no later page is read unless this one is valid.
+        next_start = response
+            .ranges
+            .last()
+            .and_then(|range| range.end)
+            .unwrap_or_default()
+            .into();
+        let entry_count = response.entries.len();
+        let verification = tokio::spawn(async move {
+            let page = verify_page(&context, subject, start, response, node).await?;
+            if page.next_cursor <= start {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "the page does not advance beyond cursor {start}"
+                )));
+            }
+            Ok(page)
+        });
+        slot.send(Ok(BufferedPage {
+            entry_count,
+            verification,
+            _buffer_permit: permit.expect("the semaphore is never closed"),
+        }));
+    }
+    Ok(())
 }

@@ -75,6 +75,38 @@ async fn feed_reader_advances_on_a_slow_link() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn feed_stream_advances_on_a_slow_link_and_past_silent_nodes() {
+    let silent = Behavior::DelayPages(Duration::from_secs(3_600));
+    for (bytes_per_s, behaviors) in [
+        (400_000, &[][..]),
+        (100_000, &[]),
+        (100_000_000, &[silent; 2]),
+    ] {
+        let mock = start_with_large_blocks(behaviors).await;
+        let client = connect_slowly(&mock, bytes_per_s, ClientOptions::default().timeout).await;
+        let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
+        let (mut reader, mut positions) =
+            (client.read_feed(subject, FeedCursor::default()), Vec::new());
+        let expected = Vec::from_iter(
+            mock.ledger
+                .lock()
+                .list_feed_entries()
+                .into_iter()
+                .map(|(position, _)| position),
+        );
+        while positions.len() < expected.len() {
+            let page = reader.wait_for_page().await.unwrap();
+            positions.extend(
+                page.entries
+                    .iter()
+                    .map(|entry| FeedCursor::from_proof(&entry.proof)),
+            );
+        }
+        assert_eq!(positions, expected);
+    }
+}
+
 /// Reads the feed of the mock's account up to its head, and checks the number of entries.
 async fn read_pages(mock: &MockNetwork, client: &Client) -> Vec<FeedPage> {
     let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));

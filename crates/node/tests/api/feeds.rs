@@ -15,7 +15,7 @@ use vatrena_client::{
 use vatrena_node::Hooks;
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
 use vatrena_types::{
-    FeedCursor, FeedSubject, Height, SettlementReceipt, Transaction, ValidatorIndex,
+    FeedCursor, FeedPartition, FeedSubject, Height, SettlementReceipt, Transaction, ValidatorIndex,
     testing::{derive_key, parse_account},
 };
 
@@ -215,6 +215,85 @@ async fn a_member_at_the_head_gets_a_range_per_block_and_none_can_be_dropped() {
         }
     }
     panic!("no page had one range per block");
+}
+
+#[tokio::test]
+async fn followed_partitions_have_each_payment_once_despite_cancelled_calls() {
+    const PAYMENT_COUNT: u64 = 60;
+    const PARTITION_COUNT: u32 = 3;
+    let cluster = Cluster::start().await;
+    let client = create_single_node_client(&cluster, ClientOptions::default().timeout);
+    cluster
+        .settle_transaction(cluster.network.sign_payment("alice", 1, "bob", 1))
+        .await;
+    let start = client.get_latest_cursor().await.unwrap();
+    let (end_sender, end) = tokio::sync::watch::channel(FeedCursor::from_height(Height::MAX));
+    let follow_partition = async |index| {
+        let partition = FeedPartition::new(index, PARTITION_COUNT).unwrap();
+        let mut reader = client.read_feed(
+            FeedSubject::from_partition(ValidatorIndex(0), partition),
+            start,
+        );
+        let mut entries = reader.wait_for_page().await.unwrap().entries;
+        while reader.get_cursor() < *end.borrow() {
+            // Most calls are cancelled.
+            if let Ok(page) =
+                tokio::time::timeout(Duration::from_millis(2), reader.wait_for_page()).await
+            {
+                entries.extend(page.unwrap().entries);
+            }
+        }
+        entries
+    };
+    let send_payments = async {
+        let mut receipts = Vec::new();
+        for first_sequence in (2..2 + PAYMENT_COUNT).step_by(6) {
+            let payments = (first_sequence..first_sequence + 6).map(|sequence| {
+                cluster
+                    .settle_transaction(cluster.network.sign_payment("alice", sequence, "bob", 1))
+            });
+            receipts.extend(
+                join_all(payments)
+                    .await
+                    .into_iter()
+                    .map(|settled| settled.receipt),
+            );
+        }
+        receipts.sort_by_key(|receipt| FeedCursor::from_proof(&receipt.proof));
+        end_sender
+            .send_replace(FeedCursor::from_proof(&receipts.last().unwrap().proof).get_successor());
+        receipts
+    };
+    let (partitions, receipts) = tokio::join!(
+        join_all((0..PARTITION_COUNT).map(follow_partition)),
+        send_payments
+    );
+    assert!(partitions.iter().all(|entries| !entries.is_empty()));
+    let mut entries = partitions.concat();
+    entries.sort_by_key(|entry| FeedCursor::from_proof(&entry.proof));
+    assert_eq!(describe_entries(&entries), describe_entries(&receipts));
+    let call_counts = cluster.get_report(VALIDATOR_COUNT - 1).call_counts;
+    assert!(call_counts.contains_key("FollowFeed"));
+}
+
+#[tokio::test]
+async fn a_stream_cannot_omit_an_entry_of_a_later_page() {
+    let mut cluster = Cluster::start().await;
+    let editor = Arc::new(PageEditor(Mutex::new(|_| {})));
+    restart_last_node_with(&mut cluster, editor.clone()).await;
+    let client = create_single_node_client(&cluster, Duration::from_secs(5));
+    let subject = FeedSubject::Member(ValidatorIndex(0));
+    let mut reader = client.read_feed(subject, client.get_latest_cursor().await.unwrap());
+    reader.wait_for_page().await.unwrap();
+    *editor.0.lock() = Vec::clear;
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    let height = cluster.settle_transaction(payment).await.get_height();
+    while reader.wait_for_page().await.is_ok() {
+        assert!(reader.get_cursor().height <= height);
+    }
+    *editor.0.lock() = |_| {};
+    let page = reader.wait_for_page().await.unwrap();
+    assert_eq!(describe_entries(&page.entries), ["alice 1"]);
 }
 
 type PageEdit = fn(&mut Vec<Settlement>);
