@@ -46,7 +46,7 @@ fn create_request(query: Query) -> Request {
 /// The sender of a part is the peer with its index.
 fn list_seeds() -> [Vec<u8>; 2] {
     let block_query = Query::Block {
-        member: ValidatorIndex(0),
+        subject: vatrena_types::FeedSubject::Member(ValidatorIndex(0)),
         height: Height(2),
     };
     let requests = [Query::Check(create_assertion()), block_query].map(create_request);
@@ -110,7 +110,7 @@ fn check_witness_queue(payloads: &[&[u8]]) {
         );
     }
     while let Some((_, query)) = queue.pop_query(Duration::ZERO) {
-        let height = query.get_height();
+        let (Query::Check(Assertion { height, .. }) | Query::Block { height, .. }) = query;
         assert!(height <= progress.certified_height);
     }
     queue.release_requests(REQUEST_TIMEOUT, progress);

@@ -20,7 +20,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{
-    Assertion, AssertionCertificate, Digest, FeedCursor, FeedPartition, FeedSubject, Height,
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height,
     MAX_FEED_RANGE_RESULTS, PeerIndex, Predicate, Signer, ValidatorIndex,
 };
 
@@ -59,23 +59,22 @@ impl Settlements {
         self.certify_query(requester, Query::Check(assertion)).await
     }
 
-    /// Like [`Self::certify_assertion`], for the entries of `member` in the block at `height`. Only a
-    /// client of that member may ask.
+    /// Like [`Self::certify_assertion`], for the entries of `subject` in the block at `height`.
     pub async fn certify_block(
         &self,
-        member: ValidatorIndex,
-        partition: FeedPartition,
+        requester: ValidatorIndex,
+        subject: FeedSubject,
         height: Height,
     ) -> Option<Arc<AssertionCertificate>> {
-        self.certify_query(member, Query::from_block(member, partition, height))
+        self.certify_query(requester, Query::Block { subject, height })
             .await
     }
 
     /// Starts the work of a later [`Self::certify_block`]. The block need not exist yet.
-    pub fn prepare_block(&self, member: ValidatorIndex, partition: FeedPartition, height: Height) {
+    pub fn prepare_block(&self, requester: ValidatorIndex, subject: FeedSubject, height: Height) {
         let request = Request {
-            requester: member,
-            query: Query::from_block(member, partition, height),
+            requester,
+            query: Query::Block { subject, height },
         };
         (self.shared.assertions).push_or_drop(AssertionInput::Local(request, None), 0);
     }
@@ -97,10 +96,12 @@ impl Settlements {
         context: &ExecutionContext,
         query: &Query,
     ) -> Result<Option<Assertion>, LookupError> {
-        if let Query::Check(assertion) = query {
-            return Ok(self.check_assertion(assertion)?.then(|| assertion.clone()));
-        }
-        let (subject, height) = query.get_block().expect("the query is no check");
+        let (subject, height) = match *query {
+            Query::Block { subject, height } => (subject, height),
+            Query::Check(ref assertion) => {
+                return Ok(self.check_assertion(assertion)?.then(|| assertion.clone()));
+            }
+        };
         let Ok(Some(header)) = context.log.get_header(height) else {
             return Ok(None);
         };
@@ -360,7 +361,7 @@ fn run_witness(
                 .entry(peer)
                 .or_default()
                 .push((digest, signature));
-            if Some(peer) == outbox.own_index && query.get_block().is_some() {
+            if Some(peer) == outbox.own_index && matches!(query, Query::Block { .. }) {
                 (outbox.own_queue).push_or_drop(AssertionInput::Answer(digest, assertion), 0);
             }
         }

@@ -168,8 +168,7 @@ impl PageReader {
                 let last_height =
                     (height.0 + PREPARED_BLOCK_COUNT).next_multiple_of(PREPARED_BLOCK_COUNT / 2);
                 for height in Height::iter_range(scan_start.height..=Height(last_height)) {
-                    api.settlements
-                        .prepare_block(member, subject.get_partition(), height);
+                    api.settlements.prepare_block(member, subject, height);
                 }
             }
             // A witness bounds its search of a partition from the page's start, so only one that skips no
@@ -333,11 +332,11 @@ async fn certify_blocks(
     subject: FeedSubject,
     heights: std::ops::RangeInclusive<Height>,
 ) -> Option<Vec<FeedRange>> {
-    let (member, partition) = (subject.get_member()?, subject.get_partition());
+    let member = subject.get_member()?;
     let ranges = Height::iter_range(heights).map(|height| async move {
         let certificate = api
             .settlements
-            .certify_block(member, partition, height)
+            .certify_block(member, subject, height)
             .await?;
         Some(FeedRange {
             end: Some(FeedCursor::from_height(height + 1).into()),

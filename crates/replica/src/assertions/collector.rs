@@ -231,9 +231,7 @@ impl<R> Collector<R> {
                     Query::Check(assertion) => {
                         RoundState::Collecting(SignatureCollector::new(assertion.clone()))
                     }
-                    Query::Block { .. } | Query::BlockPartition { .. } => {
-                        RoundState::Early(Vec::new())
-                    }
+                    Query::Block { .. } => RoundState::Early(Vec::new()),
                 },
                 query,
                 followers: Vec::new(),
@@ -260,7 +258,7 @@ impl<R> Collector<R> {
         }
         // The peer keeps the certificate of a block, but not necessarily another.
         if let RoundState::Certified(certificate) = &round.state {
-            if !is_new && round.query.get_block().is_some() {
+            if !is_new && matches!(round.query, Query::Block { .. }) {
                 return;
             }
             let payload = encode_certificate(digest, certificate);
@@ -313,7 +311,7 @@ impl<R> Collector<R> {
         let replies = round.replies.drain(..);
         (self.actions).extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
         let is_relayed = !self.is_validator && !round.followers.is_empty();
-        if is_relayed || round.query.get_block().is_some() {
+        if is_relayed || matches!(round.query, Query::Block { .. }) {
             round.state = RoundState::Certified(certificate);
             self.rounds.insert(digest, round);
         }

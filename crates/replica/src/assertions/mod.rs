@@ -19,8 +19,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{
-    Assertion, AssertionCertificate, Digest, FeedCursor, FeedPartition, FeedSubject, Height,
-    PeerIndex, Predicate, Signature, ValidatorIndex, decode, encode,
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height, PeerIndex, Predicate,
+    Signature, ValidatorIndex, decode, encode,
 };
 
 pub use self::{
@@ -49,54 +49,15 @@ const MAX_FOLLOWER_REQUESTS: usize = MAX_PEER_REQUESTS / 4;
 pub enum Query {
     /// This assertion, if it is true.
     Check(Assertion),
-    /// The true assertion on a member's entries in one block. It can be sent before that block exists,
+    /// The true assertion on a feed's entries in one block. It can be sent before that block exists,
     /// so a reader at the head waits only for the signatures' way back.
     Block {
-        member: ValidatorIndex,
-        height: Height,
-    },
-    /// The same for one partition of them.
-    BlockPartition {
-        member: ValidatorIndex,
-        partition: FeedPartition,
+        subject: FeedSubject,
         height: Height,
     },
 }
 
 impl Query {
-    pub fn from_block(member: ValidatorIndex, partition: FeedPartition, height: Height) -> Self {
-        match partition {
-            FeedPartition::WHOLE => Self::Block { member, height },
-            _ => Self::BlockPartition {
-                member,
-                partition,
-                height,
-            },
-        }
-    }
-
-    /// Returns the feed and the height of a query that is no [`Self::Check`].
-    pub fn get_block(&self) -> Option<(FeedSubject, Height)> {
-        match *self {
-            Self::Check(_) => None,
-            Self::Block { member, height } => Some((FeedSubject::Member(member), height)),
-            Self::BlockPartition {
-                member,
-                partition,
-                height,
-            } => Some((FeedSubject::Partition(member, partition), height)),
-        }
-    }
-
-    /// Returns the height of the block that a witness needs.
-    pub fn get_height(&self) -> Height {
-        match self {
-            Self::Check(Assertion { height, .. })
-            | Self::Block { height, .. }
-            | Self::BlockPartition { height, .. } => *height,
-        }
-    }
-
     /// Identifies the query in messages.
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("vatrena/4/assertion-query", self)
@@ -106,7 +67,10 @@ impl Query {
         match (self, &assertion.predicate) {
             (Self::Check(expected), _) => assertion == expected,
             (
-                _,
+                &Self::Block {
+                    subject: expected_subject,
+                    height,
+                },
                 &Predicate::FeedRange {
                     subject,
                     start,
@@ -114,12 +78,10 @@ impl Query {
                     ..
                 },
             ) => {
-                let height = assertion.height;
-                self.get_block() == Some((subject, height))
-                    && [start, end]
-                        == [height, height.saturating_add(1)].map(FeedCursor::from_height)
+                let bounds = [height, height.saturating_add(1)].map(FeedCursor::from_height);
+                (assertion.height, subject, [start, end]) == (height, expected_subject, bounds)
             }
-            _ => false,
+            (Self::Block { .. }, _) => false,
         }
     }
 }

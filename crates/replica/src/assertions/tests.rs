@@ -46,7 +46,10 @@ fn create_block_request(height: u64) -> (Request, Assertion) {
     };
     let request = Request {
         requester: member,
-        query: Query::Block { member, height },
+        query: Query::Block {
+            subject: FeedSubject::Member(member),
+            height,
+        },
     };
     (
         request,
@@ -184,7 +187,9 @@ fn drain_heights(queue: &mut WitnessQueue, now: Duration) -> Vec<u64> {
         queue.charge_time(peer, Duration::from_millis(1));
         Some(query)
     });
-    let heights = queries.map(|query| query.get_height().0);
+    let heights = queries.map(|query| match query {
+        Query::Check(Assertion { height, .. }) | Query::Block { height, .. } => height.0,
+    });
     heights.collect()
 }
 

@@ -32,10 +32,10 @@ impl Entry {
     /// An absence also waits for the blocks that were finalized before the request, so that it is as
     /// current as this node.
     fn is_ready(&self, progress: Progress) -> bool {
-        let Query::Check(assertion) = &self.request.query else {
-            return progress.indexed_height >= self.request.query.get_height();
+        let (certified_height, assertion) = match &self.request.query {
+            Query::Block { height, .. } => return progress.indexed_height >= *height,
+            Query::Check(assertion) => (progress.certified_height, assertion),
         };
-        let certified_height = progress.certified_height;
         certified_height >= assertion.height
             && (certified_height >= self.finalized_height
                 || matches!(assertion.predicate, Predicate::FeedRange { .. }))
