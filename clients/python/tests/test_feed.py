@@ -81,6 +81,35 @@ def test_feed_is_complete_resumable_and_live(devnet: Path) -> None:
         assert [entry.transaction.details for entry in next(member_pages).entries] == [details]
 
 
+def test_followed_partitions_add_up_to_the_feed(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        cursor = client.get_latest_cursor()
+        readers = [
+            client.read_feed(member="member-1", partition=(index, 3), cursor=cursor, follow=True)
+            for index in range(3)
+        ]
+        for reader in readers:
+            assert next(reader).entries == ()
+        send_payments(client, devnet, [1] * 300)
+        expected = read_entries(client, member="member-1", cursor=cursor)
+        # Later pages come from the streams.
+        alter_responses(monkeypatch, lambda _: pytest.fail("a reader has made a single call"))
+        partitions = [next(reader).entries for reader in readers]
+        assert len(expected) == 300
+        assert all(partitions)
+        entries = sorted(sum(partitions, ()), key=lambda entry: entry.position)
+        receipts = [
+            [entry.build_receipt(client.genesis).proof for entry in part]
+            for part in (entries, expected)
+        ]
+        assert receipts[0] == receipts[1]
+        for partition in [(3, 3), (0, 65), (-1, 2), "1/2"]:
+            with pytest.raises(FormatError, match="invalid partition"):
+                read_entries(client, member="member-1", partition=partition)
+
+
 def test_page_ends_at_the_requested_size(devnet: Path) -> None:
     with Client(devnet / "genesis.toml") as client:
         send_payments(client, devnet, [1, 2, 3])

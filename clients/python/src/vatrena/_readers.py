@@ -10,14 +10,13 @@ from typing import TypeVar
 from ._connection import Connection
 from ._validators import ValidatorPool
 from .assertion import (
-    AccountSubject,
     FeedCursor,
-    MemberSubject,
+    Subject,
 )
 from .errors import (
     VerificationError,
 )
-from .feed import FeedPage, create_request, verify_page
+from .feed import FeedEntry, FeedPage, create_request, verify_page
 from .genesis import Genesis
 from .log import Block, Settlements, verify_blocks, verify_settlements
 from .v1 import ledger_pb2
@@ -36,15 +35,10 @@ _Item = TypeVar("_Item", Block, tuple[Block, Settlements])
 
 
 def read_feed(
-    pool: ValidatorPool,
-    subject: MemberSubject | AccountSubject,
-    cursor: FeedCursor | None,
-    *,
-    follow: bool,
+    pool: ValidatorPool, subject: Subject, cursor: FeedCursor | None, *, follow: bool
 ) -> Iterator[FeedPage]:
     selected_at_s = time.monotonic()
-    while True:
-        page = _read_page(pool, subject, cursor or FeedCursor(), waits=follow)
+    for page in _read_pages(pool, subject, cursor or FeedCursor(), follow=follow):
         # A validator could hold the reader back with short or old pages.
         is_catching_up = (
             not page.is_at_head
@@ -58,20 +52,75 @@ def read_feed(
         yield page
         if page.is_at_head and not follow:
             return
-        cursor = page.next_cursor
+
+
+def _read_pages(
+    pool: ValidatorPool, subject: Subject, cursor: FeedCursor, *, follow: bool
+) -> Iterator[FeedPage]:
+    """Yield pages without end. Only single calls fail over, so a stream starts after one."""
+    while True:
+        started_at_s = time.monotonic()
+        page = _read_page(pool, subject, cursor, waits=follow)
+        index, cursor = pool.queue[0], page.next_cursor
+        is_link_fast = time.monotonic() < started_at_s + pool.attempt_timeout_s
+        yield page
+        if follow and is_link_fast and pool.queue[0] == index:
+            with pool.absorb_failure(index):
+                for page in _stream_pages(pool, index, subject, cursor):
+                    cursor = page.next_cursor
+                    yield page
+
+
+def _stream_pages(
+    pool: ValidatorPool, index: int, subject: Subject, start: FeedCursor
+) -> Iterator[FeedPage]:
+    """Yield pages while the validator at `index` is in use, and while they are recent."""
+    connection, entries = pool.connect_validator(index), list[FeedEntry]()
+    requests = [create_request(subject, start, pool.high_water_mark, waits=True)]
+    with connection.open_stream(
+        "FollowFeed", requests, ledger_pb2.GetFeedResponse, None
+    ) as responses:
+        while pool.queue[0] == index:
+            with connection.limit_duration(pool.attempt_timeout_s):
+                # A page includes the blocks that the client has seen while this one was buffered.
+                for response in responses:
+                    page = _verify_next_page(pool, subject, start, response, waits=True)
+                    entries.extend(page.entries)
+                    start = page.next_cursor
+                    if not page.is_at_head or response.ranges[-1].height >= pool.high_water_mark:
+                        break
+                else:
+                    return
+            if time.time() > page.timestamp_ms / 1000 + pool.max_answer_age_s:
+                return
+            pool.raise_high_water_mark(response.ranges[-1].height)
+            yield replace(page, entries=tuple(entries))
+            entries.clear()
+
+
+def _verify_next_page(
+    pool: ValidatorPool,
+    subject: Subject,
+    start: FeedCursor,
+    response: ledger_pb2.GetFeedResponse,
+    *,
+    waits: bool,
+) -> FeedPage:
+    page = verify_page(subject, start, response, pool.genesis)
+    if waits and page.next_cursor == start:
+        raise VerificationError(f"the page does not advance beyond cursor {start}")
+    return page
 
 
 def _read_page(
-    pool: ValidatorPool, subject: MemberSubject | AccountSubject, start: FeedCursor, *, waits: bool
+    pool: ValidatorPool, subject: Subject, start: FeedCursor, *, waits: bool
 ) -> FeedPage:
     def ask_validator(connection: Connection, timeout_s: float) -> FeedPage:
         request = create_request(subject, start, pool.high_water_mark, waits=waits)
         response_type = ledger_pb2.GetFeedResponse
         response = connection.call_method("GetFeed", request, response_type, timeout_s)
-        page = verify_page(subject, start, response, pool.genesis)
+        page = _verify_next_page(pool, subject, start, response, waits=waits)
         pool.check_freshness(response.ranges[-1])
-        if waits and page.next_cursor == start:
-            raise VerificationError(f"the page does not advance beyond cursor {start}")
         pool.raise_high_water_mark(response.ranges[-1].height)
         return page
 

@@ -3,10 +3,12 @@
 import uuid
 from dataclasses import dataclass
 
-from ._borsh import U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr, encode_value
+from ._borsh import U8, U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr, encode_value
 from .crypto import hash_message
 from .errors import FormatError
 from .payment import Claim, FollowUp, IdNamespace, PaymentId, SequenceClaim, canonicalize_id
+
+_MAX_PARTITION_COUNT = 64
 
 
 @dataclass(frozen=True, order=True)
@@ -37,6 +39,29 @@ class MemberSubject:
 @dataclass(frozen=True)
 class AccountSubject:
     name: AccountName
+
+
+@dataclass(frozen=True)
+class PartitionSubject:
+    member: U16
+    index: U8
+    count: U8
+
+
+Subject = MemberSubject | AccountSubject | PartitionSubject
+
+
+def select_member_subject(member: int, partition: tuple[int, int]) -> Subject:
+    """Return the subject of `partition`, an index and a count, of the feed of `member`."""
+    match partition:
+        case (0, 1):
+            return MemberSubject(member)
+        case (int(index), int(count)) if 0 <= index < count <= _MAX_PARTITION_COUNT:
+            return PartitionSubject(member, index, count)
+    raise FormatError(
+        f"invalid partition {partition!r}: expected (index, count), with an index below a count "
+        f"of 1 to {_MAX_PARTITION_COUNT}"
+    )
 
 
 @dataclass(frozen=True)
@@ -110,7 +135,7 @@ class ClaimUnused:
 
 @dataclass(frozen=True)
 class FeedRange:
-    subject: MemberSubject | AccountSubject
+    subject: Subject
     start: FeedCursor
     end: FeedCursor
     positions_digest: Bytes32

@@ -33,7 +33,8 @@ from .assertion import (
     AccountAbsent,
     AccountSubject,
     FeedCursor,
-    MemberSubject,
+    Subject,
+    select_member_subject,
 )
 from .certificate import (
     verify_assertion,
@@ -661,6 +662,7 @@ class Client(ClearingCalls):
         *,
         member: str | None = None,
         account: str | None = None,
+        partition: tuple[int, int] | None = None,
         cursor: FeedCursor | None = None,
         follow: bool = False,
     ) -> Iterator[FeedPage]:
@@ -668,17 +670,26 @@ class Client(ClearingCalls):
 
         It ends at the head of the log. With `follow` it waits for entries without end, and yields
         about one empty page per second while there are none. After an `UnavailableError`, call it
-        again with the `next_cursor` of the last page.
+        again with the `next_cursor` of the last page. With `partition=(index, count)`, it yields
+        one of `count` disjoint parts of a member's feed.
         """
         check_type("cursor", cursor, FeedCursor | None)
-        subject: MemberSubject | AccountSubject
+        subject: Subject
         if member is not None and account is None:
-            subject = MemberSubject(self._find_member_index(member))
+            subject = select_member_subject(
+                self._find_member_index(member), (0, 1) if partition is None else partition
+            )
+        elif partition is not None:
+            raise FormatError(f"partition is {partition!r}, expected it only with member")
         elif account is not None and member is None:
             subject = AccountSubject(normalize_account(account))
         else:
             raise FormatError("expected either member or account")
         yield from _readers.read_feed(self._pool, subject, cursor, follow=follow)
+
+    def get_latest_cursor(self) -> FeedCursor:
+        """Return the cursor that skips every block that was committed before the call."""
+        return FeedCursor(self.get_head_height() + 1)
 
     def follow_log(self, from_height: int = 1) -> Iterator[Block]:
         """Yield consecutive verified blocks without end; an idle network makes one per second.

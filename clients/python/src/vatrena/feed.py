@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from ._borsh import U32, decode_value, encode_value
-from .assertion import AccountSubject, FeedCursor, FeedRange, MemberSubject
+from .assertion import AccountSubject, FeedCursor, FeedRange, PartitionSubject, Subject
 from .certificate import ResultCertificate, verify_assertion, verify_certificate
 from .crypto import hash_message
 from .errors import FormatError, VerificationError
@@ -30,6 +30,7 @@ _ENTRIES_DOMAIN = "vatrena/5/feed-entries"
 _PATH_PREFIX = struct.Struct("<III")
 _POSITION = struct.Struct("<QII")
 _MAX_RANGE_COUNT = 32
+_MAX_ENTRY_COUNT = 8_192
 _DIGEST_BYTES = 32
 _DECLINED_CODE = bytes([Outcome.DECLINED])
 _REASON_BYTES = 4
@@ -99,30 +100,32 @@ class FeedPage:
 
 
 def create_request(
-    subject: MemberSubject | AccountSubject, start: FeedCursor, minimum_height: int, *, waits: bool
+    subject: Subject, start: FeedCursor, minimum_height: int, *, waits: bool
 ) -> ledger_pb2.GetFeedRequest:
     # Raises `FormatError` for a value out of range.
     encode_value(subject)
     encode_value(start)
     cursor = ledger_pb2.Cursor(**vars(start))
     request = ledger_pb2.GetFeedRequest(start=cursor, minimum_height=minimum_height, waits=waits)
-    if isinstance(subject, MemberSubject):
-        request.member = subject.member
-    else:
+    if isinstance(subject, AccountSubject):
         request.account = subject.name
+    else:
+        request.member = subject.member
+    if isinstance(subject, PartitionSubject):
+        request.partition_index, request.partition_count = subject.index, subject.count
     return request
 
 
 def verify_page(
-    subject: MemberSubject | AccountSubject,
+    subject: Subject,
     start: FeedCursor,
     response: ledger_pb2.GetFeedResponse,
     genesis: Genesis,
 ) -> FeedPage:
-    entries, positions = [], []
+    entries = []
     certificate, encoded_header, batch_indexes = None, b"", dict[tuple[bytes, bytes], int]()
-    for item in response.entries:
-        proof, transaction = item.proof, item.transaction
+    for proof, item in zip(_expand_proofs(response), response.entries, strict=True):
+        transaction = item.transaction
         if certificate is None or proof[-_RESULT_HEADER_BYTES:] != encoded_header:
             certificate = decode_value(ResultCertificate, item.certificate)
             verify_certificate(certificate, decode_value(SettlementProof, proof).header, genesis)
@@ -139,27 +142,43 @@ def verify_page(
             batch_path.verify_leaf(hash_leaf(batch_key[0]), header.results_root, "outcome")
             batch_indexes[batch_key] = batch_path.index
         position = (header.height, batch_indexes[batch_key], result_path.index)
-        positions.append(position)
         entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction))
-    end, last = _verify_ranges(subject, start, response, positions, genesis), response.ranges[-1]
+    end, last = _verify_ranges(subject, start, response, entries, genesis), response.ranges[-1]
     page = FeedPage(tuple(entries), end, end.height > last.height, last.timestamp_ms)
     if not (page.entries or page.is_at_head or end.height > start.height):
         raise VerificationError(f"an empty page ends at {end}, before block {start.height} does")
     return page
 
 
+def _expand_proofs(response: ledger_pb2.GetFeedResponse) -> Iterator[bytes]:
+    """Yield the proof of each entry, with the end that it shares with the previous one."""
+    if (entry_count := len(response.entries)) > _MAX_ENTRY_COUNT:
+        raise FormatError(
+            f"the page has {entry_count} entries, expected at most {_MAX_ENTRY_COUNT}"
+        )
+    proof = b""
+    shared_sizes = itertools.chain(response.shared_proof_bytes, itertools.repeat(0))
+    for item, shared_bytes in zip(response.entries, shared_sizes, strict=False):
+        if shared_bytes > len(proof):
+            raise FormatError(f"an entry shares {shared_bytes} bytes with a proof of {len(proof)}")
+        proof = item.proof + proof[len(proof) - shared_bytes :]
+        yield proof
+
+
 def _verify_ranges(
-    subject: MemberSubject | AccountSubject,
+    subject: Subject,
     start: FeedCursor,
     response: ledger_pb2.GetFeedResponse,
-    positions: list[tuple[int, int, int]],
+    entries: list[FeedEntry],
     genesis: Genesis,
 ) -> FeedCursor:
-    """Check that the ranges have exactly the entries at `positions`, and return their end."""
+    """Check that the ranges have exactly `entries`, and return their end."""
     range_count = len(response.ranges)
     if not 1 <= range_count <= _MAX_RANGE_COUNT:
         raise FormatError(f"the page has {range_count} ranges, expected 1 to {_MAX_RANGE_COUNT}")
-    unchecked_entries = iter(response.entries)
+    unchecked_entries = iter(entries)
+    cursors = (entry.position for entry in entries)
+    positions = [(item.height, item.batch_index, item.transaction_index) for item in cursors]
     for number, item in enumerate(response.ranges, 1):
         fields = (item.end.height, item.end.batch_index, item.end.transaction_index)
         count = len(positions) if number == range_count else bisect.bisect_left(positions, fields)
@@ -167,7 +186,7 @@ def _verify_ranges(
         domain, message = _POSITIONS_DOMAIN, encode_value(count, U32) + encoding
         # Retired keys can certify other results, so the assertion covers those of ended epochs.
         headers = [
-            entry.proof[-_RESULT_HEADER_BYTES:]
+            entry._encoded_proof[-_RESULT_HEADER_BYTES:]
             for position, entry in zip(positions[:count], unchecked_entries, strict=False)
             if position[0] < genesis.first_height
         ]

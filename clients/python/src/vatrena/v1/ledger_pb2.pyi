@@ -231,28 +231,34 @@ class Cursor(_message.Message):
     def __init__(self, height: _Optional[int] = ..., batch_index: _Optional[int] = ..., transaction_index: _Optional[int] = ...) -> None: ...
 
 class GetFeedRequest(_message.Message):
-    __slots__ = ("member", "account", "start", "minimum_height", "waits", "max_bytes")
+    __slots__ = ("member", "account", "start", "minimum_height", "waits", "max_bytes", "partition_index", "partition_count")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_COUNT_FIELD_NUMBER: _ClassVar[int]
     member: int
     account: str
     start: Cursor
     minimum_height: int
     waits: bool
     max_bytes: int
-    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., max_bytes: _Optional[int] = ...) -> None: ...
+    partition_index: int
+    partition_count: int
+    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., max_bytes: _Optional[int] = ..., partition_index: _Optional[int] = ..., partition_count: _Optional[int] = ...) -> None: ...
 
 class GetFeedResponse(_message.Message):
-    __slots__ = ("entries", "ranges")
+    __slots__ = ("entries", "ranges", "shared_proof_bytes")
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     RANGES_FIELD_NUMBER: _ClassVar[int]
+    SHARED_PROOF_BYTES_FIELD_NUMBER: _ClassVar[int]
     entries: _containers.RepeatedCompositeFieldContainer[Settlement]
     ranges: _containers.RepeatedCompositeFieldContainer[FeedRange]
-    def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., ranges: _Optional[_Iterable[_Union[FeedRange, _Mapping]]] = ...) -> None: ...
+    shared_proof_bytes: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., ranges: _Optional[_Iterable[_Union[FeedRange, _Mapping]]] = ..., shared_proof_bytes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FeedRange(_message.Message):
     __slots__ = ("end", "height", "timestamp_ms", "signatures")
