@@ -33,6 +33,8 @@ const MEAN_UPDATE_COUNT: usize = 5;
 /// its probes return.
 const BURST_UPDATE_COUNT: usize = 2;
 const FEEDBACK_UPDATE_COUNT: usize = 2;
+/// Lets the estimate of bursty traffic follow its bound by about 15% per update.
+const MAX_BURSTY_GROWTH_COUNT: u32 = 40;
 /// The updates after which a queue of bulk data would have drained.
 const MAX_DRAIN_UPDATE_COUNT: u32 = 15;
 /// Bounds the traffic that a delay with another cause can hold back.
@@ -306,6 +308,9 @@ impl Limit {
         let needed_share = (HEADROOM * self.history[0].used_share).max(RECOVERY_SHARE);
         self.growth_update_count = if self.estimate < max_estimate.min(needed_share) {
             self.growth_update_count.saturating_add(1)
+        } else if self.tuning.is_bursty {
+            // The overshoot already bounds the estimate, and the next burst may raise that bound.
+            (self.growth_update_count + 1).min(MAX_BURSTY_GROWTH_COUNT)
         } else {
             1
         };
