@@ -112,7 +112,12 @@ impl PageReader {
             timestamp_ms,
         } = self.wait_for_listing().await?;
         let permit = reserve_page(&principal.member.feed_permits, principal.id, &mut listing).await;
-        let first_height = api.context.membership.get_value().committee.get_first_height();
+        let first_height = api
+            .context
+            .membership
+            .get_value()
+            .committee
+            .get_first_height();
         let first_excess_block = FeedCursor::iter_ended_blocks(&listing.positions, first_height)
             .nth(MAX_FEED_RANGE_RESULTS);
         listing.truncate_positions(first_excess_block.map_or(usize::MAX, |(index, _)| index));

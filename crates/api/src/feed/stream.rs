@@ -43,6 +43,8 @@ pub(crate) fn open_stream(
     if !(1..=MAX_PAGE_BYTES).contains(&request.max_bytes) {
         request.max_bytes = MAX_PAGE_BYTES;
     }
+    // At most the epoch in the metadata of the response, by which the client verifies the pages.
+    let epoch = api.context.membership.get_value().get_epoch();
     let reader = PageReader::new(&api, &connection.principal, request)?;
     let (sender, pages) = mpsc::channel(MAX_PENDING_PAGE_COUNT);
     tokio::spawn({
@@ -56,7 +58,7 @@ pub(crate) fn open_stream(
     });
     let responses = stream::try_unfold(
         (api, connection, pages),
-        |(api, connection, mut pages)| async move {
+        move |(api, connection, mut pages)| async move {
             let Some(mut page) = pages.recv().await.transpose()? else {
                 return Ok(None);
             };
@@ -66,6 +68,9 @@ pub(crate) fn open_stream(
                 .await
                 .and_then(Result::ok)
                 .unwrap_or_else(|| Err(Status::unavailable("the node is stopping")));
+            if api.context.membership.get_value().get_epoch() > epoch {
+                return Ok(None);
+            }
             // The page may have blocks from after a revocation.
             let mut result = api.check_access(&connection.principal).and(result);
             if let Some(filter) = &api.filter {

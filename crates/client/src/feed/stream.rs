@@ -127,6 +127,7 @@ async fn receive_pages(
         .await?
         .max_decoding_message_size(MAX_FEED_PAGE_BYTES);
     let mut responses = rpc_client.follow_feed(request).await?.into_inner();
+    let epoch = context.get_genesis().get_epoch();
     let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
     while let Ok(slot) = sender.reserve().await
         && let Some(response) = responses.message().await?
@@ -143,7 +144,12 @@ async fn receive_pages(
             .into();
         let entry_count = response.entries.len();
         let verification = tokio::spawn(async move {
-            let page = verify_page(&context, subject, start, response, node).await?;
+            let result = verify_page(&context, subject, start, response, node).await;
+            // The page may have the signatures of the ended epoch, which is no fault of the node.
+            if context.get_genesis().get_epoch() > epoch {
+                return Err(NodeError::Inconclusive(format!("epoch {epoch} has ended")));
+            }
+            let page = result?;
             if page.next_cursor <= start {
                 return Err(NodeError::create_invalid_answer(format!(
                     "the page does not advance beyond cursor {start}"
