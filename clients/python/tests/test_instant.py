@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import uuid
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -100,23 +101,34 @@ def test_client_reserves_answers_recalls_and_returns(devnet: Path) -> None:
     with Client(devnet / "genesis.toml") as client:
         reserve = reserve_payment("A").receipt.transaction
         assert reserve_payment("A").outcome is Outcome.RESERVED
+        # A rejection would invite new ids, although the payee may accept.
+        with pytest.raises(WithheldError, match="was reserved"):
+            client.send_payment(alice, **create_arguments("A"))
         settled = client.accept_payment(bob, reserve)
         assert settled.proof.outcome is Outcome.SETTLED
         assert client.reject_payment(bob, reserve, "AC04").proof == settled.proof
         repetition = reserve_payment("A")
         assert (repetition.is_settled, repetition.is_repeated) == (True, True)
-        # The own receipt of the id still says `RESERVED`, which must not invite new ids.
-        with pytest.raises(WithheldError, match="was reserved"):
-            client.send_payment(alice, **create_arguments("A"))
+        # The own receipt of the id still says `RESERVED`.
+        assert client.send_payment(alice, **create_arguments("A")).is_settled
+        assert client.cancel_transaction(alice, reserve).is_settled
+        added = PaymentDetails(0, uuid.uuid4(), "A")
+        assert client.reserve_payment(
+            alice, **create_arguments("A") | {"details": added}
+        ).is_settled
+        found = client.find_payment("member-0", str(added.uetr))
+        assert found
+        assert found.proof == settled.proof
         assert client.send_payment(alice, **create_arguments("A", "6")).outcome is Outcome.ID_USED
 
         declined = client.reject_payment(bob, reserve_payment("B").receipt.transaction, "AC04")
         assert (declined.proof.outcome, declined.proof.reason) == (Outcome.DECLINED, "AC04")
+        assert client.send_payment(alice, **create_arguments("B")).outcome is Outcome.DECLINED
         with pytest.raises(FormatError, match="expected a settled payment"):
             client.return_payment(bob, declined, reference="R", reason="FOCR")
         assert reserve_payment("C", wait=True).outcome is Outcome.TIMED_OUT
 
-        assert client.find_follow_up(reserve, FollowUp.RECALL) is None
+        assert client.find_follow_up(settled, FollowUp.RECALL) is None
         assert client.recall_payment(alice, settled, reference="A", reason="DUPL").is_settled
         assert client.refuse_recall(bob, settled, reference="A", reason="NOAS").is_settled
         returns = [
@@ -128,7 +140,10 @@ def test_client_reserves_answers_recalls_and_returns(devnet: Path) -> None:
             (Outcome.SETTLED, True),
             (Outcome.ALREADY_RETURNED, False),
         ]
-        assert all(client.find_follow_up(reserve, kind) for kind in FollowUp)
+        assert all(client.find_follow_up(settled, kind) for kind in FollowUp)
+        # A payment with a sequence carries its certificate.
+        paid = client.send_payment(alice, **create_arguments("") | {"details": None}, sequence=1)
+        assert client.return_payment(bob, paid.receipt, reference="S", reason="FOCR").is_settled
         assert client.get_balance("bob") == 1_000_003
 
 

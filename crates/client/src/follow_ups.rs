@@ -8,7 +8,8 @@ use crate::{Client, ReadError, Settled, reads::Purpose, settlement_reads::Query}
 impl Client {
     /// Returns the first follow-up of `kind` of `payment`, or `None` if there is none up to a height that
     /// [`Self::get_head_height`] would have returned. `payment` is the transaction in the payment's receipt.
-    /// After the id window, the network forgets follow-ups.
+    /// For a return, a recall or a refusal, `None` is a proof only while
+    /// [`Genesis::remembers_follow_ups`](vatrena_types::Genesis::remembers_follow_ups).
     pub async fn get_follow_up(
         &self,
         payment: &Transaction,

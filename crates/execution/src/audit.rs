@@ -145,7 +145,7 @@ fn verify_steps(
         Step::Batch(batch) => Some(batch.clone()),
         _ => None,
     });
-    let mut checked = check_batches(batches.collect()).into_iter();
+    let mut checked = check_batches(batches.collect(), committee).into_iter();
     let convert_step = |step| match step {
         Step::Header(block) => Step::Header(block),
         Step::Batch(_) => Step::Batch(checked.next().expect("each batch was checked")),

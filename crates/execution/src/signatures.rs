@@ -11,7 +11,9 @@ use crossbeam_channel::{Receiver, Sender};
 use vatrena_ledger::{Execution, Ledger, UsedIds};
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::QueueSender;
-use vatrena_types::{Batch, BlockHeader, Outcome, Transaction, find_invalid_signatures};
+use vatrena_types::{
+    Batch, BlockHeader, Committee, IdDigest, Outcome, Transaction, find_invalid_signatures,
+};
 
 use crate::ExecutionContext;
 
@@ -30,6 +32,8 @@ pub struct CheckedBatch {
     batch: Arc<Batch>,
     /// The transactions with an invalid signature, in ascending order.
     forged_indexes: Vec<usize>,
+    /// The valid certificates of the originals that returns and recalls carry.
+    certificate_digests: Vec<IdDigest>,
 }
 
 impl CheckedBatch {
@@ -50,6 +54,9 @@ impl CheckedBatch {
         used_ids: &mut UsedIds,
     ) -> Vec<Execution> {
         let transactions = self.batch.get_transactions();
+        for &digest in &self.certificate_digests {
+            used_ids.add_valid_certificate(digest);
+        }
         let mut executions = Vec::with_capacity(transactions.len());
         for &end in self.forged_indexes.iter().chain([&transactions.len()]) {
             let range = executions.len()..end;
@@ -72,7 +79,7 @@ impl CheckedBatch {
 }
 
 /// Verifies the signatures of all `batches` together.
-pub fn check_batches(batches: Vec<Arc<Batch>>) -> Vec<CheckedBatch> {
+pub fn check_batches(batches: Vec<Arc<Batch>>, committee: &Committee) -> Vec<CheckedBatch> {
     let transactions = batches.iter().flat_map(|batch| batch.get_transactions());
     let checks = Vec::from_iter(transactions.map(Transaction::get_signature_check));
     let mut forged_ordinals = find_invalid_signatures(&checks).into_iter().peekable();
@@ -81,7 +88,14 @@ pub fn check_batches(batches: Vec<Arc<Batch>>) -> Vec<CheckedBatch> {
         let start = end;
         end += batch.get_transactions().len();
         let ordinals = std::iter::from_fn(|| forged_ordinals.next_if(|&ordinal| ordinal < end));
+        let originals = batch
+            .get_transactions()
+            .iter()
+            .filter_map(Transaction::get_original);
         CheckedBatch {
+            certificate_digests: originals
+                .filter_map(|original| original.verify_certificate(committee))
+                .collect(),
             forged_indexes: ordinals.map(|ordinal| ordinal - start).collect(),
             batch,
         }
@@ -121,12 +135,13 @@ impl SignatureChecker {
         let thread_count = core_count.min(MAX_THREAD_COUNT);
         for _ in 0..thread_count {
             let jobs = jobs.clone();
-            context.spawn_thread("verify", move |_| {
+            context.spawn_thread("verify", move |context| {
                 vatrena_runtime::lower_thread_priority(THREAD_NICE_INCREMENT);
                 while let Ok(first_job) = jobs.recv() {
                     let further_count = (jobs.len() / thread_count).min(MAX_POOLED_JOBS - 1);
                     let further_jobs = jobs.try_iter().take(further_count);
-                    run_jobs(std::iter::once(first_job).chain(further_jobs).collect());
+                    let jobs = std::iter::once(first_job).chain(further_jobs).collect();
+                    run_jobs(jobs, &context.membership.get_value().committee);
                 }
                 Ok(())
             })?;
@@ -162,9 +177,9 @@ fn count_job_batches(batches: &[Arc<Batch>]) -> usize {
     last_index.map_or(batches.len(), |index| index + 1)
 }
 
-fn run_jobs(jobs: Vec<Job>) {
+fn run_jobs(jobs: Vec<Job>, committee: &Committee) {
     let batches = jobs.iter().flat_map(|job| job.batches.iter().cloned());
-    let mut checked = check_batches(batches.collect()).into_iter();
+    let mut checked = check_batches(batches.collect(), committee).into_iter();
     for job in jobs {
         // The receiver is gone only when the node stops.
         _ = job

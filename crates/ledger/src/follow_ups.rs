@@ -1,7 +1,7 @@
 //! Returns, recalls and the refusals of recalls.
 //!
 //! Each carries its original with a Merkle proof. The ledger trusts that proof only if its own index has the
-//! digest of the proof's results, so execution never reads an old block and relies on no certificate.
+//! digest of the proof's results, so execution never reads an old block and retired keys forge nothing.
 
 use vatrena_types::{Day, FollowUp, Movement, Operation, Original, Outcome, Transaction};
 
@@ -12,6 +12,7 @@ use crate::{AccountIndex, Ledger, UsedIds, transfers};
 #[derive(Clone, Copy)]
 pub(crate) struct OriginalState {
     is_known: bool,
+    is_certified: bool,
     is_returned: bool,
     is_recalled: bool,
 }
@@ -23,6 +24,10 @@ impl OriginalState {
             .map(|digest| used_ids.get_claim(digest).is_some());
         Self {
             is_known,
+            is_certified: original
+                .compute_certificate_digest()
+                .and_then(|digest| used_ids.get_claim(digest))
+                .is_some(),
             is_returned,
             is_recalled,
         }
@@ -32,6 +37,7 @@ impl OriginalState {
     pub fn from_outcome(outcome: Outcome) -> Self {
         Self {
             is_known: outcome != Outcome::UnknownOriginal,
+            is_certified: outcome != Outcome::OriginalTooOld,
             is_returned: outcome == Outcome::AlreadyReturned,
             is_recalled: outcome != Outcome::NotRecalled,
         }
@@ -53,11 +59,7 @@ pub(crate) fn apply_follow_up(
         Outcome::PayerFrozen,
     )?;
     let movement = check_relation(transaction, original)?;
-    check_condition(
-        is_in_window(ledger, original, timestamp_ms),
-        Outcome::OriginalTooOld,
-    )?;
-    check_condition(state.is_known, Outcome::UnknownOriginal)?;
+    check_authenticity(ledger, original, state, timestamp_ms)?;
     check_condition(!state.is_returned, Outcome::AlreadyReturned)?;
     match operation {
         Operation::Return {
@@ -107,16 +109,29 @@ fn check_relation(transaction: &Transaction, original: &Original) -> OperationRe
     check_condition(is_related, Outcome::UnknownOriginal).map(|()| movement)
 }
 
-/// Returns whether `original` settled at most W days ago. A raised W does not bring back a forgotten block.
-fn is_in_window(ledger: &Ledger, original: &Original, timestamp_ms: u64) -> bool {
+/// Checks that `original` settled at most W days ago, and that its proof is authentic. A raised W does not bring
+/// back a forgotten block.
+fn check_authenticity(
+    ledger: &Ledger,
+    original: &Original,
+    state: OriginalState,
+    timestamp_ms: u64,
+) -> OperationResult {
     let (rules, header) = (ledger.rules, &original.proof.header);
-    let genesis = ledger.network.get_genesis();
-    let original_rules = genesis.map_or(rules, |genesis| {
-        genesis.find_epoch(header.height).get_rules()
-    });
+    let genesis = ledger
+        .network
+        .get_genesis()
+        .ok_or(Outcome::UnknownOriginal)?;
     let last_day = Day::from_timestamp_ms(header.timestamp_ms)
         .add_days(rules.id_window_days.unwrap_or(u16::MAX));
-    Day::from_timestamp_ms(timestamp_ms) <= last_day
-        && original_rules.compute_block_date(header.timestamp_ms)
-            >= rules.compute_horizon(timestamp_ms)
+    let is_in_window = Day::from_timestamp_ms(timestamp_ms) <= last_day
+        && genesis.remembers_follow_ups(header, timestamp_ms);
+    check_condition(is_in_window, Outcome::OriginalTooOld)?;
+    match Some(header.height) < rules.activation_height {
+        true => check_condition(
+            state.is_certified && original.has_current_signers(genesis),
+            Outcome::OriginalTooOld,
+        ),
+        false => check_condition(state.is_known, Outcome::UnknownOriginal),
+    }
 }

@@ -30,6 +30,17 @@ impl UsedIds {
         self.has_legacy_claim |= claim.is_legacy;
     }
 
+    /// Records a result of [`Original::verify_certificate`](vatrena_types::Original::verify_certificate).
+    pub fn add_valid_certificate(&mut self, digest: IdDigest) {
+        self.add_claim(
+            digest,
+            IdClaim {
+                date: Day::MAX,
+                is_legacy: false,
+            },
+        );
+    }
+
     pub fn clear_ids(&mut self) {
         self.claims.clear();
         self.has_legacy_claim = false;

@@ -1,12 +1,13 @@
 //! What can follow a payment, and how it refers to that payment.
 
-use std::{fmt, io};
+use std::{fmt, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Day, Digest, IdDigest, Operation, ResultHeader, Rules, SettlementProof, SettlementReceipt,
-    Transaction, TransactionBody, encoding::to_io_error,
+    Committee, Day, Digest, Genesis, IdDigest, Operation, ProtocolVersion, ResultCertificate,
+    ResultHeader, Rules, SettlementProof, SettlementReceipt, StatementScope, Transaction,
+    TransactionBody, ValidatorIndex, encoding::to_io_error,
 };
 
 /// A later event of a payment, which a lookup finds by the payment's transaction id.
@@ -51,13 +52,16 @@ impl fmt::Display for FollowUp {
     }
 }
 
-/// The settled payment that a return, a recall or a refusal carries. It has no certificate: the ledger
-/// accepts `proof.header` only if its own index has that header's [digest](ResultHeader::compute_index_digest).
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+/// The settled payment that a return, a recall or a refusal carries. The ledger accepts `proof.header` only if
+/// its own index has that header's [digest](ResultHeader::compute_index_digest), since retired keys can forge a
+/// certificate. A block from before protocol version 2 has no such entry, and needs a certificate by current keys.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Original {
     /// A `Pay` or a `Reserve`.
     pub transaction: Transaction,
     pub proof: SettlementProof,
+    /// Present unless `transaction` has version 6.
+    certificate: Option<Arc<ResultCertificate>>,
 }
 
 impl Original {
@@ -66,7 +70,51 @@ impl Original {
         Box::new(Self {
             transaction: receipt.transaction.clone(),
             proof: receipt.proof.clone(),
+            certificate: (!receipt.transaction.is_version_6()).then(|| receipt.certificate.clone()),
         })
+    }
+
+    /// Returns the [digest](Self::compute_certificate_digest) of the certificate if the block precedes protocol
+    /// version 2, and its epoch has certified `proof.header`.
+    pub fn verify_certificate(&self, committee: &Committee) -> Option<IdDigest> {
+        let certificate = self.certificate.as_ref()?;
+        let signers = committee.select_epoch(StatementScope::Block(self.proof.header.height));
+        let is_valid = signers.get_protocol_version() < ProtocolVersion::PAYMENT_IDS
+            && certificate.statement == self.proof.header
+            && certificate
+                .verify_signers(signers, signers.get_quorum())
+                .is_ok();
+        self.compute_certificate_digest().filter(|_| is_valid)
+    }
+
+    /// Returns the key by which the ledger learns that the certificate is valid. No id has it.
+    pub fn compute_certificate_digest(&self) -> Option<IdDigest> {
+        let content = (self.proof.header, self.certificate.as_ref()?);
+        Some(IdDigest::from_digest(Digest::hash_value(
+            "vatrena/6/valid-certificate",
+            &content,
+        )))
+    }
+
+    /// Returns whether more signers of the certificate than `genesis` tolerates faults still vote with their keys.
+    pub fn has_current_signers(&self, genesis: &Genesis) -> bool {
+        let epoch = genesis.find_epoch(self.proof.header.height);
+        let has_current_key = |&&(member, _): &&(ValidatorIndex, _)| {
+            let get_key = |genesis: &Genesis| {
+                genesis
+                    .validators
+                    .get(usize::from(member))
+                    .map(|validator| validator.key)
+            };
+            get_key(epoch).is_some()
+                && get_key(epoch) == get_key(genesis)
+                && genesis.is_active_member(member)
+        };
+        let signatures = self
+            .certificate
+            .iter()
+            .flat_map(|certificate| &certificate.signatures);
+        signatures.filter(has_current_key).count() > (genesis.iter_active_members().count() - 1) / 2
     }
 
     /// Returns the digests that the ledger looks up for a transaction with this original.
@@ -77,6 +125,15 @@ impl Original {
             FollowUp::Return.compute_digest(id),
             FollowUp::Recall.compute_digest(id),
         ]
+    }
+}
+
+impl BorshSerialize for Original {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.transaction, &self.proof).serialize(writer)?;
+        self.certificate
+            .iter()
+            .try_for_each(|certificate| certificate.serialize(writer))
     }
 }
 
@@ -91,9 +148,13 @@ impl BorshDeserialize for Original {
         ) {
             return Err(to_io_error("the original is neither a Pay nor a Reserve"));
         }
+        let transaction = Transaction::decode(bytes.into()).map_err(to_io_error)?;
         Ok(Self {
-            transaction: Transaction::decode(bytes.into()).map_err(to_io_error)?,
             proof: SettlementProof::deserialize_reader(reader)?,
+            certificate: (!transaction.is_version_6())
+                .then(|| Arc::deserialize_reader(reader))
+                .transpose()?,
+            transaction,
         })
     }
 }
@@ -110,6 +171,23 @@ impl Rules {
     /// can be ahead of the block's day.
     pub fn compute_block_date(self, timestamp_ms: u64) -> Day {
         Day::from_timestamp_ms(timestamp_ms).max(self.compute_horizon(timestamp_ms))
+    }
+}
+
+impl Genesis {
+    /// Returns whether a block of this epoch with `timestamp_ms` has every return, recall and refusal of a payment
+    /// that settled in the block with `header`. Otherwise, a lookup that finds none proves nothing.
+    pub fn remembers_follow_ups(&self, header: &ResultHeader, timestamp_ms: u64) -> bool {
+        let rules = self.get_rules();
+        // No follow-up precedes the activation, or has a date before its horizon.
+        let first_height = header
+            .height
+            .max(rules.activation_height.unwrap_or_default());
+        let first_date = self
+            .find_epoch(first_height)
+            .get_rules()
+            .compute_block_date(header.timestamp_ms);
+        first_date >= rules.compute_horizon(timestamp_ms)
     }
 }
 

@@ -10,7 +10,7 @@ from decimal import Decimal
 from ._arguments import check_type
 from ._borsh import encode_text
 from ._details_codec import convert_to_day
-from ._submission import find_follow_up, resolve_reservation
+from ._submission import find_follow_up
 from ._validators import ValidatorPool
 from .assertion import compute_reservation_key
 from .crypto import SigningKey
@@ -79,15 +79,9 @@ class ClearingCalls(abc.ABC):
         settlement = self._send_operation(
             key, payer, operation, details, business_date, encode_text(remittance)
         )
-        if settlement.outcome is not Outcome.RESERVED:
+        if settlement.outcome is not Outcome.RESERVED or not wait:
             return settlement
-        try:
-            if wait:
-                receipt = self.wait_for_resolution(settlement.receipt.transaction)
-            else:
-                receipt = resolve_reservation(self._pool, settlement.receipt)
-        except UnavailableError as error:
-            raise OutcomeUnknownError(str(error)) from error
+        receipt = self.wait_for_resolution(settlement.receipt.transaction)
         return replace(settlement, outcome=receipt.proof.outcome, receipt=receipt)
 
     def wait_for_resolution(self, reserve: Transaction) -> SettlementReceipt:
@@ -197,14 +191,23 @@ class ClearingCalls(abc.ABC):
         )
         return self._send_operation(key, signer, operation, details, business_date)
 
-    def find_follow_up(self, payment: Transaction, kind: FollowUp) -> SettlementReceipt | None:
+    def find_follow_up(
+        self, payment: SettlementReceipt, kind: FollowUp
+    ) -> SettlementReceipt | None:
         """Return the resolution, the return, the first recall or the first refusal of a recall.
 
-        `payment` is the transaction in a receipt. `None` means that it is proven to have none.
+        `None` means that `payment` is proven to have none. If it finds none, and the id window has
+        passed since the payment, it raises `OutcomeUnknownError`.
         """
-        check_type("payment", payment, Transaction)
+        check_type("payment", payment, SettlementReceipt)
         check_type("kind", kind, FollowUp)
-        return find_follow_up(self._pool, payment, kind)
+        if receipt := find_follow_up(self._pool, payment.transaction, kind):
+            return receipt
+        header, horizon = payment.proof.header, self._pool.compute_id_horizon()
+        day = convert_to_day(header.timestamp_ms)
+        if self._pool.genesis.compute_first_follow_up_date(header.height, day) < horizon:
+            raise OutcomeUnknownError(f"the network has forgotten the ids before {horizon}")
+        return None
 
 
 def select_namespace(details: PaymentDetails, operation: Operation) -> PaymentDetails:

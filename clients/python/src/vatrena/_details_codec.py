@@ -19,6 +19,7 @@ from ._borsh import (
     Uetr,
     encode_value,
 )
+from .certificate import ResultCertificate
 from .errors import FormatError
 from .outcome import SettlementProof
 from .payment import Attribute, IdNamespace, PaymentDetails
@@ -33,9 +34,16 @@ def _read_sealed_payload(reader: Reader) -> bytes:
 
 
 def _read_original(reader: Reader) -> bytes:
-    return BYTES_CODEC.write(BYTES_CODEC.read(reader)) + encode_value(
-        reader.read_value(SettlementProof)
-    )
+    transaction = BYTES_CODEC.read(reader)
+    encoding = BYTES_CODEC.write(transaction) + encode_value(reader.read_value(SettlementProof))
+    if needs_certificate(transaction):
+        encoding += encode_value(reader.read_value(ResultCertificate))
+    return encoding
+
+
+def needs_certificate(original: bytes) -> bool:
+    """Return whether the encoded payment, unlike one of version 6, can precede the activation."""
+    return not original.startswith(b"\x06")
 
 
 _SealedPayload = Annotated[

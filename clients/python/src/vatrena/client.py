@@ -335,11 +335,29 @@ class Client(ClearingCalls):
     def _compute_status(
         self, payment: Transaction, answer: Answer | VatrenaError
     ) -> Settlement | VatrenaError:
+        try:
+            return self._apply_status_table(payment, answer)
+        except UnavailableError as error:
+            return OutcomeUnknownError(str(error))
+
+    def _resolve_reservations(self, payment: Transaction, answer: Answer) -> Answer:
+        """Replace each reservation with its final state, unless this call has just sent it."""
+        if answer.own.transaction is payment and not answer.holders:
+            return answer
+        own, *holders = (
+            resolve_reservation(self._pool, receipt) for receipt in (answer.own, *answer.holders)
+        )
+        return Answer(own, holders)
+
+    def _apply_status_table(
+        self, payment: Transaction, answer: Answer | VatrenaError
+    ) -> Settlement | VatrenaError:
         if not isinstance(answer, Answer | NoEffectError | QuotaExceededError | ExpiredError):
             return answer
         horizon = self._pool.compute_id_horizon()
         if (payment.business_date or date.max) >= horizon:
             if isinstance(answer, Answer):
+                answer = self._resolve_reservations(payment, answer)
                 return compute_status(payment, answer, self.genesis.version)
             return self._find_date_error(payment) or answer
         # An own receipt proves no rejection now, since its ids may have paid under a later date.
@@ -349,10 +367,11 @@ class Client(ClearingCalls):
             ]
         except AccessDeniedError:
             answers = []
-        except UnavailableError as error:
-            return OutcomeUnknownError(str(error))
         receipts = [
-            receipt for found in answers if found for receipt in (found.own, *found.holders)
+            resolve_reservation(self._pool, receipt)
+            for found in answers
+            if found
+            for receipt in (found.own, *found.holders)
         ]
         return compute_past_status(payment, receipts, horizon, self.genesis.version)
 

@@ -215,6 +215,17 @@ class Genesis(_LeadingFields):
             return self.min_id_horizon
         return max(self.min_id_horizon, day - timedelta(days=self.id_window_days))
 
+    def compute_first_follow_up_date(self, height: int, day: date) -> date:
+        """Return the earliest claim date of a return or recall of a payment in this block."""
+        epoch = self
+        while (
+            epoch.previous
+            and epoch.previous.protocol_version >= PAYMENT_IDS_PROTOCOL
+            and height < epoch.first_height
+        ):
+            epoch = epoch.previous
+        return max(day, epoch.compute_id_horizon(day))
+
     def get_transport_key(self, index: int) -> bytes:
         """Return the key that authenticates connections to validator `index`."""
         return (self.transport_keys and self.transport_keys[index]) or self.validators[index].key

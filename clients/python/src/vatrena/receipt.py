@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from ._arguments import check_type
 from ._borsh import decode_value, encode_value
+from ._details_codec import needs_certificate
 from .block import BatchHeader, BlockSummary, LaneEntry
 from .certificate import (
     CommitCertificate,
@@ -90,7 +91,10 @@ class SettlementReceipt:
 
     def encode_original(self) -> bytes:
         """Return the `PaymentDetails.original` of a return or a recall of this payment."""
-        return encode_value(self.transaction, EmbeddedTransaction) + encode_value(self.proof)
+        encoding = encode_value(self.transaction, EmbeddedTransaction) + encode_value(self.proof)
+        if needs_certificate(self.transaction.encode_bytes()):
+            encoding += encode_value(self.certificate)
+        return encoding
 
     def get_position(self) -> tuple[int, int, int]:
         return self.proof.header.height, self.proof.batch_path.index, self.proof.result_path.index

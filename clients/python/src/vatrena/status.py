@@ -28,7 +28,7 @@ _FIRST_VERSION_WITH_ALL_IDS = 3
 
 @dataclass(frozen=True)
 class Settlement:
-    """The outcome of a submitted transaction. It is final, unless it is `RESERVED`."""
+    """The outcome of a submitted transaction. `RESERVED` is pending, and any other is final."""
 
     outcome: Outcome
     """`SEQUENCE_USED` or `ID_USED` if a different instruction consumed the sequence or an id."""

@@ -105,10 +105,7 @@ async fn add_follow_ups(
             payment.get_body().operation,
             Operation::Pay { .. } | Operation::Reserve { .. }
         )
-        || !genesis
-            .find_epoch(receipt.proof.header.height)
-            .get_rules()
-            .has_payment_ids()
+        || !genesis.get_rules().has_payment_ids()
     {
         return;
     }
@@ -125,9 +122,20 @@ async fn add_follow_ups(
                 *text += &format!("\n  {kind} {}", describe_settlement(genesis, &follow_up));
                 convert_settlement_to_json(genesis, &follow_up)
             }
-            Ok(Ok(None)) => continue,
-            _ => {
-                *text += &format!("\n  {kind} unknown: too few nodes answer");
+            Ok(Ok(None))
+                if genesis.remembers_follow_ups(
+                    &receipt.proof.header,
+                    session.get_reader().get_ledger_time_ms(),
+                ) =>
+            {
+                continue;
+            }
+            result => {
+                let cause = match result {
+                    Ok(Ok(_)) => "the payment is older than the id window",
+                    _ => "too few nodes answer",
+                };
+                *text += &format!("\n  {kind} unknown: {cause}");
                 serde_json::json!({ "status": "unknown" })
             }
         };

@@ -169,3 +169,20 @@ fn no_payment_goes_to_a_settlement_account_that_another_member_holds() {
     }
     assert_eq!(devnet.read_balance("member-1.EUR"), "0.00");
 }
+
+#[test]
+fn payment_from_before_the_activation_is_returned_once() {
+    let network = start_fixture("0.2.0", 2);
+    let send_return = |id: &str, exit_code, expected: &str| {
+        let arguments = format!(
+            "payment return --from acme --reason FOCR --amount 1 --id {id} --reference RT-1"
+        );
+        network
+            .devnet
+            .run_command(&arguments)
+            .assert_exit(exit_code)
+            .assert_contains(expected);
+    };
+    send_return("R1", 0, "returns 1.00");
+    send_return("R2", 3, "already_returned");
+}

@@ -2,6 +2,7 @@
 
 mod accounts_file;
 mod changes;
+mod clearing;
 mod directory;
 mod payment_ids;
 mod properties;
