@@ -10,8 +10,32 @@ The options below were compared by argument and arithmetic. None was measured.
 | How a return proves its original | It carries the transaction and its Merkle proof, and the ledger's index has one entry for each block's results | Reading the original from the log, which makes execution wait for an archive. An index entry per settled payment, which adds half to the index at two ids |
 | What `balance` means | The booked balance, reserved funds included. Only a receipt with `settled` changes it | The available balance: every statement would have to know the reservations |
 
-The chosen proof has two costs. A payment from before protocol version 2 has no block entry, and cannot be returned. Nor can one that
-is too large to fit into another transaction, above about 63 KB.
+## Two payments that could not be returned
 
-One mistake: the certifier stored a block's batches without its resolutions. Every read from memory was right, so only the test of a
+Carrying the original had two costs, which were first accepted and then found by an independent test.
+
+**A payment above about 63 KB did not fit into its return.** The body is at the start of the hashed bytes, so no prefix of the original proves it. Lowering the size of a payment
+would not have helped those that are stored. A transaction with an original may now be 4 KiB larger, which the API's request limit and the batch size already allowed.
+
+**A payment from before the activation has no block entry,** and its return was refused as `unknown_original`, which was false.
+
+| Option | Verdict |
+|---|---|
+| Add the entries to the old index runs | Every node would read all old results, also from an archive, and execution would wait for that |
+| Read the node's own result record on demand | A member could stall execution with returns of evicted blocks |
+| Check the original's claim in the index | It proves the position, but neither the amount nor the outcome. A payer could recall a forged original |
+| **Carry the certificate, and require more than f signers whose keys still vote** | Retired keys forge nothing. It adds 2.2 KB at 64 validators, and only to originals without version 6 |
+
+The `verify` threads check those certificates. In the executor, 33 signatures per transaction would have let one lane take its whole core.
+
+## Tests
+
+The seeded search in `crates/ledger/tests/ledger/clearing/search.rs` compares every outcome, resolution and balance with a model, and a second ledger that is restored from its encoded accounts and replays without an index.
+3,000 histories of 60 blocks found no difference. The benchmark's reference ledger replays reservations too, and compares every bank's feed.
+
+## Mistakes
+
+The Python client first treated `reserved` in each call by itself, and two calls reported a settled payment as pending. It now replaces each reservation with its resolution in one place, before the status table.
+
+Another one: the certifier stored a block's batches without its resolutions. Every read from memory was right, so only the test of a
 state transfer found it, when the wiped node refused its peers' records.
