@@ -81,11 +81,13 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
     // Every own batch that a block up to this height orders has been answered.
     let mut answered_height = api.recent_blocks.get_head_height();
     let mut admission_controller = AdmissionController::new(&membership.timing);
+    // From the boundary block until the own lane is in the next epoch.
+    let mut is_at_boundary = false;
     while !api.context.supervisor.is_stopping() {
         let queue = &api.context.finalized_blocks;
         let has_gap = own_lane.is_some() && answered_height < api.recent_blocks.get_head_height();
         let head = api.recent_blocks.get_head();
-        let is_at_boundary = head.is_some_and(|head| {
+        is_at_boundary |= head.is_some_and(|head| {
             head.header.ends_epoch() && head.header.height > membership.committee.get_first_height()
         });
         let first_block = queue.pop_with_timeout(if has_gap || is_at_boundary {
@@ -100,6 +102,7 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
         if api.context.membership.get_value().get_epoch() > membership.get_epoch() {
             let previous =
                 std::mem::replace(&mut membership, api.context.own_lane.get_membership());
+            is_at_boundary = previous.get_epoch() == membership.get_epoch();
             let get_intervals = |timing: Parameters| (timing.delta_ms, timing.block_interval_ms);
             if get_intervals(previous.timing) != get_intervals(membership.timing) {
                 admission_controller = AdmissionController::new(&membership.timing);

@@ -12,9 +12,12 @@ use vatrena_replica::{
     Membership,
     routing::{BulkInput, ControlInput},
 };
-use vatrena_runtime::{QueueSender, SharedWatch, Supervisor, WatchReader, watch::ExecutedHeight};
+use vatrena_runtime::{
+    QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, Supervisor, WatchReader,
+    watch::ExecutedHeight,
+};
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Genesis, Height};
+use vatrena_types::{CertifiedChange, Genesis, Height};
 
 use crate::{
     config::{NodeConfig, NodeDirectory},
@@ -101,6 +104,29 @@ impl EpochSwitch {
         self.settlements.get().is_some_and(|settlements| {
             settlements.has_finished_handover(boundary_height, executed_height)
         })
+    }
+
+    /// Starts the thread that verifies the changes from the control links, and enters their epochs.
+    pub fn start_entry_thread(
+        self: Arc<Self>,
+        changes: QueueReceiver<CertifiedChange>,
+    ) -> Result<()> {
+        self.supervisor
+            .clone()
+            .spawn_responsive_thread("epoch-entry", move |supervisor| {
+                while !supervisor.is_stopping() {
+                    let Some(certified) = changes.pop_with_timeout(STOP_CHECK_INTERVAL) else {
+                        continue;
+                    };
+                    let mut genesis = self.stored_genesis.lock().clone();
+                    if certified.change.epoch > genesis.get_epoch()
+                        && genesis.apply_changes(&[Arc::new(certified)]).is_ok()
+                    {
+                        self.enter_epoch(genesis);
+                    }
+                }
+                Ok(())
+            })
     }
 
     /// Starts the thread that tells consensus when this validator holds the log up to the last boundary.

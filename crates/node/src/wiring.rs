@@ -92,6 +92,7 @@ pub(crate) fn start_subsystems(
     let (to_freshness, freshness_inputs) = supervisor.create_queue("freshness", 32 * MIB);
     let (to_receipts, finalized_blocks) = supervisor.create_queue("receipts", 16 * MIB);
     let (own_batch_sender, own_batches) = supervisor.create_queue("own_batches", 256 * MIB);
+    let (change_sender, peer_changes) = supervisor.create_queue("changes", 16 * MIB);
     let (share_sender, bulk_shares) = supervisor.create_queue("bulk_shares", MIB);
 
     let (finalized_height_writer, finalized_height) = create_watch();
@@ -157,6 +158,7 @@ pub(crate) fn start_subsystems(
             control: control_inputs,
             bulk: to_bulk.clone(),
             bulk_shares: share_sender,
+            changes: change_sender,
             chain: to_chain.clone(),
             execution: to_execution.clone(),
             freshness: to_freshness.clone(),
@@ -215,6 +217,7 @@ pub(crate) fn start_subsystems(
     if member.is_some() {
         control::start_thread(Arc::new(control), hooks.control)?;
         epochs.clone().start_handover_thread()?;
+        epochs.clone().start_entry_thread(peer_changes)?;
     }
     let execution_context = ExecutionContext {
         supervisor: supervisor.clone(),

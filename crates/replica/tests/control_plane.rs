@@ -23,6 +23,7 @@ enum Call {
     BeginBarrier,
     Disconnect,
     SendSignatures,
+    SendApproval,
     ForwardSignatures,
 }
 
@@ -61,6 +62,9 @@ impl ControlIo for RecordingHost {
         self.sent_cost += frame.encode().len() as u64 + 1_024 + ReceiveBudget::HANDLING_COST_BYTES;
         if frame.channel == ControlChannel::Execution {
             return self.calls.push(Call::SendSignatures);
+        }
+        if frame.channel == ControlChannel::Change {
+            return self.calls.push(Call::SendApproval);
         }
         let message = Message::decode_bounded(&frame.payload, 4).unwrap();
         self.calls.push(Call::Send(Box::new(message)));
@@ -163,6 +167,25 @@ fn a_barrier_begins_after_the_write_and_passes_only_when_the_transport_says_so()
         &host.run_iteration(&mut plane, vec![passed]),
         is_answer
     ));
+}
+
+#[test]
+fn approval_is_sent_once_and_again_on_a_new_connection() {
+    let (mut plane, mut host) = start_plane();
+    let approve = || {
+        ControlEvent::Input(ControlInput::ChangeApproved {
+            epoch: 1,
+            digest: Digest::ZERO,
+        })
+    };
+    for (event, is_sent) in [
+        (approve(), true),
+        (approve(), false),
+        (ControlEvent::Connected(ValidatorIndex(2)), true),
+    ] {
+        let calls = host.run_iteration(&mut plane, vec![event]);
+        assert_eq!(calls.contains(&Call::SendApproval), is_sent, "{calls:?}");
+    }
 }
 
 #[test]

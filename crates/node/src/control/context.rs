@@ -39,6 +39,7 @@ pub(crate) struct ControlQueues {
     pub bulk: QueueSender<BulkInput>,
     /// The shares of the link that leave room for control messages.
     pub bulk_shares: QueueSender<BulkShares>,
+    pub changes: QueueSender<vatrena_types::CertifiedChange>,
     pub chain: QueueSender<ChainInput>,
     pub execution: QueueSender<ExecutionInput>,
     pub freshness: QueueSender<vatrena_api::FreshnessInput>,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::{error, info, warn};
 use vatrena_api::FreshnessInput;
-use vatrena_consensus::{Action, Config, ConsensusStatus, Event, Now};
+use vatrena_consensus::{Action, Config, ConsensusStatus, Event, Now, get_message_limit};
 use vatrena_network::{
     BulkShares, Event as MeshEvent, Mesh, MeshConfig, MeshHooks, RateController, ReceiveLimit,
 };
@@ -25,7 +25,7 @@ use vatrena_replica::{
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
 use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, get_unix_time_ms};
-use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
+use vatrena_types::{CertifiedChange, FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
 use super::{
     BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
@@ -521,6 +521,11 @@ impl ControlIo for Host {
     fn forward_freshness_message(&mut self, peer: ValidatorIndex, payload: Bytes) {
         let (queue, heap_bytes) = (&self.context.queues.freshness, payload.len());
         queue.push_or_drop(FreshnessInput::Control(peer, payload), heap_bytes);
+    }
+
+    fn forward_change(&mut self, change: CertifiedChange) {
+        let heap_bytes = get_message_limit(self.membership.committee.get_size());
+        self.context.queues.changes.push_or_drop(change, heap_bytes);
     }
 
     fn publish_read_index(&mut self, number: u64, height: Height) {

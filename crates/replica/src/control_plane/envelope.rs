@@ -19,6 +19,8 @@ pub enum ControlChannel {
     Freshness = 3,
     /// The epoch of the sender's following frames on this connection. Before the first one, that is 0.
     Epoch = 4,
+    /// The approval and the certificate of the change that ends the epoch.
+    Change = 5,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -50,6 +52,7 @@ impl ControlFrame {
             2 => ControlChannel::Monitoring,
             3 => ControlChannel::Freshness,
             4 => ControlChannel::Epoch,
+            5 => ControlChannel::Change,
             _ => return None,
         };
         let timestamp_us = message.try_get_u64_le().ok()?;

@@ -6,7 +6,8 @@ use vatrena_consensus::{Config, Continuity, Input, MAX_ENTRY_DELTAS, Now};
 use vatrena_types::{Signer, ValidatorIndex};
 
 use super::{
-    ControlIo, ControlPlane, ReceiveBudget, budget::get_send_limit, epoch_gate::EarlyEvent,
+    ControlIo, ControlPlane, ReceiveBudget, budget::get_send_limit, change_messages::EpochEnd,
+    epoch_gate::EarlyEvent,
 };
 
 impl ControlPlane {
@@ -31,8 +32,13 @@ impl ControlPlane {
         let (now, committee) = (io.read_clock(), signer.get_committee().clone());
         // The old machine notices a stall or a suspension that has just ended.
         self.apply_input(io, now, Input::Tick);
+        if let Some(certified) = committee.get_last_change()
+            && certified.change.epoch == self.gate.get_epoch() + 1
+        {
+            self.send_certified_change(certified);
+        }
         let links = self.gate.enter_epoch(&committee);
-        self.has_epoch_ended = false;
+        self.epoch_end = EpochEnd::new(&committee);
 
         self.validator_count = committee.get_size();
         self.delta = Duration::from_millis(config.parameters.delta_ms);

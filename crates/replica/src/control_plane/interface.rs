@@ -4,7 +4,7 @@ use std::{collections::VecDeque, fmt::Display, time::Duration};
 
 use bytes::Bytes;
 use vatrena_consensus::{Action, Now, SyncToken};
-use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
+use vatrena_types::{CertifiedChange, FinalizedBlock, Height, ValidatorIndex, ValidatorSet};
 
 use super::{ControlFrame, EpochEntry};
 use crate::routing::ControlInput;
@@ -68,6 +68,9 @@ pub trait ControlIo {
 
     /// Answers the [`ControlInput::RequestReadIndex`] with `number`, and every earlier one.
     fn publish_read_index(&mut self, _number: u64, _height: Height) {}
+
+    /// Passes on a peer's change for the next epoch, which is not verified. It may be dropped.
+    fn forward_change(&mut self, _change: CertifiedChange) {}
 
     /// Everything that follows is of the epoch of the last [`ControlEvent::EnterEpoch`].
     fn record_epoch_entry(&mut self) {}

@@ -4,6 +4,7 @@
 //! clock readings and barriers is what safety rests on (S1, S3 and S5 of `docs/protocol.md`).
 
 mod budget;
+mod change_messages;
 mod envelope;
 mod epoch_entry;
 mod epoch_gate;
@@ -28,7 +29,7 @@ pub use self::{
     epoch_entry::EpochEntry,
     interface::{ControlEvent, ControlIo},
 };
-use self::{epoch_gate::EpochGate, outbox::Outbox};
+use self::{change_messages::EpochEnd, epoch_gate::EpochGate, outbox::Outbox};
 use crate::{freshness::get_min_round_interval, routing::ControlInput};
 
 /// An iteration stops handling events after this long, and writes what they caused.
@@ -43,8 +44,7 @@ pub struct ControlPlane {
     consensus: Consensus,
     outbox: Outbox,
     gate: EpochGate,
-    /// Whether the boundary block of this epoch is finalized.
-    has_epoch_ended: bool,
+    epoch_end: EpochEnd,
     /// The epoch in which the bulk plane reports held batches.
     holdings_epoch: u64,
     /// Each machine numbers its syncs from 1, and the driver gets them above this one.
@@ -92,7 +92,7 @@ impl ControlPlane {
             outbox: Outbox::new(send_limit, validator_count),
             receive_budget: Self::compute_receive_budget(send_limit, delta),
             gate: EpochGate::new(epoch, validator_count),
-            has_epoch_ended: false,
+            epoch_end: EpochEnd::new(signer.get_committee()),
             holdings_epoch: epoch,
             first_sync_token: 0,
             last_sync_token: 0,
@@ -184,6 +184,7 @@ impl ControlPlane {
             ControlEvent::Connected(peer) => {
                 self.gate.record_connection(peer);
                 self.send_marker(ValidatorSet::from_iter([peer]));
+                self.resend_approval(peer);
                 Some(Input::Connected(peer))
             }
             ControlEvent::Disconnected(peer) => {
@@ -234,11 +235,14 @@ impl ControlPlane {
 
     /// `frame` is of the own epoch.
     fn decode_message(
-        &self,
+        &mut self,
         io: &mut impl ControlIo,
         peer: ValidatorIndex,
         frame: ControlFrame,
     ) -> Option<Input> {
+        if frame.channel == ControlChannel::Change {
+            return self.handle_change_message(io, peer, &frame.payload);
+        }
         if frame.channel == ControlChannel::Freshness {
             io.forward_freshness_message(peer, frame.payload);
             return None;
@@ -259,9 +263,12 @@ impl ControlPlane {
                 None
             }
             ControlInput::HandoverFinished(height) => Some(Input::HandoverFinished(height)),
-            ControlInput::ChangeApproved { epoch, digest } => {
-                (epoch == self.gate.get_epoch() + 1).then_some(Input::ChangeApproved(digest))
+            ControlInput::ChangeApproved { epoch, digest }
+                if epoch == self.gate.get_epoch() + 1 =>
+            {
+                self.handle_own_approval(digest)
             }
+            ControlInput::ChangeApproved { .. } => None,
             ControlInput::RequestHeader { hash, .. } => Some(Input::RequestHeader(hash)),
             ControlInput::BroadcastExecution(payload) => {
                 let frame = ControlFrame {
@@ -270,7 +277,11 @@ impl ControlPlane {
                     payload,
                 };
                 // After the boundary, every payment waits for these.
-                let deadline = (!self.has_epoch_ended).then_some(now.monotonic + EXECUTION_DELAY);
+                let deadline = self
+                    .epoch_end
+                    .boundary
+                    .is_none()
+                    .then_some(now.monotonic + EXECUTION_DELAY);
                 self.outbox.push_frame(self.list_peers(), frame, deadline);
                 None
             }
@@ -376,7 +387,11 @@ impl ControlPlane {
                     (self.requested_barriers).push_back((token, self.outbox.get_end_sequence()))
                 }
                 Action::Finalized(block) => {
-                    self.has_epoch_ended |= block.header.ends_epoch();
+                    if block.header.ends_epoch() {
+                        self.epoch_end
+                            .boundary
+                            .get_or_insert_with(|| block.header.clone());
+                    }
                     self.publish_block(io, &block);
                 }
                 Action::SyncWal(SyncToken(token)) => {
