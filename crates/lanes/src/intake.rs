@@ -61,6 +61,8 @@ pub(crate) struct Intake {
     ordered_bytes: usize,
     /// The end and the length of the last ban of a sender's batches of a lane.
     bans: BTreeMap<(Sender, ValidatorIndex), (Duration, Duration)>,
+    /// Until when copies with a lane's retired key may be in transit.
+    retired_key_deadlines: BTreeMap<ValidatorIndex, Duration>,
 }
 
 impl Intake {
@@ -71,6 +73,7 @@ impl Intake {
             unordered_bytes: 0,
             ordered_bytes: 0,
             bans: BTreeMap::new(),
+            retired_key_deadlines: BTreeMap::new(),
         }
     }
 
@@ -80,6 +83,11 @@ impl Intake {
             .resize(peer_count, RateLimiter::new(ITEM_LIMIT));
         self.peer_bytes.resize(peer_count, 0);
         self.bans.clear();
+    }
+
+    /// Correct peers still deliver what they sent before they entered the epoch.
+    pub fn record_key_replacement(&mut self, now: Duration, lane: ValidatorIndex) {
+        self.retired_key_deadlines.insert(lane, now + MIN_BAN);
     }
 
     /// Returns whether a message with `item_count` list items is within the peer's rate.
@@ -140,10 +148,36 @@ impl Intake {
     }
 
     pub fn ban_sender(&mut self, now: Duration, sender: Sender, lane: ValidatorIndex) {
+        if self
+            .retired_key_deadlines
+            .get(&lane)
+            .is_some_and(|&deadline| now < deadline)
+        {
+            return;
+        }
         let (until, length) = self.bans.entry((sender, lane)).or_default();
         if now >= *until {
             *length = (*length * 2).clamp(MIN_BAN, MAX_BAN);
             *until = now + *length;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_with_a_retired_key_causes_no_ban_until_the_deadline() {
+        let (mut intake, lane) = (Intake::new(2), ValidatorIndex(1));
+        let sender = Sender {
+            peer: PeerIndex(1),
+            serves_ordered_batch: false,
+        };
+        intake.record_key_replacement(Duration::ZERO, lane);
+        for (now, is_banned) in [(Duration::ZERO, false), (MIN_BAN, true)] {
+            intake.ban_sender(now, sender, lane);
+            assert_eq!(intake.is_banned(now, sender, lane), is_banned);
         }
     }
 }

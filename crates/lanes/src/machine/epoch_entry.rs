@@ -25,6 +25,7 @@ impl<L: Copy> Lanes<L> {
         for lane in previous.iter_validators() {
             if let Some(height) = self.committee.find_key_replacement(&previous, lane) {
                 self.truncate_lane(lane, height);
+                self.intake.record_key_replacement(now, lane);
             }
         }
         if was_follower || self.config.signer.is_none() {
