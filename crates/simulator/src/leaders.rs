@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use vatrena_simulator::simulation::{
-    BatchCommit, DelayProfile, Scenario, measure_outage, run_scenario,
+    BatchCommit, DelayProfile, Incident, LeaderStrategy, Scenario, measure_outage, run_scenario,
 };
 
 use crate::seeds::RuleName;
 
-/// The first term has started, and its hop allowance has settled.
+/// The first term has started.
 const SETTLED_AT: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
@@ -103,13 +103,7 @@ impl LeaderArguments {
     }
 
     fn measure_scenario(&self, name: &str, scenario: &Scenario) -> bool {
-        let run_seed = |offset| {
-            run_scenario(&Scenario {
-                seed: self.seed.wrapping_add(offset),
-                removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
-                ..scenario.clone()
-            })
-        };
+        let run_seed = |offset| run_scenario(&self.vary_scenario(scenario, offset));
         let reports: Vec<_> = (0..self.run_count).into_par_iter().map(run_seed).collect();
         let format_stage = |get_delay: fn(&BatchCommit) -> Duration| {
             let commits = reports.iter().flat_map(|report| &report.commits);
@@ -131,6 +125,46 @@ impl LeaderArguments {
         );
         let failures = (reports.iter()).filter_map(|report| report.outcome.as_ref().err());
         failures.inspect(|failure| println!("{failure}")).count() == 0
+    }
+
+    /// Prints the longest wait of each incident, on quiet and on noisy hosts.
+    pub fn measure_incidents(&self) {
+        use LeaderStrategy::{Censor, Equivocate, Silent};
+        let count = usize::from(self.validator_count);
+        let networks = [
+            ("quiet", Scenario::create_loaded(0, count, Duration::ZERO)),
+            ("noisy", Scenario::create_noisy(0, count, 0, Duration::ZERO)),
+        ];
+        let faults = [Incident::Crash, Incident::CrashLeavingQuorum];
+        for incident in faults
+            .into_iter()
+            .chain([Silent, Censor, Equivocate].map(Incident::Attack))
+        {
+            for (network, base) in &networks {
+                let name = format!("{incident:?}, {network}");
+                if !name.contains(&self.filter) {
+                    continue;
+                }
+                let mut waits_ms: Vec<_> = (0..self.run_count)
+                    .into_par_iter()
+                    .map(|offset| {
+                        incident
+                            .measure_longest_wait(&self.vary_scenario(base, offset))
+                            .as_millis()
+                    })
+                    .collect();
+                waits_ms.sort_unstable();
+                println!("{name}: longest waits in ms {waits_ms:?}");
+            }
+        }
+    }
+
+    fn vary_scenario(&self, scenario: &Scenario, seed_offset: u64) -> Scenario {
+        Scenario {
+            seed: self.seed.wrapping_add(seed_offset),
+            removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
+            ..scenario.clone()
+        }
     }
 
     fn measure_outages(&self) {

@@ -20,6 +20,8 @@ enum Command {
     Search(attacks::SearchArguments),
     /// Measures the delays under the worst known leaders, and on noisy hosts.
     Leaders(leaders::LeaderArguments),
+    /// Measures the longest wait when the leader crashes, hands over or begins an attack.
+    Incidents(leaders::LeaderArguments),
     /// Reports the longest iteration of a control thread among 64 validators under all attacks, by
     /// the cost model and by this thread's CPU time.
     Cpu(attacks::CpuArguments),
@@ -34,6 +36,10 @@ fn main() -> ExitCode {
         Command::Run(arguments) => ExitCode::from(u8::from(!arguments.run_seeds())),
         Command::Search(arguments) => ExitCode::from(u8::from(!arguments.search_delays())),
         Command::Leaders(arguments) => ExitCode::from(u8::from(!arguments.measure_leaders())),
+        Command::Incidents(arguments) => {
+            arguments.measure_incidents();
+            ExitCode::SUCCESS
+        }
         Command::Cpu(arguments) => ExitCode::from(u8::from(!arguments.measure_iterations())),
         Command::Traffic(arguments) => ExitCode::from(u8::from(!arguments.run_traffic())),
         Command::Model(config) => run_model(&config),

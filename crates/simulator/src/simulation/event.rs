@@ -13,6 +13,7 @@ use vatrena_replica::{
 use vatrena_types::ValidatorIndex;
 
 use super::{
+    Incident,
     adversary::AdversaryEvent,
     disk::Location,
     host::HostIndex,
@@ -37,6 +38,7 @@ pub(super) enum Event {
     },
     InjectFault,
     EndTerm,
+    StartIncident(Incident),
     InjectReactiveFault(HostIndex),
     EndPartition(HostIndex),
     EndClockStep(HostIndex),

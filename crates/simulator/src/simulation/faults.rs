@@ -86,7 +86,7 @@ impl World {
         self.random.draw_scaled_duration(maximum, 3)
     }
 
-    fn restart_host(&mut self, host: HostIndex, delay: Duration) {
+    pub fn restart_host(&mut self, host: HostIndex, delay: Duration) {
         self.stop_host(host);
         self.hosts[host].health.is_rejoining = true;
         let time = self.now.max(self.get_earliest_exchange_time()) + delay;

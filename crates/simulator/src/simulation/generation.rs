@@ -63,6 +63,7 @@ impl Scenario {
             fault_period: 80 * delta,
             time_limit: None,
             outage_start: None,
+            incident: None,
             change_time: None,
             quorum_outage: None,
             final_suspension: None,

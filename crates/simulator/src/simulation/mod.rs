@@ -19,6 +19,7 @@ mod execution;
 mod faults;
 mod generation;
 mod host;
+mod incident;
 mod load;
 mod network;
 mod payments;
@@ -57,6 +58,7 @@ pub use self::{
     checker::RoundStatement,
     control::CpuModel,
     generation::FIRST_NEAR_BYZANTINE_SEED,
+    incident::Incident,
     payments::{BatchCommit, PaymentDelays, PaymentStage},
     report::{Coverage, Failure, Mark, Report},
     scenario::{
@@ -199,6 +201,9 @@ impl World {
         if let Some(time) = self.scenario.outage_start {
             self.queue.push_event(time, Event::EndTerm);
         }
+        if let Some((time, incident)) = self.scenario.incident {
+            self.queue.push_event(time, Event::StartIncident(incident));
+        }
         let mut event_count = 0;
         let outcome = loop {
             if let Some(failure) = self.failure.take() {
@@ -259,6 +264,7 @@ impl World {
             Event::Process { .. } | Event::StartHost { .. } => {}
             Event::OpenLink { plane, hosts } => self.open_link(plane, hosts),
             Event::EndTerm => self.end_term(),
+            Event::StartIncident(incident) => self.start_incident(incident),
             Event::InjectFault => self.inject_fault(),
             Event::InjectReactiveFault(host) => self.inject_reactive_fault(host),
             Event::EndPartition(host) => self.end_partition(host),

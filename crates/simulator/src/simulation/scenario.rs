@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatrena_consensus::RemovedRule;
 use vatrena_types::Parameters;
 
-use super::{CpuModel, Failure};
+use super::{CpuModel, Failure, Incident};
 
 /// A bulk link below this rate carries less than the load.
 const NARROW_LINK_BYTES_PER_SECOND: f64 = 1e6;
@@ -223,6 +223,8 @@ pub struct Scenario {
     pub time_limit: Option<Duration>,
     /// Ends the term and starts the load at this time. The run ends when a batch has committed.
     pub outage_start: Option<Duration>,
+    /// What happens to the first leader, and when. Until then, the Byzantine validators lead correctly.
+    pub incident: Option<(Duration, Incident)>,
     /// The first block with this time or a later one approves a change, which ends the epoch and the run.
     pub change_time: Option<Duration>,
     /// After `fault_period`, more than f validators are down for this long.

@@ -119,6 +119,7 @@ impl World {
             _ if self.adversary.scripted_view == Some(status.view) => true,
             Some(LeaderStrategy::Equivocate | LeaderStrategy::Silent) => true,
             Some(_) => false,
+            None if self.awaits_incident() && status.leader == sender => false,
             None => self.scenario.has_behavior(Behavior::Silent),
         };
         // A ticket that does not win only shortens the election.

@@ -161,10 +161,11 @@ impl World {
         self.reconcile_links(host);
     }
 
-    /// Returns `None` if the leader of `view` is honest.
+    /// Returns `None` if the leader of `view` is honest, or has yet to begin its attack.
     fn get_plan(&mut self, view: u64) -> Option<ViewPlan> {
         if self.committee.is_election_view(view)
             || !self.byzantine.contains(self.committee.get_leader(view))
+            || self.awaits_incident()
         {
             return None;
         }
@@ -186,8 +187,8 @@ impl World {
     }
 
     /// Starts the part of the leader's strategy that its state machine cannot play.
-    fn start_leader_strategy(&mut self, view: u64) {
-        if self.adversary.started_view >= Some(view) {
+    pub(super) fn start_leader_strategy(&mut self, view: u64) {
+        if self.adversary.started_view >= Some(view) || self.awaits_incident() {
             return;
         }
         self.adversary.started_view = Some(view);
