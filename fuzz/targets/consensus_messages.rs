@@ -191,7 +191,11 @@ fn list_seeds() -> Vec<Vec<u8>> {
         Message::Vote { block, signature },
         Message::Lock(vatrena_consensus::VoteCertificate::Ordinary(lock.clone())),
         Message::CommitCertificate(Arc::new(NETWORK.certify_statement(CommitVote(block)))),
-        Message::Blame { view: 1, signature },
+        Message::Blame {
+            view: NETWORK.committee.get_term_start_view(1),
+            signature,
+        },
+        Message::AvailabilityRequest(vec![batch]),
     ];
     let frames = messages.map(|message| {
         [

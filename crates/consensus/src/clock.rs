@@ -37,6 +37,28 @@ pub(crate) struct ClockGains {
     pub wall_step: Duration,
 }
 
+/// The recent times for which this validator's thread or disk did not work. They extend the deadlines.
+#[derive(Debug, Default)]
+pub(crate) struct StallHistory {
+    /// The end and the length of each; the newest is first.
+    stalls: VecDeque<(Duration, Duration)>,
+}
+
+impl StallHistory {
+    pub fn record_stall(&mut self, end: Duration, length: Duration) {
+        if length >= MIN_STALL {
+            self.stalls.truncate(MAX_REMEMBERED_STALLS - 1);
+            self.stalls.push_front((end, length));
+        }
+    }
+
+    /// Returns the stalled time since `start`.
+    pub fn sum_stalls(&self, start: Duration) -> Duration {
+        let stalls = self.stalls.iter().take_while(|(end, _)| *end > start);
+        stalls.map(|&(end, length)| length.min(end - start)).sum()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Clock {
     pub now: Duration,
@@ -51,8 +73,7 @@ pub(crate) struct Clock {
     barrier_requested_at: Option<Duration>,
     /// The barriers that have passed and their start times, in ascending order.
     barriers: VecDeque<(BarrierToken, Duration)>,
-    /// The end and the length of each recent stall.
-    stalls: VecDeque<(Duration, Duration)>,
+    stalls: StallHistory,
 }
 
 impl Clock {
@@ -67,7 +88,7 @@ impl Clock {
             is_barrier_pending: false,
             barrier_requested_at: None,
             barriers: VecDeque::new(),
-            stalls: VecDeque::new(),
+            stalls: StallHistory::default(),
         }
     }
 
@@ -81,20 +102,16 @@ impl Clock {
         let wall_step = Duration::from_millis(now.wall_ms.saturating_sub(previous_wall_ms))
             .saturating_sub(self.now - previous);
         let lateness = self.now.saturating_sub(self.next_deadline.max(previous));
-        if lateness >= MIN_STALL {
-            self.stalls.truncate(MAX_REMEMBERED_STALLS - 1);
-            self.stalls.push_front((self.now, lateness));
-        }
+        self.stalls.record_stall(self.now, lateness);
         ClockGains {
             suspension,
             wall_step,
         }
     }
 
-    /// Returns the total length of the stalls that ended after `start`.
+    /// Returns for how long the thread has not run since `start`.
     pub fn get_stalled_time(&self, start: Duration) -> Duration {
-        let stalls = self.stalls.iter().take_while(|(end, _)| *end > start);
-        stalls.map(|(_, length)| *length).sum()
+        self.stalls.sum_stalls(start)
     }
 
     pub fn start_tick(&mut self) {

@@ -27,6 +27,8 @@ pub struct Config {
     /// The write-ahead log is rewritten after this many appends. A block appends two records, about
     /// 6 KB in all for 64 validators. Default: 2,048.
     pub checkpoint_record_count: usize,
+    /// h before its back-off: the time that the deadlines allow for one message or sync. Default: 0.4Δ.
+    pub hop: Duration,
     /// The longest that the driver delays a lazy message. Default: zero.
     pub lazy_delay: Duration,
     /// The shortest time without an input after which a peer may have closed its connection (S4).
@@ -37,7 +39,7 @@ pub struct Config {
     /// Reintroduces faults. Default: none.
     #[cfg(feature = "simulation")]
     pub removed_rules: &'static [RemovedRule],
-    /// Ranks the tickets of term t like the leaders of the views t + 1, t + 2..., as if the adversary
+    /// Ranks the tickets of term t like the leaders of the views t, t + 1..., as if the adversary
     /// could predict the lottery. Default: false.
     #[cfg(feature = "simulation")]
     pub is_lottery_rigged: bool,
@@ -65,6 +67,10 @@ pub enum RemovedRule {
     ComplaintRenewal,
     /// Waiting [`Config::max_stall`] for a peer that may be stalled (S4).
     StallTimeout,
+    /// Fetching availability certificates from peers, and requiring them for a delivery (C6, C8).
+    CertificateRelay,
+    /// Committing the accepted blocks before a departed leader is blamed (C6).
+    Drain,
 }
 
 impl Config {
@@ -72,6 +78,7 @@ impl Config {
         Self {
             parameters,
             checkpoint_record_count: 2_048,
+            hop: Duration::from_millis(parameters.delta_ms) * 2 / 5,
             lazy_delay: Duration::ZERO,
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             max_stall: MAX_STALL,
@@ -94,6 +101,7 @@ pub(crate) struct Settings {
     pub fast_quorum: usize,
     pub window_rounds: u64,
     pub delta: Duration,
+    pub hop: Duration,
     pub block_interval: Duration,
     pub startup_timeout: Duration,
     pub availability_ttl_ms: u64,
@@ -116,6 +124,7 @@ impl Settings {
             fast_quorum: get_fast_quorum(committee),
             window_rounds: parameters.window_rounds,
             delta: Duration::from_millis(parameters.delta_ms),
+            hop: config.hop,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
             startup_timeout: Duration::from_millis(parameters.startup_timeout_ms),
             availability_ttl_ms: parameters.availability_ttl_ms,
@@ -137,17 +146,16 @@ impl Settings {
         false
     }
 
-    /// Returns the value that replaces that of the ticket of `validator` in the election `view`.
+    /// Returns the value that replaces that of the ticket of `validator` for `term`.
     #[cfg(feature = "simulation")]
     pub fn rig_ticket(
         &self,
         committee: &Committee,
-        view: u64,
+        term: u64,
         validator: ValidatorIndex,
     ) -> Option<u64> {
-        let first_view = committee.get_term(view) + 1;
         (self.is_lottery_rigged)
-            .then(|| (0..).find(|offset| committee.get_leader(first_view + offset) == validator))?
+            .then(|| (0..).find(|offset| committee.get_leader(term + offset) == validator))?
     }
 
     #[cfg(not(feature = "simulation"))]

@@ -10,7 +10,7 @@ use crate::clock::Clock;
 /// number is bounded by the certificates in memory.
 const MAX_OPTIONAL_FETCHES: usize = 1_024;
 /// Each attempt asks this many times more peers than the one before.
-const FAN_OUT_FACTOR: usize = 4;
+pub(crate) const FAN_OUT_FACTOR: usize = 4;
 /// The last attempt asks 256 peers, which is all of them.
 const MAX_ATTEMPTS: u32 = 5;
 

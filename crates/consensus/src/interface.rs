@@ -69,6 +69,8 @@ pub enum Input {
     HandoverFinished(Height),
     /// Asks for the read index (C10). The numbers ascend; `Consensus::take_read_index` has the answer.
     RequestReadIndex(u64),
+    /// Hands over to another leader, if this validator leads the view and a quorum of peers is live.
+    Resign,
 }
 
 /// Whether a message may wait for others to the same peer. Either way, each link stays FIFO.
@@ -175,14 +177,16 @@ pub enum BlameReason {
     Restart,
     #[error("too many validators abstain to form a quorum")]
     Abstention,
-    #[error("the leader did not propose in time")]
+    #[error("the leader delivered no block in time")]
     NoProposal,
     #[error("no block was finalized in time")]
     NoProgress,
     #[error("the leader did not order a complaint of lane {0} in time")]
     Censorship(ValidatorIndex),
-    #[error("no leader was elected in time")]
-    NoElection,
+    #[error("the term has already had a leader")]
+    SecondLeader,
+    #[error("this validator is about to stop")]
+    Handover,
     #[error("the leader did not end the epoch in time")]
     NoBoundary,
     #[error("this validator dated an uncertified proposal before its clock was corrected")]
@@ -219,7 +223,7 @@ pub enum Violation {
 pub struct ConsensusStatus {
     pub phase: Phase,
     pub view: u64,
-    /// Has no role in an election view.
+    /// Has no role in the first view of a term.
     pub leader: ValidatorIndex,
     pub is_view_active: bool,
     pub lock: Option<BlockRef>,

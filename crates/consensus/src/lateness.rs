@@ -10,9 +10,6 @@ const REPAYMENT_DIVISOR: u32 = 100;
 /// A leaky bucket over the time during which some duty of the leader is overdue.
 #[derive(Debug, Default)]
 pub(crate) struct LatenessBudget {
-    /// Whether the leader has met its first deadline, or has committed the batches that were waiting.
-    /// Until then it has no budget, so one that serves no payment costs the least.
-    is_earned: bool,
     punctual_at: Duration,
     late_since: Option<Duration>,
     /// When all earlier lateness will have been repaid.
@@ -20,16 +17,12 @@ pub(crate) struct LatenessBudget {
 }
 
 impl LatenessBudget {
-    pub fn grant_budget(&mut self) {
-        self.is_earned = true;
-    }
-
     /// Notes the leader's earliest open `deadline`. Returns when a budget of `capacity` is exhausted
     /// unless the leader meets it.
     pub fn record_deadline(
         &mut self,
         deadline: Duration,
-        first_deadline: Duration,
+
         capacity: Duration,
         clock: &Clock,
     ) -> Duration {
@@ -45,11 +38,9 @@ impl LatenessBudget {
             }
             self.punctual_at = now;
         }
-        // `first_deadline` can move into the past when the hop allowance falls.
-        self.is_earned |= self.punctual_at >= first_deadline;
         let start = self.late_since.unwrap_or(deadline);
         let debt = self.repaid_at.saturating_sub(start) / REPAYMENT_DIVISOR;
-        let balance = capacity.saturating_sub(debt) * u32::from(self.is_earned);
+        let balance = capacity.saturating_sub(debt);
         start + balance + clock.get_stalled_time(start)
     }
 }
@@ -67,39 +58,16 @@ mod tests {
         })
     }
 
-    /// Applies deadlines at the given times, with a first deadline of 100 ms and a capacity of 200 ms.
+    /// Applies deadlines at the given times, with a capacity of 200 ms.
     fn list_exhaustion_times_ms<const N: usize>(steps_ms: [(u64, u64); N]) -> [u128; N] {
         let mut budget = LatenessBudget::default();
         steps_ms.map(|(now_ms, deadline_ms)| {
-            let [deadline, first_deadline, capacity] =
-                [deadline_ms, 100, 200].map(Duration::from_millis);
+            let [deadline, capacity] = [deadline_ms, 200].map(Duration::from_millis);
             let clock = create_clock(now_ms);
-            (budget.record_deadline(deadline, first_deadline, capacity, &clock)).as_millis()
+            budget
+                .record_deadline(deadline, capacity, &clock)
+                .as_millis()
         })
-    }
-
-    #[test]
-    fn budget_is_earned_only_by_meeting_the_first_deadline() {
-        assert_eq!(list_exhaustion_times_ms([(0, 100), (150, 100)]), [100, 100]);
-        assert_eq!(
-            list_exhaustion_times_ms([(50, 300), (150, 300)]),
-            [300, 500]
-        );
-    }
-
-    #[test]
-    fn budget_is_earned_when_the_first_deadline_moves_before_a_punctual_time() {
-        let mut budget = LatenessBudget::default();
-        let exhaustion_times = [(300, 500), (310, 100)].map(|(now_ms, first_deadline_ms)| {
-            let [first_deadline, capacity] = [first_deadline_ms, 200].map(Duration::from_millis);
-            budget.record_deadline(
-                first_deadline,
-                first_deadline,
-                capacity,
-                &create_clock(now_ms),
-            )
-        });
-        assert_eq!(exhaustion_times, [500, 500].map(Duration::from_millis));
     }
 
     #[test]

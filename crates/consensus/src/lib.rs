@@ -53,6 +53,6 @@ pub use message::{
     Blame, BlameCertificate, MESSAGE_VERSION, Message, MessageError, Phase, StateSource,
     get_message_limit,
 };
-pub use timeouts::MIN_HOP_ALLOWANCE;
+
 pub use vote_certificate::{FastVote, VoteCertificate, get_fast_quorum};
 pub use wal::{WAL_VERSION, WalRecord};

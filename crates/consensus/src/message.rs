@@ -12,7 +12,7 @@ use crate::{
     Attestation, Complaint, Equivocation, Poll, SignedAttestation, SignedProposal, VoteCertificate,
 };
 
-pub const MESSAGE_VERSION: u8 = 3;
+pub const MESSAGE_VERSION: u8 = 4;
 
 /// Returns the largest encoded message: 4,096 bytes per 64 validators or part thereof.
 pub fn get_message_limit(validator_count: usize) -> usize {
@@ -88,9 +88,9 @@ pub enum Message {
         attestation: Attestation,
         signature: Signature,
     },
-    /// A4, from the leader: an earlier poll on which the next proposal relies.
+    /// A4, from the leader or on request: an earlier poll on which a proposal relies.
     CertifiedPoll(Poll),
-    /// A4, from the leader: a part of the availability certificate of the poll with digest `poll`.
+    /// A4, from the leader or on request: a part of the availability certificate of the poll with digest `poll`.
     Availability {
         poll: Digest,
         attestations: Vec<SignedAttestation>,
@@ -169,20 +169,29 @@ pub enum Message {
 
     /// A1, from the lane's owner to the leader: the owner has sealed the batch and holds it.
     AnnounceEarly(BatchId),
-    /// A2, from the leader: leading candidates of its next `Poll` or `CertifiedPoll`.
+    /// A2: leading candidates of the sender's next `Poll` or `CertifiedPoll`.
     PollPart(Vec<BatchId>),
-    /// A5, to the leader: the tips of the complaints that the sender times, each with whether it holds
-    /// that batch.
-    ComplaintNotice(Vec<(BatchId, bool)>),
+    /// A5, to the leader: the tips of the complaints that the sender times.
+    ComplaintNotice(Vec<BatchId>),
     /// A5, from the leader: asks for the complaints of these lanes.
     ComplaintRequest(Vec<ValidatorIndex>),
     /// A5, from the leader: a complaint on which the next proposal relies.
     CertifiedComplaint(Arc<Complaint>),
-    /// C9, to all, in an election view.
+    /// C9, to all: the sender's ticket for one of the next two terms.
     Ticket {
-        view: u64,
+        term: u64,
         ticket: Ticket,
     },
+    /// C9, to all, before a blame that would make `owner` the leader of `term`.
+    Nomination {
+        term: u64,
+        owner: ValidatorIndex,
+        ticket: Ticket,
+    },
+    /// C8, to the senders of an echo: asks for the availability certificates of these tips of its block.
+    AvailabilityRequest(Vec<BatchId>),
+    /// C0, to all: a leader signature that keeps the sender from voting, since it is too far ahead.
+    FarProposal(SignedProposal),
 }
 
 impl Message {

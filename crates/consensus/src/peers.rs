@@ -6,7 +6,7 @@ use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{Height, ValidatorIndex, ValidatorSet};
 
 use crate::{
-    MIN_HOP_ALLOWANCE, Phase,
+    Phase,
     clock::Clock,
     config::{COMPLAINT_INTERVAL, Settings},
 };
@@ -33,6 +33,12 @@ pub(crate) enum Work {
     ComplaintRequest,
     /// Sending a complaint to this leader. An honest one lacks only those of Byzantine owners.
     ComplaintForwarding,
+    /// Sending one message of an availability certificate on request.
+    CertificateRelay,
+    /// Looking up the certificates that this peer asks for.
+    AvailabilityRequest,
+    /// Answering the nomination of an equivocator.
+    Evidence,
     ParentCertificate,
     OldCommitCertificate,
     State,
@@ -55,11 +61,14 @@ impl Work {
             Self::Acknowledgement => (settings.get_min_block_interval() / 8, 32),
             Self::LeaderPoll => (settings.block_interval / 2, 64),
             Self::OwnerPoll | Self::Complaint => (COMPLAINT_INTERVAL, 3),
-            Self::ComplaintRequest => (MIN_HOP_ALLOWANCE / 2, 4),
+            Self::ComplaintRequest => (settings.hop / 4, 4),
             Self::ComplaintForwarding => (
                 COMPLAINT_INTERVAL / (settings.fault_limit as u32 + 1),
                 settings.validator_count as u64,
             ),
+            Self::CertificateRelay => (settings.get_min_block_interval() / 6, 32),
+            Self::AvailabilityRequest => (settings.get_acceptance_interval(), 32),
+            Self::Evidence => (delta, settings.validator_count as u64),
             Self::ParentCertificate => (delta, 8),
             Self::OldCommitCertificate => (Duration::from_secs(1), 2),
             Self::State => (4 * delta, 4),
@@ -76,6 +85,7 @@ struct Peer {
     heard_at: Duration,
     /// From then on, a disconnected peer is faulty even if it is only stalled.
     absent_at: Duration,
+    disconnected_at: Duration,
     muted_until: Duration,
     has_started: bool,
     round_trip: Option<Duration>,
@@ -94,10 +104,7 @@ pub(crate) struct Peers {
     timely: ValidatorSet,
     /// The peers that let blocks be committed without their commit votes.
     passive: ValidatorSet,
-    /// The leaders against which this instance has seen evidence.
-    pub equivocators: ValidatorSet,
     quorum_round_trip: Duration,
-    longest_round_trip: Duration,
 }
 
 impl Peers {
@@ -109,9 +116,8 @@ impl Peers {
             live: ValidatorSet::default(),
             timely: ValidatorSet::default(),
             passive: ValidatorSet::default(),
-            equivocators: ValidatorSet::default(),
+
             quorum_round_trip: Duration::ZERO,
-            longest_round_trip: Duration::ZERO,
         };
         peers.update_quorum_round_trip();
         peers
@@ -142,8 +148,8 @@ impl Peers {
         self.live.subtract(&self.passive)
     }
 
-    pub fn is_passive(&self, peer: ValidatorIndex) -> bool {
-        self.passive.contains(peer)
+    pub fn get_disconnection_time(&self, peer: ValidatorIndex) -> Duration {
+        self.peers[peer].disconnected_at
     }
 
     pub fn get_timely(&self) -> ValidatorSet {
@@ -188,6 +194,7 @@ impl Peers {
 
     pub fn mark_disconnected(&mut self, peer: ValidatorIndex, now: Duration) {
         self.get_peer(peer).absent_at = now + self.settings.get_absence_timeout();
+        self.get_peer(peer).disconnected_at = now;
         self.connected.remove(peer);
         self.record_phase(peer, Phase::Starting);
         self.record_round_trip(peer, None);
@@ -219,7 +226,6 @@ impl Peers {
         self.get_peer(peer).round_trip = round_trip;
         set_membership(&mut self.timely, peer, round_trip.is_some());
         self.update_quorum_round_trip();
-        self.longest_round_trip = self.find_longest_round_trip(self.timely);
     }
 
     pub fn record_commit_vote(&mut self, peer: ValidatorIndex, height: Height) {
@@ -273,17 +279,6 @@ impl Peers {
     /// Returns the round trip within which a quorum answers; 2Δ without a timely quorum.
     pub fn get_quorum_round_trip(&self) -> Duration {
         self.quorum_round_trip
-    }
-
-    /// Returns the longest round trip to a timely peer.
-    pub fn get_longest_round_trip(&self) -> Duration {
-        self.longest_round_trip
-    }
-
-    /// Returns the longest round trip among the timely ones of `peers`.
-    pub fn find_longest_round_trip(&self, peers: ValidatorSet) -> Duration {
-        let round_trips = peers.iter().filter_map(|peer| self.peers[peer].round_trip);
-        round_trips.max().unwrap_or_default()
     }
 
     fn update_quorum_round_trip(&mut self) {

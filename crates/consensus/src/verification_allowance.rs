@@ -11,7 +11,7 @@ pub(crate) struct VerificationAllowance {
 }
 
 impl VerificationAllowance {
-    /// For a tick, or a message of the leader, whose certificates these are. Any other input gets
+    /// For a tick, a request for certificates, or a message of the leader. Any other input gets
     /// the default, so that a backlog of certificates does not slow every message.
     pub const FULL: Self = Self {
         remaining_count: CERTIFICATES_PER_INPUT,

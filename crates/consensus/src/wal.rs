@@ -1,6 +1,6 @@
 //! The records of the write-ahead log, and which of them are durable.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
@@ -8,7 +8,8 @@ use vatrena_types::{
 };
 
 use crate::{
-    BlameCertificate, FastVote, IDLE_BLOCK_INTERVAL, SyncToken, VoteCertificate, clock::Clock,
+    BlameCertificate, FastVote, SyncToken, VoteCertificate,
+    clock::{Clock, StallHistory},
 };
 
 pub const WAL_VERSION: u8 = 4;
@@ -95,10 +96,8 @@ pub(crate) struct WalProgress {
     pub checkpoint_length: usize,
     /// The sync that is being timed, and its start.
     timed_sync: Option<(SyncToken, Duration)>,
-    /// A moving average.
-    sync_latency: Duration,
-    /// The end and the duration of each recent sync that took longer than all later ones; oldest first.
-    sync_peaks: VecDeque<(Duration, Duration)>,
+    /// The parts of recent syncs that exceeded the hop allowance.
+    stalls: StallHistory,
 }
 
 impl WalProgress {
@@ -117,31 +116,27 @@ impl WalProgress {
         })
     }
 
-    pub fn complete_sync(&mut self, token: SyncToken, clock: &Clock) {
+    pub fn complete_sync(&mut self, token: SyncToken, hop: Duration, clock: &Clock) {
         assert!(token <= self.requested, "{token:?} was never requested");
         self.synced = self.synced.max(token);
-        if let Some((_, start)) = self.timed_sync.take_if(|(timed, _)| *timed <= token) {
-            // A stall in the average would extend every deadline until many more syncs have ended.
-            let latency = (clock.now - start).saturating_sub(clock.get_stalled_time(start));
-            self.sync_latency = (3 * self.get_average_latency(start) + latency) / 4;
-            (self.sync_peaks)
-                .retain(|&(end, peak)| peak > latency && clock.now < end + IDLE_BLOCK_INTERVAL);
-            self.sync_peaks.push_back((clock.now, latency));
+        if self.timed_sync.is_some_and(|(timed, _)| timed <= token) {
+            self.stalls
+                .record_stall(clock.now, self.get_open_stall(hop, clock));
+            self.timed_sync = (token < self.requested).then_some((self.requested, clock.now));
         }
     }
 
-    /// Returns the moving average, limited to the longest sync that ended within [`IDLE_BLOCK_INTERVAL`]
-    /// before `time`. A correct leader causes a sync that often. Without the limit, a leader that causes
-    /// none would keep the deadlines of an earlier slow sync.
-    fn get_average_latency(&self, time: Duration) -> Duration {
-        let peak = (self.sync_peaks.iter()).find(|(end, _)| time < *end + IDLE_BLOCK_INTERVAL);
-        peak.map_or(Duration::ZERO, |&(_, peak)| peak.min(self.sync_latency))
+    /// Returns by how much the open sync exceeds `hop`, without the stalls of the thread.
+    fn get_open_stall(&self, hop: Duration, clock: &Clock) -> Duration {
+        self.timed_sync.map_or(Duration::ZERO, |(_, start)| {
+            (clock.now - start).saturating_sub(hop + clock.get_stalled_time(start))
+        })
     }
 
-    /// Returns the usual duration of a sync, or what the average would gain from an open one.
-    pub fn get_sync_latency(&self, now: Duration) -> Duration {
-        let start = self.timed_sync.map_or(now, |(_, start)| start);
-        self.get_average_latency(start).max((now - start) / 4)
+    /// Returns by how much the syncs since `start` have exceeded `hop`.
+    pub fn get_stalled_time(&self, start: Duration, hop: Duration, clock: &Clock) -> Duration {
+        let open_stall = self.get_open_stall(hop, clock);
+        self.stalls.sum_stalls(start) + open_stall.min(clock.now.saturating_sub(start))
     }
 
     pub fn is_synced(&self, token: SyncToken) -> bool {

@@ -75,6 +75,8 @@ pub struct NodeConfig {
     pub snapshot_interval_blocks: u64,
     /// The most memory for the filters of the payment ids. With less, execution reads the disk more often.
     pub id_filter_mib: u64,
+    /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ.
+    pub hop_ms: Option<std::num::NonZeroU16>,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
     pub min_delta_ms: Option<u64>,
     /// Raises the network's `max_clock_skew_ms` in the same way.
@@ -117,6 +119,7 @@ impl Default for NodeConfig {
             verification_pool_us: 2_000,
             snapshot_interval_blocks: 4_096,
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
+            hop_ms: None,
             min_delta_ms: None,
             min_clock_skew_ms: None,
             test_protocol: false,

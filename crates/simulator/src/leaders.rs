@@ -75,7 +75,7 @@ impl LeaderArguments {
                 Scenario::create_noisy(self.seed, count, fault_limit, duration),
             ),
         ];
-        for (order_delay_ms, acceptance_delay_ms) in [(140, 0), (155, 10), (190, 240), (490, 590)] {
+        for (order_delay_ms, acceptance_delay_ms) in [(155, 10), (260, 0), (190, 240), (490, 590)] {
             let mut scenario = loaded.clone();
             scenario.attack.leader_delay = Duration::from_millis(order_delay_ms);
             scenario.attack.release_interval = Duration::from_millis(acceptance_delay_ms);

@@ -20,7 +20,7 @@ enum Command {
     Search(attacks::SearchArguments),
     /// Measures the delays under the worst known leaders, and on noisy hosts.
     Leaders(leaders::LeaderArguments),
-    /// Measures the longest wait when the leader crashes, hands over or begins an attack.
+    /// Measures the longest wait when the leader crashes or begins an attack.
     Incidents(leaders::LeaderArguments),
     /// Reports the longest iteration of a control thread among 64 validators under all attacks, by
     /// the cost model and by this thread's CPU time.

@@ -29,6 +29,8 @@ pub enum RuleName {
     ComplaintLimit,
     ComplaintRenewal,
     StallTimeout,
+    CertificateRelay,
+    Drain,
 }
 
 impl RuleName {
@@ -43,6 +45,8 @@ impl RuleName {
             Self::ComplaintLimit => &[RemovedRule::ComplaintLimit],
             Self::ComplaintRenewal => &[RemovedRule::ComplaintRenewal],
             Self::StallTimeout => &[RemovedRule::StallTimeout],
+            Self::CertificateRelay => &[RemovedRule::CertificateRelay],
+            Self::Drain => &[RemovedRule::Drain],
         }
     }
 }

@@ -263,23 +263,23 @@ impl Committee {
         Some(self.find_led_view(self.get_term(self.get_start_view()), leader))
     }
 
-    /// Returns the term of `view`. A term is an election view, and then one view per validator.
+    /// Returns the term of `view`. A term is a view without a leader, and then one view per validator.
     pub fn get_term(&self, view: u64) -> u64 {
         view / (self.get_voter_count() as u64 + 1)
     }
 
-    pub fn get_election_view(&self, term: u64) -> u64 {
+    pub fn get_term_start_view(&self, term: u64) -> u64 {
         term * (self.get_voter_count() as u64 + 1)
     }
 
-    /// Returns whether `view` only selects a later one. No block is proposed in it.
-    pub fn is_election_view(&self, view: u64) -> bool {
-        view == self.get_election_view(self.get_term(view))
+    /// Returns whether blocks are proposed in `view`. A network starts in a view without a leader.
+    pub fn has_leader(&self, view: u64) -> bool {
+        view != self.get_term_start_view(self.get_term(view))
     }
 
     /// Returns the view whose blame certificate ends the term of `view`.
     pub fn get_last_view(&self, view: u64) -> u64 {
-        self.get_election_view(self.get_term(view) + 1) - 1
+        self.get_term_start_view(self.get_term(view) + 1) - 1
     }
 
     /// Returns the view of `term` that `leader` leads.
@@ -288,7 +288,7 @@ impl Committee {
     ///
     /// If `leader` is not in the committee.
     pub fn find_led_view(&self, term: u64, leader: ValidatorIndex) -> u64 {
-        (self.get_election_view(term) + 1..self.get_election_view(term + 1))
+        (self.get_term_start_view(term) + 1..self.get_term_start_view(term + 1))
             .find(|&view| self.get_leader(view) == leader)
             .expect("every validator leads one view of a term")
     }

@@ -38,7 +38,7 @@ impl Committee {
     /// were used before, so no validator contradicts a vote that it has lost.
     pub fn get_start_view(&self) -> u64 {
         self.recovery.as_ref().map_or(0, |point| {
-            self.get_election_view(self.get_term(point.get_min_view()) + 1)
+            self.get_term_start_view(self.get_term(point.get_min_view()) + 1)
         })
     }
 

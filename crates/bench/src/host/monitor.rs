@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vatrena_consensus::MIN_HOP_ALLOWANCE;
+
 use vatrena_node::operator::StatusReport;
 
 use crate::clock::RunClock;
@@ -12,6 +12,8 @@ use crate::schedule::FaultSchedule;
 use crate::stages::StageHistograms;
 use crate::workload::FaultKind;
 
+/// A control message that takes longer can explain a blame.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(80);
 /// A validator has caught up once its log is at most this far behind the wall clock.
 const CATCH_UP_LAG_S: f64 = 1.0;
 
@@ -219,7 +221,7 @@ impl Monitor {
                 ] {
                     *total = [*total, delays].into_iter().sum();
                 }
-                let is_slow = Duration::from_micros(delays.max_delay_us) > 5 * MIN_HOP_ALLOWANCE;
+                let is_slow = Duration::from_micros(delays.max_delay_us) > SLOW_LINK_DELAY;
                 for (senders, is_listed) in [
                     (&mut observations.late_senders, delays.breach_count > 0),
                     (&mut observations.slow_senders, is_slow),

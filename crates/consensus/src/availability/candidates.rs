@@ -94,6 +94,12 @@ impl Candidates {
         }
     }
 
+    /// Puts `tip`, which a quorum has attested, into the next poll.
+    pub fn insert_complained_tip(&mut self, tip: BatchId) {
+        self.lanes[tip.lane].polled = Some(tip);
+        self.due_at = Some(Duration::ZERO);
+    }
+
     pub fn insert_early_tip(&mut self, batch: BatchId, now: Duration) {
         if self.needs_tip(&batch) {
             let lane = &mut self.lanes[batch.lane];

@@ -1,17 +1,17 @@
-//! The polls and attestations that the current leader has sent, verified only when needed (C1).
+//! The polls and attestations that one peer has sent in this view, verified only when needed (C1).
 
 use std::collections::VecDeque;
 
-use vatrena_types::{BatchId, Committee, Digest, ValidatorSet};
+use vatrena_types::{BatchId, Committee, Digest, ValidatorIndex, ValidatorSet};
 
-use crate::{Poll, SignedAttestation, Violation};
+use crate::{Message, Poll, SignedAttestation, Violation};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Availability {
     Proven,
     /// There is no certificate, or its verification is deferred.
     Unproven,
-    /// The leader sent an invalid attestation.
+    /// The peer sent an invalid attestation.
     Forged,
 }
 
@@ -23,6 +23,7 @@ struct CachedPoll {
     attestations: Vec<SignedAttestation>,
     /// The length of the verified prefix of `attestations`.
     verified_count: usize,
+    relayed_to: ValidatorSet,
 }
 
 #[derive(Debug)]
@@ -30,6 +31,8 @@ pub(crate) struct CertificateCache {
     /// The newest is first.
     polls: VecDeque<CachedPoll>,
     capacity: usize,
+    /// The leading candidates of the poll that is arriving.
+    pub poll_prefix: Vec<BatchId>,
 }
 
 impl CertificateCache {
@@ -37,7 +40,34 @@ impl CertificateCache {
         Self {
             polls: VecDeque::new(),
             capacity,
+            poll_prefix: Vec::new(),
         }
+    }
+
+    pub fn insert_poll_part(
+        &mut self,
+        candidates: Vec<BatchId>,
+        validator_count: usize,
+    ) -> Result<(), Violation> {
+        if self.poll_prefix.len() >= Poll::get_capacity(validator_count) {
+            return Err(Violation::Poll);
+        }
+        self.poll_prefix.extend(candidates);
+        Ok(())
+    }
+
+    /// Prepends the parts that preceded `poll`, and returns it with its digest if it is well-formed.
+    pub fn complete_poll(
+        &mut self,
+        mut poll: Poll,
+        validator_count: usize,
+    ) -> Result<(Poll, Digest), Violation> {
+        poll.candidates.splice(..0, self.poll_prefix.drain(..));
+        if !poll.is_well_formed(validator_count) {
+            return Err(Violation::Poll);
+        }
+        let digest = poll.compute_digest();
+        Ok((poll, digest))
     }
 
     /// Adds a well-formed poll, and evicts the oldest if the cache is full.
@@ -50,6 +80,7 @@ impl CertificateCache {
                 signers: ValidatorSet::default(),
                 attestations: Vec::new(),
                 verified_count: 0,
+                relayed_to: ValidatorSet::default(),
             });
         }
     }
@@ -80,6 +111,64 @@ impl CertificateCache {
         Ok(())
     }
 
+    /// Returns the position of a poll dated `min_timestamp_ms` or later in which `batch` has q bits.
+    fn find_poll(
+        &self,
+        committee: &Committee,
+        batch: &BatchId,
+        min_timestamp_ms: u64,
+    ) -> Option<usize> {
+        let quorum = committee.get_quorum();
+        self.polls.iter().position(|cached| {
+            cached.attestations.len() >= quorum
+                && cached.poll.timestamp_ms >= min_timestamp_ms
+                && cached.poll.find_candidate(batch).is_some_and(|index| {
+                    let attestations = cached.attestations.iter();
+                    attestations
+                        .filter(|signed| signed.held.get_bit(index))
+                        .count()
+                        >= quorum
+                })
+        })
+    }
+
+    /// Like [`Self::verify_availability`], but verifies nothing.
+    pub fn has_certificate(
+        &self,
+        committee: &Committee,
+        batch: &BatchId,
+        min_timestamp_ms: u64,
+    ) -> bool {
+        self.find_poll(committee, batch, min_timestamp_ms).is_some()
+    }
+
+    /// Returns the messages of the verified certificate of `batch`, unless `peer` has already got them.
+    pub fn relay_certificate(
+        &mut self,
+        committee: &Committee,
+        batch: &BatchId,
+        min_timestamp_ms: u64,
+        peer: ValidatorIndex,
+    ) -> Vec<Message> {
+        let Some(position) = self.find_poll(committee, batch, min_timestamp_ms) else {
+            return Vec::new();
+        };
+        let (cached, validator_count) = (&mut self.polls[position], committee.get_size());
+        if !cached.relayed_to.insert(peer) {
+            return Vec::new();
+        }
+        let verified = &cached.attestations[..cached.verified_count];
+        let mut messages = cached
+            .poll
+            .split_messages(validator_count, Message::CertifiedPoll);
+        messages.extend(SignedAttestation::split_messages(
+            verified,
+            cached.digest,
+            validator_count,
+        ));
+        messages
+    }
+
     /// Returns whether `batch` has q valid bits in a poll dated `min_timestamp_ms` or later.
     /// Signatures are verified only if `may_verify` allows it.
     pub fn verify_availability(
@@ -89,19 +178,7 @@ impl CertificateCache {
         min_timestamp_ms: u64,
         may_verify: impl FnOnce() -> bool,
     ) -> Availability {
-        let quorum = committee.get_quorum();
-        let Some(position) = self.polls.iter().position(|cached| {
-            cached.attestations.len() >= quorum
-                && cached.poll.timestamp_ms >= min_timestamp_ms
-                && cached.poll.find_candidate(batch).is_some_and(|index| {
-                    cached
-                        .attestations
-                        .iter()
-                        .filter(|signed| signed.held.get_bit(index))
-                        .count()
-                        >= quorum
-                })
-        }) else {
+        let Some(position) = self.find_poll(committee, batch, min_timestamp_ms) else {
             return Availability::Unproven;
         };
         let cached = &mut self.polls[position];

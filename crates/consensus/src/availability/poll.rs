@@ -10,6 +10,8 @@ use crate::{Message, get_message_limit};
 pub(super) const MAX_CANDIDATES_PER_LANE: usize = 3;
 /// An upper bound of the bytes of [`crate::Message::Poll`] other than its candidates.
 const POLL_OVERHEAD_BYTES: usize = 32;
+/// An upper bound of the bytes of [`Message::Availability`] other than its attestations.
+const AVAILABILITY_OVERHEAD_BYTES: usize = 64;
 /// The encoded size of a [`BatchId`].
 const CANDIDATE_BYTES: usize = 42;
 
@@ -138,8 +140,24 @@ pub struct SignedAttestation {
 }
 
 impl SignedAttestation {
+    /// Splits `attestations` of the poll with digest `poll` into messages within the size limit.
+    pub(crate) fn split_messages(
+        attestations: &[Self],
+        poll: Digest,
+        validator_count: usize,
+    ) -> impl Iterator<Item = Message> {
+        let part_length = (get_message_limit(validator_count) - AVAILABILITY_OVERHEAD_BYTES)
+            / Self::get_max_size(validator_count);
+        attestations
+            .chunks(part_length)
+            .map(move |part| Message::Availability {
+                poll,
+                attestations: part.to_vec(),
+            })
+    }
+
     /// Returns an upper bound of the encoded size.
-    pub(crate) fn get_max_size(validator_count: usize) -> usize {
+    fn get_max_size(validator_count: usize) -> usize {
         size_of::<ValidatorIndex>()
             + size_of::<u32>()
             + Poll::get_capacity(validator_count).div_ceil(8)

@@ -5,10 +5,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use vatrena_types::{BatchId, Committee, Digest, ValidatorIndex, ValidatorSet};
 
 use super::{Origin, Selection};
-use crate::{Complaint, Message, Poll, SignedAttestation, get_message_limit};
-
-/// An upper bound of the bytes of [`Message::Availability`] other than its attestations.
-const AVAILABILITY_OVERHEAD_BYTES: usize = 64;
+use crate::{Complaint, Poll, SignedAttestation};
 
 /// Verified attestations that give each of `tips` q bits.
 #[derive(Debug)]
@@ -16,9 +13,7 @@ pub(crate) struct AvailabilityCertificate {
     pub poll: Poll,
     pub digest: Digest,
     pub tips: Vec<BatchId>,
-    attestations: Vec<SignedAttestation>,
-    /// The validators that attested every tip, and so do not need the certificate.
-    pub holders: ValidatorSet,
+    pub attestations: Vec<SignedAttestation>,
     /// The validators that are known to have the poll.
     pub responders: ValidatorSet,
     /// If present, it carries the poll and the attestations in one message.
@@ -26,29 +21,15 @@ pub(crate) struct AvailabilityCertificate {
 }
 
 impl AvailabilityCertificate {
-    /// Its signers are not among `holders` for that reason alone, since one may have restarted.
-    pub fn from_complaint(complaint: Arc<Complaint>, holders: ValidatorSet) -> Self {
+    pub fn from_complaint(complaint: Arc<Complaint>) -> Self {
         Self {
             poll: complaint.poll.clone(),
             digest: complaint.certificate.statement.poll,
             tips: complaint.poll.candidates.clone(),
             attestations: Vec::new(),
-            holders,
             responders: ValidatorSet::default(),
             complaint: Some(complaint),
         }
-    }
-
-    /// Splits the attestations into messages within the size limit.
-    pub fn iter_messages(&self, validator_count: usize) -> impl Iterator<Item = Message> {
-        let part_length = (get_message_limit(validator_count) - AVAILABILITY_OVERHEAD_BYTES)
-            / SignedAttestation::get_max_size(validator_count);
-        self.attestations
-            .chunks(part_length)
-            .map(|part| Message::Availability {
-                poll: self.digest,
-                attestations: part.to_vec(),
-            })
     }
 }
 
@@ -229,9 +210,6 @@ impl PollTally {
                 attestations.push((*signed).clone());
             }
         }
-        let holders = ranked
-            .iter()
-            .filter(|(coverage, _)| *coverage == indexes.len());
         AvailabilityCertificate {
             poll: self.poll.clone(),
             digest: self.digest,
@@ -240,7 +218,7 @@ impl PollTally {
                 .map(|&index| self.poll.candidates[index])
                 .collect(),
             attestations,
-            holders: holders.map(|(_, signed)| signed.signer).collect(),
+
             responders: self.responders,
             complaint: None,
         }

@@ -6,11 +6,10 @@ use vatrena_types::{
     BlockHeader, BlockRef, Digest, Height, Signature, ValidatorIndex, ValidatorSet, VoteSetting,
 };
 
-use super::{Consensus, Verdict, voting::RoundVotes};
+use super::{Consensus, Verdict, certificate_relay::CertificateFetch, voting::RoundVotes};
 use crate::{
-    Action, BlameReason, Complaint, Equivocation, Message, SignedAttestation, SignedProposal,
-    SyncToken, Violation, VoteCertificate,
-    availability::Availability,
+    Action, BlameReason, Equivocation, Message, Phase, SignedProposal, SyncToken, Violation,
+    VoteCertificate,
     config::{RemovedRule, select_vote_setting},
     fetcher::Purpose,
     peers::Work,
@@ -29,12 +28,14 @@ pub(super) struct Round {
     pub received: Option<ReceivedHeader>,
     pub acceptance: Option<Acceptance>,
     pub votes: RoundVotes,
+    pub certificate_fetch: CertificateFetch,
 }
 
 #[derive(Debug)]
 pub(super) struct ReceivedHeader {
     pub header: BlockHeader,
-    received_at_ledger_ms: u64,
+    /// By how much its timestamp preceded its receipt, in ledger time.
+    pub age_ms: u64,
     /// How many of the header's new lane tips, in execution order, are known to be available.
     available_tip_count: usize,
 }
@@ -55,7 +56,7 @@ impl Consensus {
     ) -> Result<bool, Violation> {
         let BlockRef { view, round, .. } = proposal.block;
         if view != self.view.number
-            || self.view.election.is_some()
+            || !self.view.has_leader
             || round < self.view.first_retained_round
             || self.view.equivocation.is_some()
         {
@@ -90,6 +91,7 @@ impl Consensus {
             received: None,
             acceptance: None,
             votes: RoundVotes::new(proposal.block, &self.settings),
+            certificate_fetch: CertificateFetch::default(),
         };
         self.view.rounds.insert(round, state);
         Ok(true)
@@ -107,17 +109,18 @@ impl Consensus {
             }
             if proposal.verify_signature(&self.committee) {
                 view.skip_rounds(proposal.block.round.saturating_add(1));
+                view.delivery.far_signature = Some((proposal.block.round, self.clock.now));
+                self.broadcast_message(Message::FarProposal(proposal));
             } else {
                 self.mute_peer(sender, Violation::LeaderSignature);
             }
         }
     }
 
+    /// Verifies evidence if it is the first of this view, or the first against its leader.
     pub(super) fn handle_evidence(&mut self, evidence: Equivocation) -> Verdict {
-        if evidence.get_view() == self.view.number
-            && self.view.election.is_none()
-            && self.view.equivocation.is_none()
-        {
+        let leader = self.committee.get_leader(evidence.get_view());
+        if self.closes_view(&evidence) || !self.evidence.contains_key(&leader) {
             evidence
                 .verify_evidence(&self.committee)
                 .map_err(|_| Violation::Evidence)?;
@@ -126,13 +129,22 @@ impl Consensus {
         Ok(())
     }
 
+    fn closes_view(&self, evidence: &Equivocation) -> bool {
+        evidence.get_view() == self.view.number
+            && self.view.has_leader
+            && self.view.equivocation.is_none()
+    }
+
     fn record_equivocation(&mut self, evidence: Equivocation) {
-        self.view.equivocation = Some(evidence);
-        self.peers.equivocators.insert(self.view.leader);
+        self.evidence
+            .insert(self.committee.get_leader(evidence.get_view()), evidence);
         self.broadcast_message(Message::Equivocation(Box::new(evidence)));
-        self.actions
-            .push_back(Action::Equivocation(Box::new(evidence)));
-        self.blame_leader(BlameReason::Equivocation);
+        if self.closes_view(&evidence) {
+            self.view.equivocation = Some(evidence);
+            self.actions
+                .push_back(Action::Equivocation(Box::new(evidence)));
+            self.blame_leader(BlameReason::Equivocation);
+        }
     }
 
     pub(super) fn handle_proposal(
@@ -155,7 +167,9 @@ impl Consensus {
 
     /// Buffers `header` if it is the recorded proposal of a round near the window.
     pub(super) fn buffer_header(&mut self, header: &BlockHeader) {
-        let received_at_ledger_ms = self.read_ledger_time_ms();
+        let age_ms = self
+            .read_ledger_time_ms()
+            .saturating_sub(header.timestamp_ms);
         if header.round < self.get_buffer_end()
             && let Some(state) = self.view.rounds.get_mut(&header.round)
             && state.proposal.block == header.get_ref()
@@ -163,10 +177,17 @@ impl Consensus {
         {
             state.received = Some(ReceivedHeader {
                 header: header.clone(),
-                received_at_ledger_ms,
+                age_ms,
                 available_tip_count: 0,
             });
-            self.observe_proposal(header);
+            // A validator that accepts nothing cannot tell whether the others can.
+            if self.get_phase() != Phase::Voting {
+                self.record_delivery(header);
+            }
+            if self.settings.is_removed(RemovedRule::FinalityBound) {
+                self.record_delivery(header);
+                self.observe_ordered_height(header);
+            }
         }
     }
 
@@ -178,7 +199,7 @@ impl Consensus {
     /// Fetches the header of a block that `sender` has echoed, unless the proposal follows soon.
     pub(super) fn fetch_echoed_header(&mut self, sender: ValidatorIndex, block: BlockRef) {
         if block.round < self.view.get_uncertified_round() + self.settings.window_rounds {
-            let due_at = self.clock.now + self.timeouts.hop / 2;
+            let due_at = self.clock.now + self.settings.hop / 4;
             self.fetcher
                 .start_fetch(block.hash, Purpose::Echoed, Some(sender), due_at);
         }
@@ -198,36 +219,6 @@ impl Consensus {
             self.view.parent_certificate = Some(certificate);
         }
         Ok(())
-    }
-
-    pub(super) fn handle_availability(
-        &mut self,
-        sender: ValidatorIndex,
-        poll: Digest,
-        attestations: Vec<SignedAttestation>,
-    ) -> Verdict {
-        if sender != self.view.leader {
-            return Ok(());
-        }
-        self.view.availability.insert_attestations(
-            &self.committee,
-            poll,
-            attestations,
-            sender == self.index,
-        )
-    }
-
-    pub(super) fn handle_certified_complaint(
-        &mut self,
-        sender: ValidatorIndex,
-        complaint: &Complaint,
-    ) -> Verdict {
-        if sender != self.view.leader {
-            return Ok(());
-        }
-        self.handle_certified_poll(sender, complaint.poll.clone())?;
-        let digest = complaint.poll.compute_digest();
-        self.handle_availability(sender, digest, complaint.list_attestations())
     }
 
     /// C1.1: returns whether a block at `round` and `height` is near enough to the certified round
@@ -269,8 +260,7 @@ impl Consensus {
         let state = self.view.rounds.get(&round)?;
         let (received, echo_count) = (state.received.as_ref()?, state.echoes.len());
         let header = received.header.clone();
-        let min_timestamp_ms = (received.received_at_ledger_ms)
-            .saturating_sub(self.settings.get_max_proposal_age_ms());
+        let is_recent = received.age_ms <= self.settings.get_max_proposal_age_ms();
         if round < self.view.first_votable_round
             || !self.is_within_window(round, header.height)
             || !self.has_justified_parent(&header)
@@ -284,7 +274,7 @@ impl Consensus {
         }
         let is_acceptable = header.extends_in_epoch(&parent)
             && self.has_justified_end(&header, &parent)
-            && header.timestamp_ms >= min_timestamp_ms
+            && is_recent
             && !self.defers_timestamp(&header, &parent)
             && self.is_available(&header)
             && self.admit_paced_work(self.view.leader, Work::Acceptance);
@@ -335,39 +325,25 @@ impl Consensus {
 
     /// C1.5: returns whether each new lane tip is held or has an unexpired availability certificate.
     fn is_available(&mut self, header: &BlockHeader) -> bool {
-        let min_timestamp_ms =
-            (self.clock.wall_ms).saturating_sub(self.settings.availability_ttl_ms);
-        let Some(received) =
-            (self.view.rounds.get_mut(&header.round)).and_then(|state| state.received.as_mut())
-        else {
-            return false;
-        };
-        for (lane, entry) in header
+        let mut count = self
+            .get_received_header(header.round)
+            .map_or(0, |received| received.available_tip_count);
+        let is_available = header
             .iter_advanced_lanes()
-            .skip(received.available_tip_count)
-        {
-            let tip = entry.get_tip_id(lane);
-            if !self.holdings.holds_batch(&tip) {
-                let availability = self.view.availability.verify_availability(
-                    &self.committee,
-                    &tip,
-                    min_timestamp_ms,
-                    || {
-                        self.verification_allowance
-                            .take_certificate(&mut self.clock)
-                    },
-                );
-                match availability {
-                    Availability::Proven => {}
-                    Availability::Unproven => return false,
-                    Availability::Forged => {
-                        self.mute_peer(self.view.leader, Violation::Attestation);
-                        return false;
-                    }
-                }
-            }
-            received.available_tip_count += 1;
+            .skip(count)
+            .all(|(lane, entry)| {
+                let tip = entry.get_tip_id(lane);
+                let is_available = self.holdings.holds_batch(&tip) || self.has_certificate(&tip);
+                count += usize::from(is_available);
+                is_available
+            });
+        if let Some(received) = self.get_received_header(header.round) {
+            received.available_tip_count = count;
         }
-        true
+        is_available
+    }
+
+    fn get_received_header(&mut self, round: u64) -> Option<&mut ReceivedHeader> {
+        self.view.rounds.get_mut(&round)?.received.as_mut()
     }
 }

@@ -7,7 +7,7 @@ use vatrena_types::{BatchId, BlockHeader, Digest, ValidatorIndex, ValidatorSet};
 use super::{Consensus, Verdict};
 use crate::{
     Action, Attestation, Message, Poll, Urgency, Violation, availability::Acknowledgements,
-    config::RemovedRule, peers::Work,
+    peers::Work,
 };
 
 /// Beyond it, a new announcement replaces the one before.
@@ -41,8 +41,6 @@ pub(super) struct LaneProgress {
     pub ordered_height: u64,
     /// The announced tips that are not in such a block yet, and since when; oldest first.
     pub awaited_tips: VecDeque<(BatchId, Duration)>,
-    /// The first announcement since the last proposal.
-    pub proposal_awaited_since: Option<Duration>,
 }
 
 impl Consensus {
@@ -113,11 +111,7 @@ impl Consensus {
 
     /// Announces a new quorum tip, and the current one to each new leader.
     pub(super) fn announce_tip(&mut self) {
-        let Some(tip) = self
-            .own_lane
-            .quorum_tip
-            .filter(|_| self.view.election.is_none())
-        else {
+        let Some(tip) = self.own_lane.quorum_tip.filter(|_| self.view.has_leader) else {
             return;
         };
         let (progress, now) = (&mut self.view.own_lane, self.clock.now);
@@ -129,28 +123,15 @@ impl Consensus {
         {
             return;
         }
-        progress.announced = Some(tip);
+        // A leader that is not new usually has the batch as an early tip already.
+        let urgency = match progress.announced.replace(tip) {
+            Some(_) => Urgency::Lazy,
+            None => Urgency::Urgent,
+        };
         progress.awaited_tips.truncate(MAX_AWAITED_TIPS - 1);
         progress.awaited_tips.push_back((tip, now));
-        progress.proposal_awaited_since.get_or_insert(now);
-        // The leader usually has the batch as an early tip already.
         let leader = ValidatorSet::from_iter([self.view.leader]);
-        self.multicast_message(leader, Message::Announce(tip), Urgency::Lazy);
-    }
-
-    /// Notes a proposal that the leader must now get finalized, whether or not it is acceptable.
-    pub(super) fn observe_proposal(&mut self, header: &BlockHeader) {
-        if self.view.last_proposed >= Some(header.get_ref()) {
-            return;
-        }
-        if self.settings.is_removed(RemovedRule::FinalityBound) {
-            self.observe_ordered_height(header);
-        }
-        self.view.last_proposed = Some(header.get_ref());
-        self.view.own_lane.proposal_awaited_since = None;
-        for (height, entry) in self.view.proposed_lanes.iter_mut().zip(&header.lanes) {
-            *height = entry.height;
-        }
+        self.multicast_message(leader, Message::Announce(tip), urgency);
     }
 
     /// Notes the own lane's height in an accepted or finalized block. A mere proposal does not
@@ -163,54 +144,21 @@ impl Consensus {
         let progress = &mut self.view.own_lane;
         progress.ordered_height = progress.ordered_height.max(height);
         progress.awaited_tips.retain(|(tip, _)| tip.height > height);
-        if progress.awaited_tips.is_empty() {
-            progress.proposal_awaited_since = None;
-        }
     }
 
     pub(super) fn handle_poll(&mut self, sender: ValidatorIndex, poll: Poll) -> Verdict {
         if sender != self.view.leader {
             return Ok(());
         }
-        let (poll, digest) = self.complete_poll(poll)?;
-        if sender != self.index && !self.admit_work(sender, Work::LeaderPoll) {
-            return Ok(());
-        }
-        self.answer_poll(sender, &poll, digest);
-        self.view.availability.insert_poll(poll, digest);
-        Ok(())
-    }
-
-    pub(super) fn handle_certified_poll(&mut self, sender: ValidatorIndex, poll: Poll) -> Verdict {
-        if sender == self.view.leader {
-            let (poll, digest) = self.complete_poll(poll)?;
-            self.view.availability.insert_poll(poll, digest);
-        }
-        Ok(())
-    }
-
-    pub(super) fn handle_poll_part(
-        &mut self,
-        sender: ValidatorIndex,
-        candidates: Vec<BatchId>,
-    ) -> Verdict {
-        if sender == self.view.leader {
-            if self.view.poll_prefix.len() >= Poll::get_capacity(self.settings.validator_count) {
-                return Err(Violation::Poll);
+        let is_admitted = sender == self.index || self.admit_work(sender, Work::LeaderPoll);
+        if let Some(cache) = self.view.certificates.get_mut(&sender) {
+            let (poll, digest) = cache.complete_poll(poll, self.settings.validator_count)?;
+            if is_admitted {
+                cache.insert_poll(poll.clone(), digest);
+                self.answer_poll(sender, &poll, digest);
             }
-            self.view.poll_prefix.extend(candidates);
         }
         Ok(())
-    }
-
-    /// Prepends the parts that preceded `poll`, and returns it with its digest if it is well-formed.
-    fn complete_poll(&mut self, mut poll: Poll) -> Result<(Poll, Digest), Violation> {
-        poll.candidates.splice(..0, self.view.poll_prefix.drain(..));
-        if !poll.is_well_formed(self.settings.validator_count) {
-            return Err(Violation::Poll);
-        }
-        let digest = poll.compute_digest();
-        Ok((poll, digest))
     }
 
     /// A3: attests to the held candidates of a poll that is dated within the clock skew, plus the

@@ -1,86 +1,42 @@
-//! Monitoring the leader, and collecting blames (C6). No safety property depends on this module.
+//! The reasons to blame a leader (C6). No safety property depends on this module.
 
-use std::{collections::BTreeMap, time::Duration};
-
-use vatrena_types::{Signature, SignatureCollector, ValidatorIndex, ValidatorSet};
+use std::time::Duration;
 
 use super::Consensus;
-use crate::{
-    Blame, BlameReason, Event, IDLE_BLOCK_INTERVAL, Message, Phase, Violation, config::RemovedRule,
-};
+use crate::{BlameReason, Event, IDLE_BLOCK_INTERVAL, Phase, config::RemovedRule};
 
-/// The blames of the current view and of the later ones of its term.
-#[derive(Debug, Default)]
-pub(super) struct Blames {
-    collectors: BTreeMap<u64, SignatureCollector<Blame>>,
-    own_signatures: BTreeMap<u64, Signature>,
-}
+/// For how many Δ deliveries may be late. They depend on the leader alone.
+const DELIVERY_BUDGET_DELTAS: u32 = 1;
+/// For how many Δ commits may be late. While f validators withhold their votes, a commit waits for every
+/// pause of a correct one.
+const COMMIT_BUDGET_DELTAS: u32 = 10;
 
-impl Blames {
-    pub fn get_blamers(&self, view: u64) -> ValidatorSet {
-        self.collectors
-            .get(&view)
-            .map(SignatureCollector::get_senders)
-            .unwrap_or_default()
-    }
+/// A deadline of the leader, and the reason to blame it if it is missed.
+type Duty = (Duration, BlameReason);
 
-    /// Drops the blames of the views below `view`.
-    pub fn forget_views(&mut self, view: u64) {
-        self.collectors = self.collectors.split_off(&view);
-        self.own_signatures = self.own_signatures.split_off(&view);
-    }
+fn find_earliest_duty<const N: usize>(duties: [Option<Duty>; N]) -> Option<Duty> {
+    duties.into_iter().flatten().min_by_key(|(time, _)| *time)
 }
 
 impl Consensus {
-    pub(super) fn handle_blame(&mut self, sender: ValidatorIndex, view: u64, signature: Signature) {
-        if !(self.view.number..=self.committee.get_last_view(self.view.number)).contains(&view) {
-            return;
-        }
-        let collector = self
-            .blames
-            .collectors
-            .entry(view)
-            .or_insert_with(|| SignatureCollector::new(Blame { view }));
-        let collection = collector.collect_signature(&self.committee, sender, signature);
-        if let Some(certificate) = self.finish_collection(collection, Violation::Blame) {
-            (self.local_messages).push_back(Message::BlameCertificate(certificate));
-        }
-    }
-
-    /// Blames the rest of the term, so that an election follows.
+    /// Decides that the term must end. [`Self::advance_election`] signs the blame.
     pub(super) fn blame_leader(&mut self, reason: BlameReason) {
-        if self.is_starting() || self.view.blame_reason.is_some() {
-            return;
-        }
-        let view = self.view.number;
-        self.view.blame_reason = Some(reason);
-        self.report_event(Event::Blamed { view, reason });
-        self.sign_blame(self.committee.get_last_view(view));
-    }
-
-    pub(super) fn sign_blame(&mut self, view: u64) {
-        if !self.blames.own_signatures.contains_key(&view) {
-            let signature = self.signer.sign_statement(&Blame { view });
-            self.blames.own_signatures.insert(view, signature);
-            self.publish_message(Message::Blame { view, signature });
+        if !self.is_starting() && self.view.blame_reason.is_none() {
+            let view = self.view.number;
+            self.view.blame_reason = Some(reason);
+            self.report_event(Event::Blamed { view, reason });
         }
     }
 
-    pub(super) fn resend_blames(&mut self, peer: ValidatorIndex) {
-        for (view, signature) in self.blames.own_signatures.clone().into_iter().rev() {
-            self.send_message(peer, Message::Blame { view, signature });
+    pub(super) fn resign_leadership(&mut self) {
+        if self.leads_view() && self.peers.get_live().len() >= self.settings.quorum {
+            self.blame_leader(BlameReason::Handover);
         }
-    }
-
-    /// Returns whether `validator` is not live, although it has had 3Δ since a quorum was.
-    fn is_silent(&mut self, validator: ValidatorIndex) -> bool {
-        validator != self.index
-            && !self.peers.get_live().contains(validator)
-            && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
     }
 
     pub(super) fn monitor_leader(&mut self) {
         if !self.is_starting()
+            && self.view.has_leader
             && self.view.blame_reason.is_none()
             && let Some(reason) = self.find_blame_reason()
         {
@@ -88,20 +44,36 @@ impl Consensus {
         }
     }
 
+    /// Returns whether the view, which has ended, may have done so because a deadline is too short.
+    pub(super) fn may_have_timed_out(&self) -> bool {
+        use BlameReason::{Censorship, NoProgress, NoProposal};
+        match self.view.blame_reason {
+            Some(reason) => matches!(reason, NoProposal | NoProgress | Censorship(_)),
+            // With f Byzantine blames, a term ends before most correct validators reach their deadlines.
+            None => {
+                self.view.activated_at.is_some()
+                    && self.is_leader_live()
+                    && !self.has_leader_resigned()
+            }
+        }
+    }
+
+    fn is_leader_live(&self) -> bool {
+        self.leads_view() || self.peers.get_live().contains(self.view.leader)
+    }
+
     fn find_blame_reason(&mut self) -> Option<BlameReason> {
-        let (leader, has_leader) = (self.view.leader, self.view.election.is_none());
         if self.view.equivocation.is_some() {
             return Some(BlameReason::Equivocation);
         }
-        let last_view = self.committee.get_last_view(self.view.number);
-        if has_leader && self.blames.get_blamers(last_view).contains(leader) {
+        if self.has_leader_resigned() && self.has_drained_view() {
             return Some(BlameReason::Resignation);
         }
         // Without a quorum no leader could do better, and this validator may be the one cut off.
         if !self.peers.has_live_quorum() {
             return None;
         }
-        if has_leader && self.is_silent(leader) {
+        if self.is_leader_silent() && self.has_drained_view() {
             return Some(BlameReason::Silence);
         }
         if self.leads_view() && self.count_voters() < self.settings.quorum {
@@ -110,108 +82,151 @@ impl Consensus {
         if self.has_stale_proposal() {
             return Some(BlameReason::StaleTimestamp);
         }
-        // Another leader would be late as well.
-        if !self.peers.has_timely_quorum() {
-            return None;
-        }
-        let first_timeout = self.timeouts.get_first_timeout();
-        match self.view.activated_at {
-            Some(activated_at) => self.find_exhausted_duty(activated_at, first_timeout),
-            None if has_leader => (self.has_timed_out(
-                self.view.entered_at,
-                IDLE_BLOCK_INTERVAL + first_timeout + self.settings.get_view_change_wait(),
-            ))
-            .then_some(BlameReason::NoProgress),
-            None => (self.clock.has_expired(self.get_election_deadline()))
-                .then_some(BlameReason::NoElection),
-        }
+        // Without timely links, another leader would be late as well.
+        let activated_at = self
+            .view
+            .activated_at
+            .filter(|_| self.peers.has_timely_quorum())?;
+        self.find_late_delivery(activated_at)
+            .or_else(|| self.find_late_commit(activated_at))
     }
 
-    /// Returns the leader's duty that is due first, if the leader has exhausted its budget of lateness.
-    /// No duty is due before `first_timeout` after the activation.
-    fn find_exhausted_duty(
-        &mut self,
-        activated_at: Duration,
-        first_timeout: Duration,
-    ) -> Option<BlameReason> {
-        let first_deadline = self.get_deadline(activated_at, first_timeout);
-        let committed = self.finality.get_committed_block();
-        if committed.view == self.view.number && !self.complaints.has_open_complaint(activated_at) {
-            self.view.lateness.grant_budget();
-        }
-        let next_commit = match committed.view == self.view.number {
-            true => (
-                self.finality.progressed_at,
-                IDLE_BLOCK_INTERVAL + first_timeout,
-            ),
-            false => (activated_at, first_timeout),
+    /// Returns whether the leader is not live, although it has had 3Δ since a quorum was. The barrier shows
+    /// which other connections closed with the leader's, so that none of those peers is nominated.
+    fn is_leader_silent(&mut self) -> bool {
+        !self.is_leader_live()
+            && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
+            && self
+                .clock
+                .has_expired(self.peers.get_disconnection_time(self.view.leader))
+    }
+
+    /// Returns whether the last accepted block is committed, or has had the time for that. Blocks commit
+    /// without their leader, and a view change would keep their payments waiting.
+    fn has_drained_view(&mut self) -> bool {
+        let view = &self.view;
+        let Some(state) = view
+            .last_accepted
+            .and_then(|block| view.rounds.get(&block.round))
+        else {
+            return true;
         };
-        let signature = (self.find_uncommitted_signature())
-            .map(|start| (start, self.timeouts.get_commit_timeout()));
-        let announcement = (self.find_unanswered_announcement())
-            .map(|start| (start, self.timeouts.get_proposal_timeout()));
-        let complaint = self.find_due_complaint().filter(|_| !self.leads_view());
-        let duties = [
-            announcement.map(|duty| (duty, BlameReason::NoProposal)),
-            complaint
-                .map(|(lane, start, timeout)| ((start, timeout), BlameReason::Censorship(lane))),
-            signature.map(|duty| (duty, BlameReason::NoProgress)),
-            Some((next_commit, BlameReason::NoProgress)),
-            self.approved_change.map(|approved| {
-                let start = approved.known_since.max(activated_at);
-                (
-                    (start, IDLE_BLOCK_INTERVAL + first_timeout),
-                    BlameReason::NoBoundary,
-                )
-            }),
-        ];
-        let (mut deadline, reason) = (duties.into_iter().flatten())
-            .map(|((start, timeout), reason)| {
-                (
-                    self.get_deadline(start, timeout).max(first_deadline),
-                    reason,
-                )
-            })
-            .min_by_key(|(deadline, _)| *deadline)?;
-        if let BlameReason::Censorship(lane) = reason
-            && self.clock.has_passed(deadline)
-            && !self.has_valid_complaint(lane)
-        {
-            return None;
+        let (Some(acceptance), Some(activated_at)) = (state.acceptance, view.activated_at) else {
+            return true;
+        };
+        let timeout = self.settings.get_vote_wait(acceptance.setting) + 3 * self.timeouts.hop;
+        self.settings.is_removed(RemovedRule::Drain)
+            || self
+                .clock
+                .has_expired(state.recorded_at.max(activated_at) + timeout)
+    }
+
+    fn find_late_delivery(&mut self, activated_at: Duration) -> Option<BlameReason> {
+        let mut duty = self.find_delivery_duty(activated_at);
+        if duty.is_some_and(|(deadline, _)| deadline <= self.clock.now) {
+            self.advance_delivery();
+            duty = self.find_delivery_duty(activated_at);
         }
-        let capacity = self.timeouts.get_lateness_budget();
-        // A resignation ends the view by itself, so the leader leaves the verdict to the others first.
-        deadline += capacity * u32::from(self.leads_view());
+        let no_duty = (
+            self.clock.now + IDLE_BLOCK_INTERVAL,
+            BlameReason::NoProposal,
+        );
+        let (deadline, reason) = self.verify_duty(duty.unwrap_or(no_duty))?;
+        let capacity = DELIVERY_BUDGET_DELTAS * self.settings.delta;
         let exhausted_at =
-            (self.view.lateness).record_deadline(deadline, first_deadline, capacity, &self.clock);
-        if deadline > self.clock.now {
-            self.clock.schedule_tick(deadline);
-        }
+            self.view
+                .delivery_lateness
+                .record_deadline(deadline, capacity, &self.clock);
         self.clock.has_expired(exhausted_at).then_some(reason)
     }
 
-    /// Returns the time of the first own announcement that no proposal has followed. Every poll ends in
-    /// one, except that a leader at the end of its window is waiting for votes.
-    fn find_unanswered_announcement(&self) -> Option<Duration> {
-        let is_window_full = (self.view.last_proposed).is_some_and(|block| {
-            block.round >= self.view.first_retained_round
-                && !self.is_within_window(block.round + 1, block.height.saturating_add(1))
-        });
-        (self.view.own_lane.proposal_awaited_since)
-            .filter(|_| !self.leads_view() && !is_window_full)
+    fn find_delivery_duty(&mut self, activated_at: Duration) -> Option<Duty> {
+        if self.leads_view() {
+            return None;
+        }
+        let earliest_start = self.find_window_opening().max(activated_at);
+        let (start, reason) = find_earliest_duty([
+            self.find_unanswered_announcement()
+                .map(|start| (start, BlameReason::NoProposal)),
+            self.find_undelivered_signature()
+                .map(|start| (start, BlameReason::NoProposal)),
+            self.complaints
+                .find_oldest_complaint(|lane| self.view.delivery.lane_heights[lane]),
+        ])?;
+        let timeout = self.timeouts.get_delivery_timeout();
+        Some((
+            self.get_deadline(start.max(earliest_start), timeout),
+            reason,
+        ))
+    }
+
+    fn find_late_commit(&mut self, activated_at: Duration) -> Option<BlameReason> {
+        if self.finality.get_committed_block().view != self.view.number {
+            // The views of one term share the time for its first commit, and there is no budget for it.
+            let used_time = self.view.entered_at - self.view.term_entered_at;
+            let deadline = self
+                .get_commit_deadline(activated_at)
+                .saturating_sub(used_time);
+            return self
+                .clock
+                .has_expired(deadline)
+                .then_some(BlameReason::NoProgress);
+        }
+        let idle_start = self.finality.progressed_at.max(activated_at);
+        let duties = [
+            self.complaints
+                .find_oldest_complaint(|_| 0)
+                .filter(|_| {
+                    !self.leads_view() && !self.settings.is_removed(RemovedRule::FinalityBound)
+                })
+                .map(|(start, reason)| (self.get_commit_deadline(start.max(activated_at)), reason)),
+            self.find_uncommitted_signature().map(|start| {
+                (
+                    self.get_commit_deadline(start.max(activated_at)),
+                    BlameReason::NoProgress,
+                )
+            }),
+            Some((
+                self.get_commit_deadline(idle_start) + IDLE_BLOCK_INTERVAL,
+                BlameReason::NoProgress,
+            )),
+            self.approved_change.map(|approved| {
+                let deadline = self.get_commit_deadline(approved.known_since.max(activated_at));
+                (deadline + IDLE_BLOCK_INTERVAL, BlameReason::NoBoundary)
+            }),
+        ];
+        let (deadline, reason) = self.verify_duty(find_earliest_duty(duties)?)?;
+        let capacity = COMMIT_BUDGET_DELTAS * self.settings.delta;
+        let exhausted_at =
+            self.view
+                .commit_lateness
+                .record_deadline(deadline, capacity, &self.clock);
+        self.clock.has_expired(exhausted_at).then_some(reason)
+    }
+
+    /// Schedules a tick at the deadline of `duty`. Returns `None` if it is overdue for a complaint that is
+    /// not verified yet.
+    fn verify_duty(&mut self, duty: Duty) -> Option<Duty> {
+        match (self.clock.has_passed(duty.0), duty.1) {
+            (true, BlameReason::Censorship(lane)) if !self.has_valid_complaint(lane) => None,
+            _ => Some(duty),
+        }
+    }
+
+    /// Returns when T has passed since `start`. A commit may need this validator's votes, so its slow syncs
+    /// extend that. The leader's blame ends the view by itself, so it leaves the verdict to the others first.
+    fn get_commit_deadline(&self, start: Duration) -> Duration {
+        self.get_deadline(start, self.timeouts.get_commit_timeout())
+            + self
+                .wal
+                .get_stalled_time(start, self.settings.hop, &self.clock)
+            + 2 * self.settings.delta * u32::from(self.leads_view())
     }
 
     /// Returns the arrival of the first leader signature whose round is not committed. The header need
     /// not have arrived: a peer that has accepted the block relies on this instead of complaining.
     fn find_uncommitted_signature(&self) -> Option<Duration> {
-        let committed = self.finality.get_committed_block();
-        let first_round = match committed.view == self.view.number {
-            true => committed.round + 1,
-            false => 0,
-        };
-        let end_round = self.get_buffer_end().max(first_round);
-        let rounds = self.view.rounds.range(first_round..end_round);
-        let start = rounds.map(|(_, state)| state.recorded_at).min()?;
+        let start = self.find_oldest_signature(self.finality.get_committed_block().round + 1)?;
         Some(match self.settings.is_removed(RemovedRule::FinalityBound) {
             true => start.max(self.finality.progressed_at),
             false => start,
@@ -220,7 +235,10 @@ impl Consensus {
 
     /// Returns the number of live validators that do not abstain, this one included.
     fn count_voters(&self) -> usize {
-        (self.peers.get_live().subtract(&self.view.abstaining_peers)).len()
+        self.peers
+            .get_live()
+            .subtract(&self.view.abstaining_peers)
+            .len()
             + usize::from(self.get_phase() != Phase::Abstaining)
     }
 
@@ -229,7 +247,7 @@ impl Consensus {
     }
 
     /// Returns when `timeout` has passed since `start`, with a live quorum. Own stalls extend it.
-    pub(super) fn get_deadline(&self, start: Duration, timeout: Duration) -> Duration {
+    fn get_deadline(&self, start: Duration, timeout: Duration) -> Duration {
         let start = start.max(self.monitors_restarted_at);
         start + timeout + self.clock.get_stalled_time(start)
     }

@@ -104,7 +104,7 @@ impl Consensus {
             claim.height = height;
             claim.claimed_at = self.clock.now;
             self.clock
-                .schedule_tick(self.clock.now + self.timeouts.hop / 2);
+                .schedule_tick(self.clock.now + self.settings.hop / 4);
         }
     }
 
@@ -112,7 +112,7 @@ impl Consensus {
     /// complete a certificate for them alone.
     pub(super) fn request_commit_certificate(&mut self) {
         let finalized_height = self.finality.get_committed_block().height;
-        let delay = self.timeouts.hop / 2;
+        let delay = self.settings.hop / 4;
         let catch_up = &mut self.catch_up;
         let mut peers: Vec<_> = (self.peers.get_connected().iter())
             .filter(|&peer| {
@@ -131,7 +131,7 @@ impl Consensus {
             claim.unanswered_count = claim.unanswered_count.saturating_add(1);
         }
         catch_up.attempt_count = catch_up.attempt_count.saturating_add(1);
-        catch_up.next_request_at = self.clock.now + self.timeouts.hop;
+        catch_up.next_request_at = self.clock.now + self.timeouts.hop / 2;
         self.clock.schedule_tick(catch_up.next_request_at);
         let request = Message::CommitRequest { finalized_height };
         self.multicast_message(ValidatorSet::from_iter(peers), request, Urgency::Urgent);
@@ -186,7 +186,7 @@ impl Consensus {
             Some(header) => self.headers.insert_header(header),
             None => {
                 // The header often follows its certificate on the same connection.
-                let due_at = self.clock.now + self.timeouts.hop / 16;
+                let due_at = self.clock.now + self.settings.hop / 32;
                 self.fetcher
                     .start_fetch(hash, Purpose::Certified, likely_holder, due_at);
             }

@@ -1,6 +1,6 @@
 //! Commit votes (C3), and their assembly into commit certificates (C4).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use vatrena_types::{
     BlockRef, CommitVote, Digest, Signature, SignatureCollector, ValidatorIndex, ValidatorSet,
@@ -23,8 +23,7 @@ pub(super) struct CommitVotes {
     received: BTreeMap<u64, ReceivedVotes>,
     /// The blocks that get a commit vote once their header and the confirmed lock are synced.
     scheduled: BTreeMap<u64, (Digest, SyncToken)>,
-    /// With the time of the vote.
-    cast: BTreeMap<u64, (BlockRef, Signature, Duration)>,
+    cast: BTreeMap<u64, (BlockRef, Signature)>,
 }
 
 impl CommitVotes {
@@ -32,10 +31,6 @@ impl CommitVotes {
         if !self.cast.contains_key(&round) {
             self.scheduled.entry(round).or_insert((hash, lock_sync));
         }
-    }
-
-    pub fn get_vote_time(&self, round: u64) -> Option<Duration> {
-        self.cast.get(&round).map(|(_, _, time)| *time)
     }
 
     pub fn forget_rounds(&mut self, round: u64) {
@@ -124,9 +119,7 @@ impl Consensus {
         let signature = self.signer.sign_statement(&CommitVote(block));
         let votes = &mut self.view.commit_votes;
         votes.scheduled.remove(&block.round);
-        votes
-            .cast
-            .insert(block.round, (block, signature, self.clock.now));
+        votes.cast.insert(block.round, (block, signature));
         let mut recipients = self.peers.get_connected();
         recipients.insert(self.index);
         self.multicast_message(
@@ -138,7 +131,7 @@ impl Consensus {
 
     pub(super) fn resend_commit_votes(&mut self, peer: ValidatorIndex) {
         let votes: Vec<_> = self.view.commit_votes.cast.values().copied().collect();
-        for (block, signature, _) in votes {
+        for (block, signature) in votes {
             self.send_message(peer, Message::CommitVote { block, signature });
         }
     }

@@ -12,7 +12,7 @@ use vatrena_types::{
 
 use super::{Consensus, Verdict};
 use crate::{
-    Attestation, Complaint, Message, Poll, Violation,
+    Attestation, BlameReason, Complaint, Message, Poll, Violation,
     config::{COMPLAINT_INTERVAL, RemovedRule},
     peers::Work,
 };
@@ -52,13 +52,21 @@ pub(super) struct Complaints {
 }
 
 impl Complaints {
-    /// Returns whether a complaint that arrived by `max_arrival_time` is unresolved.
-    pub fn has_open_complaint(&self, max_arrival_time: Duration) -> bool {
-        (self
-            .monitored
-            .values()
-            .filter_map(|entry| entry.open.front()))
-        .any(|(_, arrival_time)| *arrival_time <= max_arrival_time)
+    /// Returns the arrival of the oldest complaint above `get_height` of its lane, and the reason to blame for it.
+    pub fn find_oldest_complaint(
+        &self,
+        get_height: impl Fn(ValidatorIndex) -> u64,
+    ) -> Option<(Duration, BlameReason)> {
+        let arrivals = self.monitored.iter().filter_map(|(&lane, entry)| {
+            let (_, time) = entry
+                .open
+                .iter()
+                .find(|(height, _)| *height > get_height(lane))?;
+            Some((*time, lane))
+        });
+        arrivals
+            .min()
+            .map(|(time, lane)| (time, BlameReason::Censorship(lane)))
     }
 
     /// Drops the complaints whose lane height is finalized, whatever the digest.
@@ -185,10 +193,18 @@ impl Consensus {
             let OwnPoll { poll, .. } =
                 std::mem::take(&mut self.complaints.own_polls).swap_remove(index);
             let certificate = Arc::unwrap_or_clone(certificate);
-            self.publish_message(Message::Complaint(Arc::new(Complaint {
-                poll,
-                certificate,
-            })));
+            // The poll starts before the leader is late, so the batch is often ordered by now.
+            let ordered_height = self.view.own_lane.ordered_height;
+            if poll
+                .candidates
+                .iter()
+                .any(|tip| tip.height > ordered_height)
+            {
+                self.publish_message(Message::Complaint(Arc::new(Complaint {
+                    poll,
+                    certificate,
+                })));
+            }
         }
     }
 
@@ -278,21 +294,20 @@ impl Consensus {
         }
     }
 
-    /// Tells the leader which complaints this validator times, in one message per hop allowance, and
+    /// Tells the leader which complaints this validator times, in one message per h/2, and
     /// sends those that it has asked for. A Byzantine owner may have left it out.
     pub(super) fn report_complaints(&mut self) {
         let leader = self.view.leader;
-        if self.view.election.is_some() || leader == self.index {
+        if !self.view.has_leader || leader == self.index {
             return;
         }
         let complaints = &mut self.complaints;
         if !complaints.unreported_lanes.is_empty()
             && self.clock.has_passed(complaints.next_notice_at)
         {
-            complaints.next_notice_at = self.clock.now + self.timeouts.hop;
+            complaints.next_notice_at = self.clock.now + self.settings.hop / 2;
             let tips: Vec<_> = (std::mem::take(&mut complaints.unreported_lanes).iter())
                 .filter_map(|lane| Some(complaints.monitored.get(&lane)?.latest.0))
-                .map(|tip| (tip, self.holdings.holds_batch(&tip)))
                 .collect();
             if !tips.is_empty() {
                 self.send_message(leader, Message::ComplaintNotice(tips));
@@ -339,29 +354,6 @@ impl Consensus {
         let (wall_ms, ttl_ms) = (self.clock.wall_ms, self.settings.availability_ttl_ms);
         (self.complaints.monitored)
             .retain(|_, entry| entry.latest.1.poll.get_age_ms(wall_ms) < ttl_ms);
-    }
-
-    /// Returns the lane, start and timeout of the complaint that is due first: to be proposed within P,
-    /// or else to be finalized within F.
-    pub(super) fn find_due_complaint(&self) -> Option<(ValidatorIndex, Duration, Duration)> {
-        let proposal_timeout = self.timeouts.get_proposal_timeout();
-        let final_timeout = self.timeouts.get_finalization_timeout();
-        let duties = self.complaints.monitored.iter().flat_map(|(&lane, entry)| {
-            let proposed_height = self.view.proposed_lanes[lane];
-            let unproposed = entry
-                .open
-                .iter()
-                .find(|(height, _)| *height > proposed_height);
-            [
-                unproposed.map(|(_, start)| (lane, *start, proposal_timeout)),
-                (entry.open.front())
-                    .filter(|_| !self.settings.is_removed(RemovedRule::FinalityBound))
-                    .map(|(_, start)| (lane, *start, final_timeout)),
-            ]
-        });
-        duties
-            .flatten()
-            .min_by_key(|(_, start, timeout)| *start + *timeout)
     }
 
     /// Returns whether the leader can be held to the complaints of `lane`.

@@ -1,44 +1,84 @@
-//! The lottery that selects the next leader (C9). No safety property depends on this module: it only
-//! decides which view the validators' blames skip to.
+//! The choice of the next leader, and the blames that name it (C9). No safety property depends on this
+//! module: it only decides which view the blames skip to.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatrena_types::{Ticket, ValidatorIndex, ValidatorSet};
+use vatrena_types::{Signature, SignatureCollector, Ticket, ValidatorIndex, ValidatorSet};
 
 use super::{Consensus, Verdict};
-use crate::{Message, Phase, Violation};
+use crate::{Blame, Message, Phase, Violation, peers::Work};
+
+/// Tickets are sent this many terms ahead, so that a term that fails at once does not wait for them.
+const TICKET_TERM_COUNT: u64 = 2;
 
 #[derive(Debug)]
-struct Entry {
+struct Candidate {
     ticket: Ticket,
     value: u64,
-    is_verified: bool,
+    /// Whether any validator has nominated the ticket. Only then has it been verified.
+    is_nominated: bool,
 }
 
-/// The tickets of an election view.
+/// The tickets and the blames that select the leader of one term.
 #[derive(Debug, Default)]
 pub(super) struct Election {
-    entries: BTreeMap<ValidatorIndex, Entry>,
-    senders: ValidatorSet,
+    candidates: BTreeMap<ValidatorIndex, Candidate>,
+    ticket_senders: ValidatorSet,
+    own_ticket_sent_at: Option<Duration>,
+    /// By the view that they end.
+    blames: BTreeMap<u64, SignatureCollector<Blame>>,
+    blamers: ValidatorSet,
+    /// By nominee, the own nomination and blame.
+    own_messages: BTreeMap<ValidatorIndex, [Message; 2]>,
 }
 
 impl Consensus {
+    pub(super) fn get_next_term(&self) -> u64 {
+        self.committee.get_term(self.view.number) + 1
+    }
+
+    fn get_next_election(&mut self) -> &mut Election {
+        self.elections.entry(self.get_next_term()).or_default()
+    }
+
+    fn build_candidate(
+        &self,
+        term: u64,
+        owner: ValidatorIndex,
+        ticket: Ticket,
+    ) -> Result<Candidate, Violation> {
+        let value = self
+            .committee
+            .compute_ticket_value(&ticket)
+            .ok_or(Violation::Ticket)?;
+        Ok(Candidate {
+            ticket,
+            value: self
+                .settings
+                .rig_ticket(&self.committee, term, owner)
+                .unwrap_or(value),
+            is_nominated: false,
+        })
+    }
+
     pub(super) fn handle_ticket(
         &mut self,
         sender: ValidatorIndex,
-        view: u64,
+        term: u64,
         ticket: Ticket,
     ) -> Verdict {
-        if let Some(election) = (self.view.election.as_mut()).filter(|_| view == self.view.number)
-            && election.senders.insert(sender)
+        let next_term = self.get_next_term();
+        if (next_term..next_term + TICKET_TERM_COUNT).contains(&term)
+            && self
+                .elections
+                .entry(term)
+                .or_default()
+                .ticket_senders
+                .insert(sender)
         {
-            let value = (self.committee.compute_ticket_value(&ticket)).ok_or(Violation::Ticket)?;
-            let entry = Entry {
-                ticket,
-                value: (self.settings.rig_ticket(&self.committee, view, sender)).unwrap_or(value),
-                is_verified: sender == self.index,
-            };
-            election.entries.insert(sender, entry);
+            let candidate = self.build_candidate(term, sender, ticket)?;
+            let election = self.elections.entry(term).or_default();
+            election.candidates.entry(sender).or_insert(candidate);
             // The heartbeat that ends its sender's start-up may follow.
             if sender != self.index {
                 self.peers.record_phase(sender, Phase::Voting);
@@ -47,77 +87,167 @@ impl Consensus {
         Ok(())
     }
 
-    pub(super) fn build_ticket(&self) -> Option<Message> {
-        let ticket = self
-            .view
-            .election
-            .as_ref()?
-            .entries
-            .get(&self.index)?
-            .ticket;
-        let view = self.view.number;
-        Some(Message::Ticket { view, ticket })
-    }
-
-    /// Returns whether the leader is likely to fail, so that it wins only without other candidates.
-    fn is_unfit_to_lead(&self, validator: ValidatorIndex) -> bool {
-        // Validators can disagree on these two for good, so they do not count after a failed election.
-        self.last_leader.is_some_and(|last_leader| {
-            validator == last_leader
-                || (validator != self.index && self.peers.is_passive(validator))
-        }) || self.peers.equivocators.contains(validator)
-    }
-
-    /// Draws the own ticket, and then votes for the view of the live validator with the lowest one. If
-    /// that changes, it votes again, so that a late ticket does not split the votes for good.
-    pub(super) fn advance_election(&mut self) {
-        let Some(election) = (self.view.election.as_ref()).filter(|_| !self.is_starting()) else {
-            return;
-        };
-        let (view, senders) = (self.view.number, election.senders);
-        if !senders.contains(self.index) {
-            let ticket = self.signer.draw_ticket(view);
-            return self.publish_message(Message::Ticket { view, ticket });
+    /// Makes `owner` eligible whatever this validator thinks of it, so that all agree on the lowest ticket.
+    pub(super) fn handle_nomination(
+        &mut self,
+        sender: ValidatorIndex,
+        term: u64,
+        owner: ValidatorIndex,
+        ticket: Ticket,
+    ) -> Verdict {
+        if term != self.get_next_term() {
+            return Ok(());
         }
-        // Byzantine validators can use any vote, so none is cast before the honest tickets are in.
-        let missing_peers = self.peers.get_live_or_starting().subtract(&senders);
-        let round_trip = self.peers.find_longest_round_trip(missing_peers);
-        let timeout = self.timeouts.get_ticket_timeout(round_trip);
-        if self.recovery.is_some()
-            || senders.len() < self.settings.quorum
-            || !(missing_peers.is_empty() || self.has_timed_out(self.view.entered_at, timeout))
+        if let Some(&evidence) = self.evidence.get(&owner)
+            && self.admit_work(sender, Work::Evidence)
         {
+            self.send_message(sender, Message::Equivocation(Box::new(evidence)));
+        }
+        self.nominate_ticket(owner, ticket)
+    }
+
+    fn nominate_ticket(&mut self, owner: ValidatorIndex, ticket: Ticket) -> Verdict {
+        let known = self.get_next_election().candidates.get(&owner);
+        if known.is_some_and(|candidate| candidate.is_nominated) {
+            return Ok(());
+        }
+        let term = self.get_next_term();
+        if !self.committee.verify_ticket(owner, term, &ticket) {
+            return Err(Violation::Ticket);
+        }
+        let candidate = Candidate {
+            is_nominated: true,
+            ..self.build_candidate(term, owner, ticket)?
+        };
+        self.get_next_election().candidates.insert(owner, candidate);
+        Ok(())
+    }
+
+    /// Counts a blame that leads to a view of the next term. A correct sender is in no later term, since
+    /// its blame certificate would have arrived first.
+    pub(super) fn handle_blame(&mut self, sender: ValidatorIndex, view: u64, signature: Signature) {
+        let term = self.get_next_term();
+        if self.committee.get_term(view) != term {
             return;
         }
-        if let Some(winner) = self.find_winner() {
-            let term = self.committee.get_term(view);
-            self.sign_blame(self.committee.find_led_view(term, winner) - 1);
+        let election = self.elections.entry(term).or_default();
+        election.blamers.insert(sender);
+        let collector = election
+            .blames
+            .entry(view)
+            .or_insert_with(|| SignatureCollector::new(Blame { view }));
+        let collection = collector.collect_signature(&self.committee, sender, signature);
+        if let Some(certificate) = self.finish_collection(collection, Violation::Blame) {
+            self.local_messages
+                .push_back(Message::BlameCertificate(certificate));
         }
     }
 
-    /// Returns when the election of the current term must have ended.
-    pub(super) fn get_election_deadline(&self) -> Duration {
-        let round_trip = self.peers.get_longest_round_trip();
-        let timeout = self.timeouts.get_election_timeout(round_trip);
-        self.get_deadline(self.view.term_entered_at, timeout)
+    pub(super) fn has_leader_resigned(&self) -> bool {
+        self.elections
+            .get(&self.get_next_term())
+            .is_some_and(|election| election.blamers.contains(self.view.leader))
     }
 
-    /// Verifies at most one ticket.
-    fn find_winner(&mut self) -> Option<ValidatorIndex> {
-        let live = self.peers.get_live();
-        let (&winner, _) = (self.view.election.as_ref()?.entries.iter())
-            .filter(|(validator, _)| **validator == self.index || live.contains(**validator))
-            .min_by_key(|(validator, entry)| (self.is_unfit_to_lead(**validator), entry.value))?;
-        let entries = &mut self.view.election.as_mut()?.entries;
-        let entry = entries.get_mut(&winner)?;
-        entry.is_verified = entry.is_verified
-            || (self.committee).verify_ticket(winner, self.view.number, &entry.ticket);
-        if !entry.is_verified {
-            entries.remove(&winner);
-            self.mute_peer(winner, Violation::Ticket);
-            self.clock.schedule_tick(self.clock.now);
-            return None;
+    /// Sends the own tickets. Once this validator wants the term to end, it also blames, and does so again
+    /// whenever its choice of a successor changes.
+    pub(super) fn advance_election(&mut self) {
+        if self.is_starting() {
+            return;
         }
-        Some(winner)
+        self.send_tickets();
+        let needs_leader = self.view.blame_reason.is_some()
+            || (!self.view.has_leader && self.peers.has_live_quorum());
+        if needs_leader
+            && self.has_enough_tickets()
+            && let Some((owner, ticket)) = self.find_successor()
+            && !self.get_next_election().own_messages.contains_key(&owner)
+        {
+            self.send_blame(owner, ticket);
+        }
+    }
+
+    fn send_tickets(&mut self) {
+        let next_term = self.get_next_term();
+        for term in next_term..next_term + TICKET_TERM_COUNT {
+            let election = self.elections.entry(term).or_default();
+            if election.own_ticket_sent_at.is_none() {
+                election.own_ticket_sent_at = Some(self.clock.now);
+                let ticket = self.signer.draw_ticket(term);
+                self.publish_message(Message::Ticket { term, ticket });
+            }
+        }
+    }
+
+    /// Byzantine validators can use any blame, so none is signed before the correct tickets have arrived.
+    fn has_enough_tickets(&mut self) -> bool {
+        let Election {
+            ticket_senders,
+            own_ticket_sent_at,
+            ..
+        } = *self.get_next_election();
+        ticket_senders.contains(self.index)
+            && (ticket_senders.contains_all(&self.peers.get_live_or_starting())
+                || own_ticket_sent_at
+                    .is_some_and(|time| self.has_timed_out(time, 2 * self.settings.delta)))
+    }
+
+    /// Returns the lowest eligible ticket. Equivocators and the present leader rank last.
+    fn find_successor(&self) -> Option<(ValidatorIndex, Ticket)> {
+        let participants = self.peers.get_participants();
+        let leader = self.view.has_leader.then_some(self.view.leader);
+        let candidates = self.elections.get(&self.get_next_term())?.candidates.iter();
+        candidates
+            .filter(|&(&owner, candidate)| {
+                candidate.is_nominated || owner == self.index || participants.contains(owner)
+            })
+            .min_by_key(|&(owner, candidate)| {
+                (
+                    self.evidence.contains_key(owner),
+                    leader == Some(*owner),
+                    candidate.value,
+                )
+            })
+            .map(|(&owner, candidate)| (owner, candidate.ticket))
+    }
+
+    /// Blames every view before the one that `owner` leads in the next term, if its ticket is valid.
+    fn send_blame(&mut self, owner: ValidatorIndex, ticket: Ticket) {
+        if let Err(violation) = self.nominate_ticket(owner, ticket) {
+            self.get_next_election().candidates.remove(&owner);
+            self.mute_peer(owner, violation);
+            return self.clock.schedule_tick(self.clock.now);
+        }
+        let term = self.get_next_term();
+        let view = self.committee.find_led_view(term, owner) - 1;
+        let signature = self.signer.sign_statement(&Blame { view });
+        let messages = [
+            Message::Nomination {
+                term,
+                owner,
+                ticket,
+            },
+            Message::Blame { view, signature },
+        ];
+        self.get_next_election()
+            .own_messages
+            .insert(owner, messages.clone());
+        for message in messages {
+            self.publish_message(message);
+        }
+    }
+
+    /// Returns the own tickets, nominations and blames.
+    pub(super) fn list_election_messages(&self) -> Vec<Message> {
+        let mut messages = Vec::new();
+        for (&term, election) in &self.elections {
+            if election.own_ticket_sent_at.is_some()
+                && let Some(&Candidate { ticket, .. }) = election.candidates.get(&self.index)
+            {
+                messages.push(Message::Ticket { term, ticket });
+            }
+            messages.extend(election.own_messages.values().flatten().cloned());
+        }
+        messages
     }
 }

@@ -131,13 +131,6 @@ impl Consensus {
         self.repeat_commit_certificate(block);
         if block.view == self.view.number {
             self.peers.record_commit(block.height, now);
-            let voted_at = self
-                .view
-                .commit_votes
-                .get_vote_time(block.round)
-                .unwrap_or(now);
-            self.hop_estimator.last_commit_exchange =
-                Some((now - voted_at).saturating_sub(self.clock.get_stalled_time(voted_at)));
         }
         Ok(())
     }
@@ -281,8 +274,7 @@ impl Consensus {
             {
                 (self.ledger_clock).confirm_time(self.settings.get_max_ledger_time_lag_ms());
             }
-            // The block may have been committed before its proposal arrived.
-            self.observe_proposal(&tip);
+            self.record_delivery(&tip);
             self.view.forget_rounds(tip.round + 1);
         }
         self.headers.prune_headers(tip.height);

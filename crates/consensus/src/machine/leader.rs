@@ -9,7 +9,7 @@ use vatrena_types::{
 
 use super::{Consensus, Verdict, leader_complaints::ComplaintQueue, leader_polls::Polling};
 use crate::{
-    Message, Urgency, VoteCertificate,
+    BlameReason, Message, SignedAttestation, Urgency, VoteCertificate,
     availability::AvailabilityCertificate,
     config::{IDLE_BLOCK_INTERVAL, Settings, select_vote_setting},
     setting_selector::{RoundOutcome, SettingSelector},
@@ -92,16 +92,15 @@ impl Consensus {
             return;
         };
         // Blocks that no quorum can receive would be too old to accept when one returns.
-        if !self.peers.has_live_quorum() {
+        if !self.peers.has_live_quorum() || self.view.blame_reason == Some(BlameReason::Handover) {
             return;
         }
         let tip = leadership.tip.clone();
-        if self.view.activated_at.is_some() {
-            self.order_complaints();
-        }
+
         let Some((parent, proposed_at)) = tip else {
             // Polling during the view change lets round 0 order the payments that have waited.
             self.conclude_polls();
+            self.order_complaints();
             self.start_poll();
             self.propose_first_block();
             return;
@@ -110,8 +109,10 @@ impl Consensus {
         if !self.is_within_window(round, parent.height + 1) {
             return;
         }
-        if let Some(poll) = self.conclude_polls() {
-            return self.propose_block(&parent, round, Some(poll));
+        let concluded_poll = self.conclude_polls();
+        self.order_complaints();
+        if concluded_poll.is_some() {
+            return self.propose_block(&parent, round, concluded_poll);
         }
         self.start_poll();
         if let Some(interval) = self.get_unpolled_block_interval()
@@ -242,12 +243,9 @@ impl Consensus {
         };
         leadership.rounds.insert(round, led_round);
 
+        // Holders need no certificate to vote, but they serve it to the peers that the leader skips.
+        let recipients = self.committee.iter_validators().collect();
         for certificate in availability {
-            let recipients = (self.committee.iter_validators())
-                .filter(|&validator| {
-                    validator == self.index || !certificate.holders.contains(validator)
-                })
-                .collect();
             let poll_recipients = if Some(certificate.digest) == concluded_poll {
                 ValidatorSet::default()
             } else {
@@ -304,7 +302,11 @@ impl Consensus {
         {
             self.multicast_message(poll_recipients, message, Urgency::Urgent);
         }
-        for message in certificate.iter_messages(validator_count) {
+        for message in SignedAttestation::split_messages(
+            &certificate.attestations,
+            certificate.digest,
+            validator_count,
+        ) {
             self.multicast_message(recipients, message, Urgency::Urgent);
         }
     }

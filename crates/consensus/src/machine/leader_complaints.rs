@@ -1,7 +1,8 @@
 //! The leader's side of complaints (A5). It orders one per lane and interval, the highest first.
 //!
 //! Each complaint that is ordered costs every validator a certificate, on its link and in CPU time,
-//! and Byzantine validators can save up valid ones.
+//! and Byzantine validators can save up valid ones. So the leader first tries to certify the batch with
+//! its next poll, whose certificate all lanes share.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,6 +22,8 @@ struct QueuedLane {
     verified: Option<(BatchId, Arc<Complaint>)>,
     /// The highest other complaint of each sender.
     unverified: BTreeMap<ValidatorIndex, (BatchId, Arc<Complaint>)>,
+    /// When the owner's complaint became a candidate of the leader's polls.
+    polled_since: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -29,8 +32,6 @@ pub(super) struct ComplaintQueue {
     next_order_times: Vec<Duration>,
     /// Per sender, the tips of its notices by lane, and a barrier after the first of them.
     notices: BTreeMap<ValidatorIndex, (BarrierToken, BTreeMap<ValidatorIndex, BatchId>)>,
-    /// Per lane and sender, the last noticed tip that the sender holds.
-    held_tips: Vec<BTreeMap<ValidatorIndex, BatchId>>,
 }
 
 impl ComplaintQueue {
@@ -39,7 +40,6 @@ impl ComplaintQueue {
             lanes: BTreeMap::new(),
             next_order_times: vec![Duration::ZERO; lane_count],
             notices: BTreeMap::new(),
-            held_tips: vec![BTreeMap::new(); lane_count],
         }
     }
 
@@ -71,6 +71,10 @@ impl Consensus {
                 return Err(Violation::Complaint);
             }
             lane.verified = Some((tip, complaint.clone()));
+            if is_admitted && lane.unverified.is_empty() {
+                lane.polled_since.get_or_insert(self.clock.now);
+                leadership.polling.candidates.insert_complained_tip(tip);
+            }
         } else if (lane.unverified.get(&sender))
             .is_none_or(|(queued, _)| queued.height <= tip.height)
         {
@@ -82,20 +86,17 @@ impl Consensus {
     pub(super) fn handle_complaint_notice(
         &mut self,
         sender: ValidatorIndex,
-        tips: Vec<(BatchId, bool)>,
+        tips: Vec<BatchId>,
     ) -> Verdict {
         let Some(leadership) = &mut self.view.leadership else {
             return Ok(());
         };
         let queue = &mut leadership.complaints;
-        for (tip, is_held) in tips {
-            let held_tips =
-                (queue.held_tips.get_mut(usize::from(tip.lane))).ok_or(Violation::Lane)?;
-            if !leadership.polling.candidates.needs_tip(&tip) {
-                continue;
+        for tip in tips {
+            if usize::from(tip.lane) >= self.settings.validator_count {
+                return Err(Violation::Lane);
             }
-            held_tips.extend(is_held.then_some((sender, tip)));
-            if !queue.has_verified_height(&tip) {
+            if leadership.polling.candidates.needs_tip(&tip) && !queue.has_verified_height(&tip) {
                 let (_, tips) = (queue.notices.entry(sender))
                     .or_insert_with(|| (self.clock.request_barrier(), BTreeMap::new()));
                 tips.insert(tip.lane, tip);
@@ -133,11 +134,16 @@ impl Consensus {
     /// Schedules the tips of the complaints that are due for the next proposal.
     pub(super) fn order_complaints(&mut self) {
         let max_age_ms = self.get_max_adoption_age_ms();
+        let poll_timeout = self.settings.block_interval + self.timeouts.get_answer_timeout();
         while let Some(leadership) = &mut self.view.leadership {
             let (queue, candidates) = (&mut leadership.complaints, &leadership.polling.candidates);
-            let Some((&lane, queued)) = (queue.lanes.iter_mut())
-                .find(|(lane, _)| self.clock.has_passed(queue.next_order_times[**lane]))
-            else {
+            let concluded_poll_sent_at = leadership.polling.concluded_poll_sent_at;
+            let Some((&lane, queued)) = queue.lanes.iter_mut().find(|(lane, queued)| {
+                let has_been_polled = queued.polled_since.is_none_or(|time| {
+                    time < concluded_poll_sent_at || self.clock.has_passed(time + poll_timeout)
+                });
+                has_been_polled && self.clock.has_passed(queue.next_order_times[**lane])
+            }) else {
                 return;
             };
             let is_useful = |(tip, complaint): &(BatchId, Arc<Complaint>)| {
@@ -167,14 +173,8 @@ impl Consensus {
                 }
                 queued.verified = Some(entry.clone());
             }
-            if let Some((tip, complaint)) = queue.lanes.remove(&lane).and_then(|lane| lane.verified)
-            {
-                let held_tips = queue.held_tips[lane].iter();
-                let holders = held_tips
-                    .filter(|(_, held)| **held == tip)
-                    .map(|(sender, _)| *sender);
-                let certificate =
-                    AvailabilityCertificate::from_complaint(complaint, holders.collect());
+            if let Some((_, complaint)) = queue.lanes.remove(&lane).and_then(|lane| lane.verified) {
+                let certificate = AvailabilityCertificate::from_complaint(complaint);
                 leadership.polling.add_certificate(certificate);
                 if !self.settings.is_removed(RemovedRule::ComplaintLimit) {
                     queue.next_order_times[lane] = self.clock.now + COMPLAINT_INTERVAL;

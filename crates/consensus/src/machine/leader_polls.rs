@@ -31,6 +31,8 @@ pub(super) struct Polling {
     /// Per lane, the highest certified tip that is not proposed yet.
     certified_tips: BTreeMap<ValidatorIndex, (BatchId, Arc<AvailabilityCertificate>)>,
     next_poll_at: Duration,
+    /// When the last concluded poll was sent.
+    pub concluded_poll_sent_at: Duration,
     last_timestamp_ms: u64,
 }
 
@@ -43,6 +45,7 @@ impl Polling {
             open_count: 0,
             certified_tips: BTreeMap::new(),
             next_poll_at: Duration::ZERO,
+            concluded_poll_sent_at: Duration::ZERO,
             last_timestamp_ms: 0,
         }
     }
@@ -207,6 +210,7 @@ impl Consensus {
                 }
             }
             polling.open_count = index;
+            polling.concluded_poll_sent_at = tally.sent_at;
             concluded_poll = Some(tally.digest);
         }
         concluded_poll.inspect(|_| self.certify_candidates())

@@ -8,8 +8,10 @@ mod announcement;
 mod blame;
 mod boundary;
 mod catch_up;
+mod certificate_relay;
 mod commit_voting;
 mod complaint;
+mod delivery;
 mod durability;
 mod election;
 pub(crate) mod epoch_entry;
@@ -35,13 +37,13 @@ use vatrena_types::{
 };
 
 use self::{
-    announcement::OwnLane, blame::Blames, boundary::ApprovedChange, catch_up::CatchUp,
-    complaint::Complaints, finalization::Finality, recovery::Recovery,
-    state_exchange::StateRequest, view_change::View,
+    announcement::OwnLane, boundary::ApprovedChange, catch_up::CatchUp, complaint::Complaints,
+    election::Election, finalization::Finality, recovery::Recovery, state_exchange::StateRequest,
+    view_change::View,
 };
 use crate::{
-    Action, Config, ConsensusStatus, Event, Input, Message, Now, Phase, SyncToken, Urgency,
-    Violation, VoteCertificate, WalRecord,
+    Action, Config, ConsensusStatus, Equivocation, Event, Input, Message, Now, Phase, SyncToken,
+    Urgency, Violation, VoteCertificate, WalRecord,
     availability::Holdings,
     clock::Clock,
     config::{RemovedRule, Settings},
@@ -49,7 +51,7 @@ use crate::{
     header_store::{HeaderStore, StoredHeights},
     ledger_clock::LedgerClock,
     peers::{Peers, Work},
-    timeouts::{HopAllowances, HopEstimator, Timeouts},
+    timeouts::{BackOff, Timeouts},
     verification_allowance::VerificationAllowance,
     wal::WalProgress,
 };
@@ -76,7 +78,7 @@ pub struct Consensus {
     /// The last input with timely links to a quorum.
     timely_at: Option<Duration>,
     timeouts: Timeouts,
-    hop_estimator: HopEstimator,
+    back_off: BackOff,
     verification_allowance: VerificationAllowance,
 
     actions: VecDeque<Action>,
@@ -92,9 +94,10 @@ pub struct Consensus {
     nonce: u64,
     state_requests: VecDeque<StateRequest>,
     view: View,
-    /// That of the previous view, unless it was an election.
-    last_leader: Option<ValidatorIndex>,
-    blames: Blames,
+    /// By term, those of the next two.
+    elections: BTreeMap<u64, Election>,
+    /// By the leader that it convicts.
+    evidence: BTreeMap<ValidatorIndex, Equivocation>,
     lock: Option<VoteCertificate>,
     lock_token: SyncToken,
     finality: Finality,
@@ -139,12 +142,8 @@ impl Consensus {
             confirmed_time_ms: 0,
             monitors_restarted_at: now.monotonic,
             timely_at: None,
-            timeouts: Timeouts::new(
-                &settings,
-                HopAllowances::from_delta(settings.delta),
-                Duration::ZERO,
-            ),
-            hop_estimator: HopEstimator::default(),
+            timeouts: Timeouts::new(&settings, &BackOff::default(), now.monotonic),
+            back_off: BackOff::default(),
             verification_allowance: VerificationAllowance::default(),
             actions: VecDeque::new(),
             local_messages: VecDeque::new(),
@@ -155,8 +154,8 @@ impl Consensus {
             nonce,
             state_requests: VecDeque::new(),
             view: View::new(None, &committee, &settings, now.monotonic),
-            last_leader: None,
-            blames: Blames::default(),
+            elections: BTreeMap::new(),
+            evidence: BTreeMap::new(),
             lock: None,
             lock_token: SyncToken::default(),
             finality: Finality::new(&committee, now.monotonic),
@@ -216,22 +215,7 @@ impl Consensus {
         if self.peers.has_timely_quorum() {
             self.timely_at = Some(self.clock.now);
         }
-        let leader = self.view.election.is_none().then_some(self.view.leader);
-        self.hop_estimator.leader_round_trip =
-            (self.peers).find_longest_round_trip(leader.into_iter().collect());
-        self.hop_estimator.longest_round_trip = self.peers.get_longest_round_trip();
-        let hops = self.hop_estimator.estimate_hops(
-            self.peers.get_quorum_round_trip(),
-            self.settings.delta,
-            self.settings.fault_limit,
-            self.finality.get_committed_block().view == self.view.number,
-            self.clock.now,
-        );
-        self.timeouts = Timeouts::new(
-            &self.settings,
-            hops,
-            self.wal.get_sync_latency(self.clock.now),
-        );
+        self.timeouts = Timeouts::new(&self.settings, &self.back_off, self.clock.now);
         loop {
             while let Some(message) = self.local_messages.pop_front() {
                 let verdict = self.handle_message(self.index, message);
@@ -248,6 +232,7 @@ impl Consensus {
         }
         self.answer_read_index();
         self.send_header_requests();
+        self.request_certificates();
         self.send_heartbeat();
         self.compact_wal();
         self.request_sync();
@@ -259,7 +244,11 @@ impl Consensus {
             _ if self.settings.is_removed(RemovedRule::VerificationLimit) => {
                 VerificationAllowance::UNLIMITED
             }
-            Input::Tick => VerificationAllowance::FULL,
+            Input::Tick
+            | Input::Message {
+                message: Message::AvailabilityRequest(_),
+                ..
+            } => VerificationAllowance::FULL,
             Input::Message { peer, .. } if *peer == self.view.leader => VerificationAllowance::FULL,
             _ => VerificationAllowance::default(),
         }
@@ -292,7 +281,7 @@ impl Consensus {
             live_peers: self.peers.get_live(),
             timely_peers: self.peers.get_timely(),
             abstaining_peers: self.view.abstaining_peers,
-            equivocators: self.peers.equivocators,
+            equivocators: self.evidence.keys().copied().collect(),
             is_ledger_time_confirmed: self.ledger_clock.is_confirmed(),
             header_count: self.headers.get_header_count(),
         }
@@ -324,7 +313,9 @@ impl Consensus {
                 self.sample_highest_block(started_at);
                 self.clock.complete_barrier(token, started_at)
             }
-            Input::Synced(token) => self.wal.complete_sync(token, &self.clock),
+            Input::Synced(token) => self
+                .wal
+                .complete_sync(token, self.settings.hop, &self.clock),
             Input::Held(batch) => self.handle_held_batch(batch),
             Input::LogStored {
                 contiguous_height,
@@ -339,6 +330,7 @@ impl Consensus {
             Input::ChangeApproved(digest) => self.record_approved_change(digest),
             Input::HandoverFinished(height) => self.history.handover_height = height,
             Input::RequestHeader(hash) => self.recover_header(hash),
+            Input::Resign => self.resign_leadership(),
         }
     }
 
@@ -374,7 +366,14 @@ impl Consensus {
             Message::CertifiedComplaint(complaint) => {
                 self.handle_certified_complaint(sender, &complaint)?;
             }
-            Message::Ticket { view, ticket } => self.handle_ticket(sender, view, ticket)?,
+            Message::AvailabilityRequest(tips) => self.handle_availability_request(sender, &tips),
+            Message::Ticket { term, ticket } => self.handle_ticket(sender, term, ticket)?,
+            Message::Nomination {
+                term,
+                owner,
+                ticket,
+            } => self.handle_nomination(sender, term, owner, ticket)?,
+            Message::FarProposal(proposal) => _ = self.record_proposal(sender, proposal)?,
             Message::ParentCertificate(certificate) => {
                 self.handle_parent_certificate(sender, certificate)?;
             }
@@ -423,7 +422,7 @@ impl Consensus {
         }
         self.verify_far_proposals();
         self.advance_recovery();
-        self.advance_election();
+
         self.advance_view_change();
         self.accept_proposals();
         self.publish_lock();
@@ -442,6 +441,7 @@ impl Consensus {
         self.report_complaints();
         self.lead_view();
         self.monitor_leader();
+        self.advance_election();
     }
 
     fn get_phase(&self) -> Phase {

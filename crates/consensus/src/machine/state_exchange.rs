@@ -18,8 +18,8 @@ impl Consensus {
         self.peers.mark_connected(peer);
         self.view.locks.forget_peer(peer);
         self.withdraw_candidates(peer);
-        if peer == self.view.leader {
-            self.view.poll_prefix.clear();
+        if let Some(cache) = self.view.certificates.get_mut(&peer) {
+            cache.poll_prefix.clear();
         }
         self.send_state(peer);
         if let Some(nonce) = self.recovery.as_ref().map(|recovery| recovery.nonce) {
@@ -47,17 +47,20 @@ impl Consensus {
             (self.build_status()).or_else(|| self.lock.clone().map(Message::Lock)),
             Some(self.build_heartbeat()),
             (self.view.equivocation).map(|evidence| Message::Equivocation(Box::new(evidence))),
-            self.build_ticket(),
             self.build_new_view().filter(|_| is_to_leader),
             (self.holdings.get_latest_batch(peer)).map(Message::Acknowledge),
             (self.view.own_lane.announced)
                 .filter(|_| is_to_leader)
                 .map(Message::Announce),
         ];
-        for message in messages.into_iter().flatten() {
+        for message in messages
+            .into_iter()
+            .flatten()
+            .chain(self.list_election_messages())
+        {
             self.send_message(peer, message);
         }
-        self.resend_blames(peer);
+
         self.resend_proposals(peer);
         self.resend_votes(peer);
         self.resend_commit_votes(peer);

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatrena_types::{BatchId, BlockRef, Committee, ValidatorIndex, ValidatorSet};
+use vatrena_types::{BlockRef, Committee, ValidatorIndex, ValidatorSet};
 
 use super::{
     Consensus, Verdict, acceptance::Round, announcement::LaneProgress, commit_voting::CommitVotes,
-    election::Election, leader::Leadership, locking::LockPublication,
+    delivery::Delivery, leader::Leadership, locking::LockPublication,
 };
 use crate::{
     BarrierToken, BlameCertificate, BlameReason, Equivocation, Event, Message, SignedProposal,
@@ -19,8 +19,8 @@ use crate::{
 pub(super) struct View {
     pub number: u64,
     pub leader: ValidatorIndex,
-    /// Present exactly in an election view, which never becomes active.
-    pub election: Option<Election>,
+    /// False in the first view of a term, which never becomes active.
+    pub has_leader: bool,
     /// Ended the previous view. `None` in the first view.
     pub entry_certificate: Option<Arc<BlameCertificate>>,
     pub entered_at: Duration,
@@ -47,7 +47,8 @@ pub(super) struct View {
 
     /// The leader's justification of round 0.
     pub parent_certificate: Option<VoteCertificate>,
-    pub availability: CertificateCache,
+    /// By sender: the leader, and the peers that were asked.
+    pub certificates: BTreeMap<ValidatorIndex, CertificateCache>,
     pub rounds: BTreeMap<u64, Round>,
     /// Lower rounds have been forgotten.
     pub first_retained_round: u64,
@@ -63,13 +64,9 @@ pub(super) struct View {
     pub commit_votes: CommitVotes,
 
     pub blame_reason: Option<BlameReason>,
-    pub lateness: LatenessBudget,
-    /// Per lane, its height in the latest proposal.
-    pub proposed_lanes: Vec<u64>,
-    /// The highest proposal whose header has arrived.
-    pub last_proposed: Option<BlockRef>,
-    /// The leading candidates of the poll that is arriving.
-    pub poll_prefix: Vec<BatchId>,
+    pub delivery: Delivery,
+    pub delivery_lateness: LatenessBudget,
+    pub commit_lateness: LatenessBudget,
     pub own_lane: LaneProgress,
     /// Present if this validator may propose.
     pub leadership: Option<Box<Leadership>>,
@@ -92,10 +89,11 @@ impl View {
         );
         // A window of proposals relies on one poll each, plus late polls and one complaint per lane.
         let poll_capacity = 2 * (settings.window_rounds as usize + settings.validator_count);
+        let leader = committee.get_leader(number);
         Self {
             number,
-            leader: committee.get_leader(number),
-            election: committee.is_election_view(number).then(Election::default),
+            leader,
+            has_leader: committee.has_leader(number),
             entry_certificate,
             entered_at: now,
             term_entered_at: now,
@@ -110,7 +108,7 @@ impl View {
             far_proposals: BTreeMap::new(),
             abstaining_peers: ValidatorSet::default(),
             parent_certificate: None,
-            availability: CertificateCache::new(poll_capacity),
+            certificates: BTreeMap::from([(leader, CertificateCache::new(poll_capacity))]),
             rounds: BTreeMap::new(),
             first_retained_round: 0,
             certified: None,
@@ -121,10 +119,9 @@ impl View {
             locks: LockPublication::new(settings.validator_count),
             commit_votes: CommitVotes::default(),
             blame_reason: None,
-            lateness: LatenessBudget::default(),
-            proposed_lanes: vec![0; settings.validator_count],
-            last_proposed: None,
-            poll_prefix: Vec::new(),
+            delivery: Delivery::new(settings.validator_count),
+            delivery_lateness: LatenessBudget::default(),
+            commit_lateness: LatenessBudget::default(),
             own_lane: LaneProgress::default(),
             leadership: None,
         }
@@ -192,28 +189,21 @@ impl Consensus {
         }
         self.verify_certificate(sender, &certificate)?;
         let now = self.clock.now;
-        // Only an own timeout counts, so that Byzantine leaders cannot inflate the deadlines by resigning.
-        if let Some(
-            BlameReason::NoProposal | BlameReason::NoProgress | BlameReason::Censorship(_),
-        ) = self.view.blame_reason
-        {
-            self.hop_estimator
-                .record_replacement(self.settings.fault_limit, now);
+        if self.may_have_timed_out() {
+            self.back_off.record_failure(self.settings.fault_limit, now);
         }
-        self.last_leader = self.view.election.is_none().then_some(self.view.leader);
         let mut next_view = View::new(
             Some(certificate.clone()),
             &self.committee,
             &self.settings,
             now,
         );
-        let is_same_term = next_view.number <= self.committee.get_last_view(self.view.number);
-        if is_same_term {
+        if self.committee.get_term(next_view.number) < self.get_next_term()
+            && self.view.has_leader
+            && !self.is_starting()
+        {
             next_view.term_entered_at = self.view.term_entered_at;
         }
-        // Byzantine validators can keep a certificate for each of their views that has had votes.
-        let is_late_successor =
-            is_same_term && self.view.election.is_none() && now >= self.get_election_deadline();
         self.view = next_view;
         self.fetcher.retain_required_fetches();
         self.broadcast_message(Message::BlameCertificate(certificate.clone()));
@@ -222,21 +212,22 @@ impl Consensus {
         if self.leads_view() && !self.is_starting() {
             self.view.leadership = Some(Box::new(Leadership::new(&self.settings)));
         }
-        self.blames.forget_views(self.view.number);
+        self.elections = self.elections.split_off(&self.get_next_term());
         self.peers.record_view_change();
         self.transfer_complaints();
         self.report_event(Event::ViewEntered {
             view: self.view.number,
             leader: self.view.leader,
         });
-        if is_late_successor {
-            self.blame_leader(BlameReason::NoElection);
+        // Two certificates can form at about the same time. Only Byzantine validators keep one for later.
+        if now > self.view.term_entered_at + 2 * self.settings.delta {
+            self.blame_leader(BlameReason::SecondLeader);
         }
         Ok(())
     }
 
     pub(super) fn leads_view(&self) -> bool {
-        self.view.leader == self.index && self.view.election.is_none()
+        self.view.leader == self.index && self.view.has_leader
     }
 
     /// Starts the waits of a new `self.view`, whose entry is durable with `entry_sync`.
@@ -283,7 +274,7 @@ impl Consensus {
     }
 
     pub(super) fn advance_view_change(&mut self) {
-        if self.view.activated_at.is_some() || self.view.election.is_some() {
+        if self.view.activated_at.is_some() || !self.view.has_leader {
             return;
         }
         if !self.view.statuses.contains(self.index) {

@@ -28,8 +28,6 @@ struct Collusion {
     honest: Vec<ValidatorIndex>,
     byzantine: Vec<ValidatorIndex>,
     honest_blames: Rc<RefCell<Blames>>,
-    /// By election view and near validator, when that entered the view.
-    entry_times: BTreeMap<(u64, ValidatorIndex), Duration>,
     /// The views that a certificate of the Byzantine validators has started.
     byzantine_views: BTreeSet<u64>,
     view_started_at: Duration,
@@ -70,7 +68,7 @@ impl Collusion {
             honest,
             byzantine,
             honest_blames,
-            entry_times: BTreeMap::new(),
+
             byzantine_views: BTreeSet::new(),
             view_started_at: Duration::ZERO,
         }
@@ -107,31 +105,54 @@ impl Collusion {
         }
     }
 
-    /// Shows `target` all tickets, and then makes their owners live from the highest ticket down.
-    fn solicit_votes(&mut self, target: ValidatorIndex, view: u64) {
-        let now = self.cluster.now;
-        let mut tickets: Vec<_> = (self.byzantine.iter())
-            .map(|&peer| (peer, self.cluster.signers[peer].draw_ticket(view)))
-            .collect();
+    /// Nominates the Byzantine tickets from the highest down, so that `target` blames in favor of each low one.
+    fn solicit_votes(&mut self, target: ValidatorIndex, term: u64) {
+        let draw_ticket =
+            |&peer: &ValidatorIndex| (peer, self.cluster.signers[peer].draw_ticket(term));
+        let mut tickets: Vec<_> = self.byzantine.iter().map(draw_ticket).collect();
         tickets.sort_by_key(|(_, ticket)| self.cluster.committee.compute_ticket_value(ticket));
-        let entered_at = *self.entry_times.entry((view, target)).or_insert(now);
-        for (peer, ticket) in tickets.into_iter().rev() {
-            if now == entered_at {
-                self.send_message(peer, target, Message::Ticket { view, ticket });
-            }
-            self.send_heartbeat(peer, target, Phase::Voting);
-            self.send_heartbeat(peer, target, Phase::Starting);
+        for (owner, ticket) in tickets.into_iter().rev() {
+            self.send_message(
+                owner,
+                target,
+                Message::Nomination {
+                    term,
+                    owner,
+                    ticket,
+                },
+            );
         }
+    }
+
+    fn beats_every_honest_ticket(&self, view: u64) -> bool {
+        let committee = &self.cluster.committee;
+        let compute_value = |owner: ValidatorIndex| {
+            committee.compute_ticket_value(
+                &self.cluster.signers[owner].draw_ticket(committee.get_term(view)),
+            )
+        };
+        let value = compute_value(committee.get_leader(view));
+        self.honest
+            .iter()
+            .all(|&owner| value < compute_value(owner))
+    }
+
+    fn has_blamed(&self, validator: ValidatorIndex, next_term: u64) -> bool {
+        let first_view = self.cluster.committee.get_term_start_view(next_term);
+        self.honest_blames
+            .borrow()
+            .range(first_view..)
+            .any(|(_, votes)| votes.contains_key(&validator))
     }
 
     /// Enters the next Byzantine view for which there are enough honest votes.
     fn enter_next_view(&mut self, view: u64) {
         let (committee, blames) = (&self.cluster.committee, self.honest_blames.borrow());
-        let last_view = committee.get_last_view(view);
-        let is_due = committee.is_election_view(view)
+
+        let is_due = !committee.has_leader(view)
             || self.honest.contains(&committee.get_leader(view))
             || self.cluster.now >= self.view_started_at + VIEW_DURATION;
-        let next = blames.range(view..last_view).find(|(blamed_view, votes)| {
+        let next = blames.range(view..).find(|(blamed_view, votes)| {
             votes.len() >= NEAR_COUNT
                 && self
                     .byzantine
@@ -150,10 +171,15 @@ impl Collusion {
 
     fn run_step(&mut self) {
         for target in self.honest.clone() {
-            let view = self.cluster.get_status(target).view;
-            if usize::from(target) < NEAR_COUNT && self.cluster.committee.is_election_view(view) {
-                self.solicit_votes(target, view);
-            } else if self.cluster.now.as_millis().is_multiple_of(50) {
+            let term = self
+                .cluster
+                .committee
+                .get_term(self.cluster.get_status(target).view)
+                + 1;
+            if usize::from(target) < NEAR_COUNT && self.has_blamed(target, term) {
+                self.solicit_votes(target, term);
+            }
+            if self.cluster.now.as_millis().is_multiple_of(50) {
                 for peer in self.byzantine.clone() {
                     self.send_heartbeat(peer, target, Phase::Voting);
                 }
@@ -163,11 +189,11 @@ impl Collusion {
         self.cluster.run_for(milliseconds(1));
     }
 
-    /// Starts the election of `term`, and runs until a block of that term or a later one is finalized.
+    /// Starts `term` without a leader, and runs until a block of a later term is finalized.
     fn run_elections(far_delay: Duration, term: u64) -> Self {
         let mut collusion = Self::start_cluster(far_delay);
         let deadline = collusion.cluster.now + Duration::from_secs(60);
-        let last_view = collusion.cluster.committee.get_election_view(term) - 1;
+        let last_view = collusion.cluster.committee.get_term_start_view(term) - 1;
         collusion.send_certificate(last_view, &collusion.honest.clone());
         while (collusion.cluster.validators[0]
             .stored_blocks
@@ -189,9 +215,16 @@ impl Collusion {
 fn byzantine_validators_win_no_more_elections_if_most_honest_ones_are_far() {
     let mut win_count = 0;
     for term in (10..=100).step_by(10) {
-        let [near_views, far_views] = [3, 40]
-            .map(|delay_ms| Collusion::run_elections(milliseconds(delay_ms), term).byzantine_views);
-        assert_eq!(far_views, near_views, "term {term}");
+        let [_, far_views] = [3, 40].map(|delay_ms| {
+            let collusion = Collusion::run_elections(milliseconds(delay_ms), term);
+            for &view in &collusion.byzantine_views {
+                assert!(
+                    collusion.beats_every_honest_ticket(view),
+                    "view {view}, {delay_ms} ms"
+                );
+            }
+            collusion.byzantine_views
+        });
         win_count += usize::from(!far_views.is_empty());
     }
     assert!((1..10).contains(&win_count), "{win_count} wins");

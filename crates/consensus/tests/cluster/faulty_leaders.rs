@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{BlameReason, Message, Phase};
+use vatrena_consensus::{BlameReason, Input, Message, Phase, RemovedRule};
 use vatrena_types::{BlockFields, BlockHeader, Height, Proposal};
 
-use crate::harness::{Cluster, milliseconds};
+use crate::harness::{Cluster, get_batch_id, milliseconds};
 
-/// L at the least hop allowance.
-const LATENESS_BUDGET_MS: u64 = 232;
+/// P, its budget of Δ, and the time for a batch and the blames.
+const DELIVERY_TIMEOUT: Duration = milliseconds(250);
 
 /// Applies `filter` to the leader's messages. Expects a view change within `timeout` and progress
 /// after it, and returns the reasons of the blames.
 #[track_caller]
-pub fn replace_leader(
+fn replace_leader(
     timeout: Duration,
     mut filter: impl FnMut(&mut Message) -> Option<Duration> + 'static,
 ) -> Vec<BlameReason> {
@@ -61,7 +61,7 @@ fn a_silent_leader_with_open_connections_is_replaced() {
 
 #[test]
 fn a_leader_that_sends_only_heartbeats_is_replaced() {
-    let reasons = replace_leader(milliseconds(350 + LATENESS_BUDGET_MS), |message| {
+    let reasons = replace_leader(DELIVERY_TIMEOUT, |message| {
         // An echo doubles as a heartbeat.
         if let Message::Echo {
             proposal,
@@ -117,13 +117,11 @@ fn a_leader_whose_proposals_cannot_be_accepted_is_replaced() {
         }
         Some(Duration::ZERO)
     });
-    cluster.wait_until(milliseconds(420 + LATENESS_BUDGET_MS), |cluster| {
-        cluster.get_view() > view
-    });
+    cluster.wait_until(DELIVERY_TIMEOUT, |cluster| cluster.get_view() > view);
     assert!(
         cluster
             .list_blame_reasons(view)
-            .contains(&BlameReason::NoProgress)
+            .contains(&BlameReason::NoProposal)
     );
 }
 
@@ -146,7 +144,7 @@ fn a_passive_next_leader_is_skipped_without_a_second_timeout() {
         Some(Duration::ZERO)
     });
     cluster.run_for(milliseconds(1_000));
-    let expected_view = cluster.committee.find_led_view(1, cluster.get_leader(3));
+    let expected_view = cluster.committee.find_led_view(2, cluster.get_leader(3));
     cluster.kill_validators(&[cluster.get_leader(0)]);
     cluster.wait_until(milliseconds(60), |cluster| {
         cluster.get_view() == expected_view
@@ -163,7 +161,7 @@ fn a_leader_whose_proposals_are_persistently_late_is_replaced() {
     assert_eq!(reasons, [BlameReason::Silence; 4]);
 }
 
-/// The delay grows too slowly for a silence, to just above the sustained bound of 470 ms.
+/// The delay grows too slowly for a silence.
 #[test]
 fn a_leader_whose_proposals_become_gradually_late_is_replaced_for_its_lateness() {
     let mut delay = Duration::ZERO;
@@ -262,4 +260,68 @@ fn an_equivocating_leader_is_replaced() {
             .iter()
             .all(|reason| *reason == BlameReason::Equivocation)
     );
+}
+
+#[test]
+fn a_leader_that_delays_all_messages_is_replaced() {
+    replace_leader(milliseconds(2_000), |_| Some(milliseconds(110)));
+}
+
+#[test]
+fn a_leader_that_delays_only_proposals_is_replaced() {
+    replace_leader(milliseconds(3_000), |message| {
+        Some(milliseconds(140) * u32::from(matches!(message, Message::Proposal { .. })))
+    });
+}
+
+#[test]
+fn a_leader_that_resigns_hands_over_to_another_without_a_timeout() {
+    let mut cluster = Cluster::start_loaded(7);
+    let (term, leader) = (cluster.get_term(), cluster.get_leader(0));
+    for index in cluster.list_validators() {
+        cluster.apply_input(index, Input::Resign);
+    }
+    let latency = cluster.measure_latency(milliseconds(1_000));
+    assert!(latency < milliseconds(220), "{latency:?}");
+    assert_eq!(cluster.get_term(), term + 1);
+    assert_ne!(cluster.get_leader(0), leader);
+}
+
+/// Returns whether a batch commits in its view, although one of three correct validators gets neither it
+/// nor its certificate from the Byzantine ones, which do not vote.
+fn commits_withheld_batch(removed_rules: &'static [RemovedRule]) -> bool {
+    let mut cluster = Cluster::new(5);
+    cluster.config.removed_rules = removed_rules;
+    cluster.start_validators(&cluster.list_validators());
+    cluster.wait_for_new_block(milliseconds(600));
+    let [leader, victim, accomplice] = [0, 1, 4].map(|offset| cluster.get_leader(offset));
+    cluster.filter = Box::new(move |sender, target, message| {
+        let is_withheld = match message {
+            Message::Availability { .. } | Message::CertifiedComplaint(_) => target == victim,
+            Message::Vote { .. } | Message::Lock(_) | Message::CommitVote { .. } => true,
+            Message::Echo { fast_vote, .. } => {
+                *fast_vote = None;
+                false
+            }
+            _ => false,
+        };
+        (!is_withheld || ![leader, accomplice].contains(&sender)).then_some(Duration::ZERO)
+    });
+    let view = cluster.get_view();
+    for index in cluster
+        .list_validators()
+        .into_iter()
+        .filter(|index| *index != victim)
+    {
+        cluster.apply_input(index, Input::Held(get_batch_id(leader, 1)));
+    }
+    cluster.run_for(milliseconds(250));
+    let mut blocks = cluster.get_validator(victim).stored_blocks.values();
+    blocks.any(|header| header.view == view && header.lanes[leader].height == 1)
+}
+
+#[test]
+fn a_certificate_that_the_leader_withholds_comes_from_the_sender_of_an_echo() {
+    assert!(commits_withheld_batch(&[]));
+    assert!(!commits_withheld_batch(&[RemovedRule::CertificateRelay]));
 }

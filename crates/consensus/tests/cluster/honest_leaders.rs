@@ -78,8 +78,8 @@ fn hidden_locks_at_a_passive_validator_do_not_fail_every_view() {
     cluster.run_for(milliseconds(600));
     *is_withholding.borrow_mut() = true;
     cluster.run_for(milliseconds(110));
-    let expected_view = cluster.committee.find_led_view(1, cluster.get_leader(1));
-    let view = cluster.committee.get_last_view(first_view);
+    let expected_view = cluster.committee.find_led_view(2, cluster.get_leader(1));
+    let view = expected_view - 1;
     let blames = Arc::new(sign_certificate(&cluster, Blame { view }));
     for target in cluster.list_validators() {
         let sender = byzantine[usize::from(target == byzantine[0])];
@@ -93,7 +93,7 @@ fn hidden_locks_at_a_passive_validator_do_not_fail_every_view() {
         let view = cluster.get_status(victim).view;
         assert!(cluster.now < deadline, "no commit up to view {view}");
         if view > attacked_view
-            && !cluster.committee.is_election_view(view)
+            && cluster.committee.has_leader(view)
             && !byzantine.contains(&cluster.committee.get_leader(view))
         {
             attacked_view = view;

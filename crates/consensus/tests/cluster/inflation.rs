@@ -1,4 +1,4 @@
-//! Leaders that inflate the hop allowance to Δ = 100 ms, with f colluding validators (C6).
+//! Leaders that make the links look as slow as Δ = 100 ms, with f colluding validators (C6).
 //!
 //! The leader keeps one honest validator from commit-voting in time, so the Byzantine validators
 //! choose when each commit certificate forms.
@@ -20,7 +20,7 @@ const PROPOSAL_INTERVAL_MS: u64 = 50;
 /// The interval at which the harness seals the batches of a lane.
 const BATCH_INTERVAL_MS: u64 = 20;
 const MIN_ORDER_DELAY_MS: u64 = 40;
-/// Just below C at h = Δ.
+/// Just below T.
 const MAX_COMMIT_DELAY_MS: u64 = 480;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,9 +31,10 @@ enum Attack {
     WithheldProposal,
 }
 
-fn start_cluster() -> Cluster {
+fn start_cluster(hop: Duration) -> Cluster {
     let mut cluster = Cluster::new(VALIDATOR_COUNT);
     cluster.config = Config {
+        hop,
         is_lottery_rigged: true,
         ..Config::new(Parameters::recommend_values(100, 64))
     };
@@ -58,7 +59,7 @@ fn inject_message(
 /// Ramps up the delay of the Byzantine commit votes, and the leader's delay in ordering to
 /// `order_delay_ms`. Returns the longest recent latency, or `None` if the leader is replaced.
 fn measure_sustained_latency(attack: Attack, order_delay_ms: u64) -> Option<Duration> {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster(milliseconds(40));
     let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
     let byzantine: Vec<_> = (0..BYZANTINE_COUNT)
         .map(|offset| cluster.get_leader(offset))
@@ -145,25 +146,17 @@ fn measure_sustained_latency(attack: Attack, order_delay_ms: u64) -> Option<Dura
 }
 
 #[test]
-fn leader_that_inflates_the_hop_allowance_and_orders_late_is_replaced() {
+fn leader_that_delays_commits_and_orders_late_is_replaced() {
     for (attack, order_delay_ms) in [(Attack::FarEcho, 500), (Attack::WithheldProposal, 580)] {
         let latency = measure_sustained_latency(attack, order_delay_ms);
         assert_eq!(latency, None, "{attack:?}, {order_delay_ms} ms late");
     }
 }
 
-#[test]
-fn commit_timeout_follows_the_commit_exchange() {
-    let latency = measure_sustained_latency(Attack::FarEcho, 150).expect("the leader was replaced");
-    // The sustained bounds of docs/protocol.md without and with an inflated hop allowance.
-    let expected = milliseconds(600)..milliseconds(970);
-    assert!(expected.contains(&latency), "{latency:?}");
-}
-
 /// Runs an honest leader whose links take `far_delay`, while the Byzantine validators withhold their
 /// votes and give one honest validator a short quorum round trip. Returns that validator's blames.
 fn count_blames_of_near_validator(far_delay: Duration) -> usize {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster(far_delay);
     let byzantine = cluster.list_last_leaders(BYZANTINE_COUNT as usize);
     let near = cluster.get_leader(1);
     let mut honest = cluster.list_validators();
@@ -201,9 +194,7 @@ fn validator_near_the_byzantine_ones_does_not_blame_a_distant_honest_leader() {
     }
 }
 
-/// A known issue: delayed commit votes look like a slow link under a correct leader.
 #[test]
-#[should_panic(expected = "the leader sustains a latency")]
 fn byzantine_validators_do_not_extend_the_sustained_latency_bound() {
     let latency = measure_sustained_latency(Attack::FarEcho, 150);
     assert!(

@@ -1,4 +1,4 @@
-//! Each test asserts the right behavior, and is expected to fail. The journal has the reasons.
+//! Each test asserts the right behavior, and all but the controls are expected to fail. The journal has the reasons.
 
 use std::{
     cell::Cell,
@@ -11,7 +11,6 @@ use vatrena_consensus::{Blame, Input, Message, VoteCertificate};
 use vatrena_types::{Digest, Vote};
 
 use crate::{
-    faulty_leaders::replace_leader,
     harness::{Cluster, milliseconds},
     honest_leaders::sign_certificate,
     time_bounds::{
@@ -34,20 +33,6 @@ fn finality_takes_under_a_second_with_two_silent_leaders_in_a_row() {
     cluster.active_lanes = vec![owner];
     silence_validators(&mut cluster, vec![first_leader, second_leader]);
     assert_subsecond_finality(cluster.measure_latency(milliseconds(5_000)));
-}
-
-#[test]
-#[should_panic(expected = "the condition did not hold within 2s")]
-fn a_leader_that_delays_all_messages_is_replaced() {
-    replace_leader(milliseconds(2_000), |_| Some(milliseconds(110)));
-}
-
-#[test]
-#[should_panic(expected = "the condition did not hold within 3s")]
-fn a_leader_that_delays_only_proposals_is_replaced() {
-    replace_leader(milliseconds(3_000), |message| {
-        Some(milliseconds(140) * u32::from(matches!(message, Message::Proposal { .. })))
-    });
 }
 
 /// S4: the peers that hang up may be correct ones that have committed a block and then stalled.
@@ -126,7 +111,10 @@ fn byzantine_validators_cannot_use_the_blame_of_a_validator_that_has_reconnected
     cluster.connect_validators(leader, victim);
     cluster.run_for(milliseconds(3_000));
     assert_eq!(cluster.get_view(), view);
-    let last_view = cluster.committee.get_last_view(view);
+    let last_view = cluster
+        .committee
+        .find_led_view(cluster.get_term() + 1, victim)
+        - 1;
     for peer in cluster.list_last_leaders(2) {
         let message = Message::Blame {
             view: last_view,
@@ -184,7 +172,10 @@ fn keeps_leader_after_delayed_status(has_hidden_lock: bool) -> bool {
         );
         cluster.apply_input(delayed, Input::Message { peer, message });
     }
-    let view = cluster.committee.get_last_view(first_view);
+    let view = cluster
+        .committee
+        .find_led_view(cluster.get_term() + 1, leader)
+        - 1;
     let blames = Arc::new(sign_certificate(&cluster, Blame { view }));
     for recipient in validators {
         let peer = if recipient == crashed {
@@ -232,23 +223,41 @@ fn execution_that_lags_at_a_change_replaces_no_leader() {
     assert_leader_stays(&mut cluster, view);
 }
 
-/// A5: each lane that only complains makes the leader send a certificate to everyone, ten times a second.
+#[test]
+fn owners_that_only_complain_at_most_double_the_control_traffic_of_a_leader_of_64() {
+    assert_traffic_at_most_doubles(false);
+}
+
+/// A5: each lane whose polls fail makes the leader send a certificate to everyone, ten times a second.
 #[test]
 #[should_panic(expected = "control messages of the leader")]
 fn byzantine_owners_at_most_double_the_control_traffic_of_a_leader_of_64() {
+    assert_traffic_at_most_doubles(true);
+}
+
+/// If `fails_polls`, the leader gets one attestation too few, as when a correct validator lacks the batches.
+fn assert_traffic_at_most_doubles(fails_polls: bool) {
     let mut cluster = start_settled_cluster(64);
     let (leader, byzantine) = (cluster.get_leader(0), cluster.list_last_leaders(31));
     cluster.active_lanes = byzantine.clone();
+    let victim = cluster.get_leader(1);
     let [baseline_bytes, attack_bytes] = [false, true].map(|withholds_announcements| {
         let sent_bytes = Rc::new(Cell::new(0));
         let (counter, byzantine) = (sent_bytes.clone(), byzantine.clone());
-        cluster.filter = Box::new(move |sender, _, message| {
+        cluster.filter = Box::new(move |sender, target, message| {
             if sender == leader {
                 counter.set(counter.get() + message.encode_bounded(64).unwrap().len());
             }
             let is_withheld = withholds_announcements
-                && byzantine.contains(&sender)
-                && matches!(message, Message::Announce(_) | Message::AnnounceEarly(_));
+                && match message {
+                    Message::Announce(_) | Message::AnnounceEarly(_) => byzantine.contains(&sender),
+                    Message::Attest { .. } => {
+                        fails_polls
+                            && target == leader
+                            && (sender == victim || byzantine.contains(&sender))
+                    }
+                    _ => false,
+                };
             (!is_withheld).then_some(Duration::ZERO)
         });
         cluster.run_for(milliseconds(200));

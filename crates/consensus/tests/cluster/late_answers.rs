@@ -1,5 +1,5 @@
-//! Byzantine validators that answer probes and vote at once keep the hop allowance at its minimum. If
-//! they withhold their attestations, every poll depends on honest answers that take up to 2Δ (A4, A5).
+//! If Byzantine validators
+//! withhold their attestations, every poll depends on honest answers that take up to 2Δ (A4, A5).
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ fn start_idle_cluster(delta_ms: u64) -> Cluster {
     };
     cluster.start_validators(&cluster.list_validators());
     cluster.wait_for_new_block(milliseconds(10 * delta_ms));
-    // The hop allowance forgets the start-up.
+
     cluster.run_for(milliseconds(3_000));
     cluster
 }

@@ -43,7 +43,7 @@ fn blocks_finalize_without_a_wait_when_all_are_up() {
             latency <= LATENCY_WITHOUT_WAIT,
             "n = {validator_count}: {latency:?}"
         );
-        assert_eq!(cluster.get_view(), 1);
+        assert_eq!(cluster.get_term(), 1);
     }
 }
 
@@ -112,12 +112,24 @@ fn an_idle_leader_proposes_one_block_a_second_and_keeps_its_view() {
     let mut cluster = Cluster::new(4);
     cluster.start_validators(&cluster.list_validators());
     cluster.run_for(milliseconds(10_000));
-    assert_eq!((cluster.chain.len(), cluster.get_view()), (10, 1));
+    assert_eq!((cluster.chain.len(), cluster.get_term()), (10, 1));
+}
+
+#[test]
+fn back_off_ends_the_view_changes_on_links_that_are_slower_than_the_hop_allowance() {
+    let mut cluster = Cluster::start_loaded(5);
+    cluster.control_delay = milliseconds(50);
+    cluster.kill_validators(&cluster.list_last_leaders(2));
+    cluster.run_for(milliseconds(60_000));
+    let view = cluster.get_view();
+    assert!(cluster.measure_latency(milliseconds(30_000)) < milliseconds(600));
+    assert_eq!(cluster.get_view(), view);
 }
 
 #[test]
 fn links_as_slow_as_delta_cause_no_view_change() {
     let mut cluster = Cluster::new(5);
+    cluster.config.hop = milliseconds(50);
     cluster.control_delay = milliseconds(50);
     cluster.start_validators(&cluster.list_validators());
     cluster.active_lanes = cluster.list_validators();
@@ -125,7 +137,7 @@ fn links_as_slow_as_delta_cause_no_view_change() {
     cluster.kill_validators(&cluster.list_last_leaders(2));
     cluster.measure_latency(milliseconds(5_000));
     assert_eq!(cluster.list_blame_reasons(cluster.get_view()), []);
-    assert_eq!(cluster.get_view(), 1);
+    assert_eq!(cluster.get_term(), 1);
 }
 
 #[test]

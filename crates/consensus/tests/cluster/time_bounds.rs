@@ -12,7 +12,7 @@ use crate::harness::{Cluster, milliseconds};
 const MAX_FIRST_TERM: Duration = milliseconds(2_400);
 const MAX_LATER_TERM: Duration = milliseconds(2_300);
 
-/// Returns a loaded cluster with Δ = 100 ms whose hop allowance has settled.
+/// Returns a loaded cluster with Δ = 100 ms .
 pub fn start_settled_cluster(validator_count: usize) -> Cluster {
     let mut cluster = Cluster::new(validator_count);
     cluster.config = Config {
@@ -50,7 +50,7 @@ pub fn silence_validators(cluster: &mut Cluster, byzantine: Vec<ValidatorIndex>)
     });
 }
 
-/// Every honest blame is needed, and a silent leader causes no sync that would update the average.
+/// Every honest blame is needed.
 #[test]
 fn completed_slow_sync_does_not_delay_the_replacement_of_a_silent_leader() {
     let mut cluster = start_settled_cluster(5);
@@ -77,7 +77,7 @@ fn persistently_slow_disks_replace_no_leader() {
         for validator in &mut cluster.validators {
             validator.sync_delay = milliseconds(sync_delay_ms);
         }
-        // The average of the sync latency converges.
+
         cluster.run_for(milliseconds(20_000));
         let view = cluster.get_view();
         cluster.run_for(milliseconds(10_000));

@@ -35,6 +35,7 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
         signature,
     };
     let certificate = subject.network.certify_statement(attestation.clone());
+    let ticket = subject.network.signers[0].draw_ticket(1);
     vec![
         Message::Heartbeat {
             view: 1,
@@ -105,13 +106,17 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
         Message::Header(header),
         Message::AnnounceEarly(batch),
         Message::PollPart(vec![batch]),
-        Message::ComplaintNotice(vec![(batch, true)]),
+        Message::ComplaintNotice(vec![batch]),
         Message::ComplaintRequest(vec![batch.lane]),
         Message::CertifiedComplaint(Arc::new(Complaint { poll, certificate })),
-        Message::Ticket {
-            view: 8,
-            ticket: subject.network.signers[0].draw_ticket(8),
+        Message::Ticket { term: 1, ticket },
+        Message::Nomination {
+            term: 1,
+            owner: ValidatorIndex(0),
+            ticket,
         },
+        Message::AvailabilityRequest(vec![batch]),
+        Message::FarProposal(proposal),
     ]
 }
 
@@ -171,7 +176,7 @@ fn the_encodings_are_stable() {
         .map(|bytes| format!("{:?}", Digest::hash_value("test", &bytes)));
     assert_eq!(
         digests,
-        ["3d549545d503", "546a2e0e7041"],
+        ["dad4d29a23cc", "546a2e0e7041"],
         "a changed encoding needs a new version"
     );
 }
@@ -197,8 +202,8 @@ fn oversized_messages_and_other_versions_are_refused() {
         Err(error)
     );
     assert_eq!(
-        Message::decode_bounded(&[4, 0], 64),
-        Err(MessageError::UnsupportedVersion(4))
+        Message::decode_bounded(&[3, 0], 64),
+        Err(MessageError::UnsupportedVersion(3))
     );
     assert!(
         WalRecord::decode_record(&[5, 0])
@@ -212,8 +217,8 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(200))]
 
     #[test]
-    fn arbitrary_bytes_never_panic_a_decoder(body in prop::collection::vec(any::<u8>(), 0..300), tag in 0..30_u8) {
-        let bytes = [&[3, tag], &body[..]].concat();
+    fn arbitrary_bytes_never_panic_a_decoder(body in prop::collection::vec(any::<u8>(), 0..300), tag in 0..36_u8) {
+        let bytes = [&[vatrena_consensus::MESSAGE_VERSION, tag], &body[..]].concat();
         _ = Message::decode_bounded(&bytes, 64);
         _ = WalRecord::decode_record(&bytes);
     }
@@ -221,7 +226,7 @@ proptest! {
     #[test]
     fn corrupted_messages_never_panic_a_voter_or_a_leader(
         view in prop::sample::select(vec![1, 6]),
-        edits in prop::collection::vec((0..28_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
+        edits in prop::collection::vec((0..35_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
     ) {
         let mut subject = Subject::start_in_view_one();
         let samples = list_sample_messages(&subject);

@@ -14,8 +14,6 @@ use vatrena_types::{
 
 /// With n = 7: f = 3, q = 4, and E = 6.
 pub const VALIDATOR_COUNT: usize = 7;
-/// A blame of any of the views 1 to 7 names the last of them.
-pub const LAST_VIEW: u64 = 7;
 const WALL_ORIGIN_MS: u64 = 1_799_999_998_000;
 
 pub struct Subject {
@@ -92,7 +90,7 @@ impl Subject {
     pub fn start_in_view_one() -> Self {
         let mut subject = Self::new();
         subject.connect_peers();
-        // The hop allowance forgets the time before the first measured round trips.
+
         subject.advance_time(2_000);
         subject.finish_startup(0);
         subject.activate_view(1);

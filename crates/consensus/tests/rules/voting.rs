@@ -10,7 +10,7 @@ use vatrena_types::{
     BatchId, BlockHeader, CommitVote, Digest, Height, Signature, ValidatorIndex, Vote, VoteSetting,
 };
 
-use crate::subject::{LAST_VIEW, Subject, build_rival, edit_block};
+use crate::subject::{Subject, build_rival, edit_block};
 
 const BATCH: BatchId = BatchId {
     lane: ValidatorIndex(2),
@@ -158,13 +158,7 @@ fn a_rival_echo_that_is_handled_before_the_barrier_prevents_the_vote() {
     subject.receive_lock(&block);
     subject.advance_time(200);
     assert!(!subject.has_voted(&block) && !subject.has_commit_voted(&block));
-    assert!(subject.has_sent(|message| matches!(
-        message,
-        Message::Blame {
-            view: LAST_VIEW,
-            ..
-        }
-    )));
+    assert!(subject.has_sent(|message| matches!(message, Message::Blame { .. })));
     let evidence = subject.actions.iter().find_map(|action| match action {
         Action::Equivocation(evidence) => Some(evidence),
         _ => None,
@@ -337,22 +331,16 @@ fn a_complaint_that_the_parent_of_round_zero_resolves_gets_the_commit_timeout() 
         &Message::Complaint(Arc::new(Complaint { poll, certificate })),
     );
     let block = edit_block(&subject.build_block(None, 1, 0), |fields| {
-        fields.lanes[tip.lane].height = tip.height;
+        fields.lanes[tip.lane] = fields.lanes[tip.lane].advance_tip(&tip).unwrap();
     });
     subject.receive_proposal(&block);
-    let has_blamed = |subject: &Subject| {
-        subject.has_sent(|message| {
-            matches!(
-                message,
-                Message::Blame {
-                    view: LAST_VIEW,
-                    ..
-                }
-            )
-        })
-    };
-    assert_eq!(subject.measure_delay(has_blamed), None);
-    assert!(subject.measure_delay(has_blamed).is_some());
+    subject.receive_lock(&block);
+    subject.activate_view(2);
+    subject.receive_proposal(&subject.build_block(Some(&block), 2, 0));
+    let has_blamed =
+        |subject: &Subject| subject.has_sent(|message| matches!(message, Message::Blame { .. }));
+    let commit_timeout_ms = subject.config.parameters.block_interval_ms + 6 * 20 + 102;
+    assert_eq!(subject.measure_delay(has_blamed), Some(commit_timeout_ms));
 }
 
 #[test]
@@ -545,17 +533,8 @@ fn commits_that_lag_behind_the_proposals_stop_acceptance_and_depose_the_leader()
     );
     subject.receive_commit_certificate(&blocks[0]);
     assert!(subject.has_echoed(&blocks[64]));
-    let has_blamed = |subject: &Subject| {
-        subject.has_sent(|message| {
-            matches!(
-                message,
-                Message::Blame {
-                    view: LAST_VIEW,
-                    ..
-                }
-            )
-        })
-    };
+    let has_blamed =
+        |subject: &Subject| subject.has_sent(|message| matches!(message, Message::Blame { .. }));
     // P + C + L is 977 ms at the largest hop allowance, of which 228 have passed.
     for block in &blocks[1..16] {
         subject.advance_time(50);

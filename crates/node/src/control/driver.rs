@@ -97,10 +97,14 @@ fn create_consensus_config(
     membership: &Membership,
     mesh_config: &MeshConfig,
 ) -> Config {
+    let defaults = Config::new(membership.timing);
     Config {
+        hop: context.config.hop_ms.map_or(defaults.hop, |hop_ms| {
+            Duration::from_millis(hop_ms.get().into())
+        }),
         lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms),
         long_stall: mesh_config.get_max_stall(),
-        ..Config::new(membership.timing)
+        ..defaults
     }
 }
 
@@ -255,7 +259,7 @@ impl Driver {
         let unlinked_indexes = host.context.status.unlinked_indexes.try_lock();
         host.pending_fault_message =
             unlinked_indexes.and_then(|indexes| storage_faults.encode_message(&indexes));
-        host.publish_view(status.view);
+        host.context.status.view.set(status.view);
         let (links, bytes_sent, bytes_received) =
             host.links.build_reports(&status, host.last_reading.1);
         let report = Arc::new(ControlReport {
@@ -354,13 +358,6 @@ impl Host {
         instant + time.saturating_sub(reading)
     }
 
-    /// An election view has no leader to show, so the one before it stays.
-    fn publish_view(&self, view: u64) {
-        if !self.membership.committee.is_election_view(view) {
-            self.context.status.view.set(view);
-        }
-    }
-
     fn log_event(&mut self, event: Event) {
         self.startup_wait = StartupWait::apply_event(self.startup_wait, event);
         match event {
@@ -384,14 +381,8 @@ impl Host {
                 "peers may have given up on this validator; not voting until they have answered"
             ),
             Event::RecoveryFinished => info!("the peers have answered; voting again"),
-            Event::ViewEntered { view, .. } if self.membership.committee.is_election_view(view) => {
-                info!(view, "electing a leader");
-            }
-            Event::Blamed { view, reason } if self.membership.committee.is_election_view(view) => {
-                warn!(view, %reason, "repeating the election");
-            }
             Event::ViewEntered { view, leader } => {
-                self.publish_view(view);
+                self.context.status.view.set(view);
                 info!(view, leader = leader.0, "entered a view");
             }
             Event::ViewActivated { view } => info!(view, "the view is active"),

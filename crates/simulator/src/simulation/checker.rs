@@ -33,9 +33,8 @@ pub(super) struct Checker {
     /// The committed blocks by height, from the genesis block.
     pub chain: Vec<BlockHeader>,
     /// The highest view that an honest validator has entered.
-    /// For each view, the leaders of the views from which validators entered it; `None` for an election.
-    pub entered_views: BTreeMap<u64, BTreeSet<Option<ValidatorIndex>>>,
-    current_views: BTreeMap<HostIndex, u64>,
+    pub entered_views: BTreeSet<u64>,
+
     pub highest_view: u64,
     pub highest_view_entered_at: Duration,
     /// By view, round, statement and signer.
@@ -55,8 +54,7 @@ impl Checker {
         Self {
             status_views: vec![0; genesis.lanes.len()],
             chain: vec![genesis],
-            entered_views: BTreeMap::new(),
-            current_views: BTreeMap::new(),
+            entered_views: BTreeSet::new(),
             highest_view: 0,
             highest_view_entered_at: Duration::ZERO,
             statements: BTreeMap::new(),
@@ -375,23 +373,16 @@ impl World {
 
     pub fn check_report(&mut self, host: HostIndex, event: Event) {
         if let Event::ViewEntered { view, .. } = event {
-            let last_leader = (self.checker.current_views.insert(host, view))
-                .filter(|last_view| !self.committee.is_election_view(*last_view))
-                .map(|last_view| self.committee.get_leader(last_view));
-            self.checker
-                .entered_views
-                .entry(view)
-                .or_default()
-                .insert(last_leader);
+            self.checker.entered_views.insert(view);
         }
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
                 let previous_view = std::mem::replace(&mut self.checker.highest_view, view);
                 self.checker.highest_view_entered_at = self.now;
-                // A forced view change skips the election.
-                if self.committee.is_election_view(view)
-                    || !self.committee.is_election_view(previous_view)
-                {
+                let [previous_term, term] =
+                    [previous_view, view].map(|view| self.committee.get_term(view));
+                // The blames of a view without a leader are part of the same replacement.
+                if term > previous_term && self.committee.has_leader(previous_view) {
                     self.payments.term_starts.push(self.now);
                 }
                 if self.checker.get_committed_height() > 0 {

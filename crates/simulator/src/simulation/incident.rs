@@ -24,7 +24,7 @@ impl Incident {
         let (byzantine_count, strategy) = match self {
             Self::CrashLeavingQuorum => (fault_limit - 1, LeaderStrategy::Genuine),
             Self::Attack(strategy) => (fault_limit, strategy),
-            _ => (0, LeaderStrategy::Genuine),
+            Self::Crash => (0, LeaderStrategy::Genuine),
         };
         let time = INCIDENT_TIME + Duration::from_millis(base.seed % 8 * 7);
         let report = run_scenario(&Scenario {

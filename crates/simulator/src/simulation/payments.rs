@@ -5,16 +5,15 @@ use std::{collections::VecDeque, time::Duration};
 
 use vatrena_types::{BatchId, BlockHeader, ValidatorIndex};
 
-use super::{DelayProfile, Failure, World, clock::get_true_wall_ms, host::HostIndex};
+use super::{Failure, World, clock::get_true_wall_ms, host::HostIndex};
 
 // The values of "Reasons to blame" in `docs/protocol.md`. They are repeated here, so that a change to
 // the timeouts in the code fails the check.
-const MIN_HOP: Duration = Duration::from_millis(16);
+
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(100);
 const FIRST_DOUBLING_TERMS: usize = 8;
-const MAX_DOUBLINGS: usize = 6;
-/// The hop allowance reflects a disturbance for this long.
-const PEAK_MEMORY: Duration = Duration::from_millis(2_500);
+const IGNORED_TERMS: usize = 4;
+const MAX_DOUBLINGS: usize = 7;
 
 /// The bulk messages on the way to a commit: the batch, a relay, and a fetch after a lost relay.
 const COMMIT_BULK_DELAYS: u32 = 6;
@@ -148,38 +147,33 @@ impl World {
 
     /// Returns the two parts of Theorem 5's bound after `term_count` replacements: for the term in which
     /// a batch is held, and for each later one.
-    fn get_term_bounds(&self, term_count: usize, is_recovering: bool) -> [Duration; 2] {
+    fn get_term_bounds(&self, term_count: usize) -> [Duration; 2] {
         let (scenario, delta) = (&self.scenario, self.delta);
-        let round_trip = match scenario.delay_profile {
-            DelayProfile::Noisy => delta,
-            _ if is_recovering => delta,
-            DelayProfile::Fast => scenario.max_control_delay / 5,
-            _ => 2 * scenario.max_control_delay,
-        };
-        // An exchange of commit votes can include the fetch of a header, and two syncs.
-        let round_trip = round_trip + scenario.max_sync_latency;
-        let get_factor = |ignored_count: usize| {
-            (term_count.checked_sub(ignored_count + FIRST_DOUBLING_TERMS))
-                .map_or(1, |excess| 1 << (1 + excess / 2).min(MAX_DOUBLINGS))
-        };
-        let hop = (round_trip.max(MIN_HOP) * get_factor(0))
-            .min(delta * get_factor(self.committee.get_fault_limit()));
+        let doublings = term_count
+            .saturating_sub(IGNORED_TERMS)
+            .min(8 * MAX_DOUBLINGS) as f64
+            / 8.0;
+        let limit_factor = term_count
+            .checked_sub(self.committee.get_fault_limit() + FIRST_DOUBLING_TERMS)
+            .map_or(1, |excess| 1 << (1 + excess / 2).min(MAX_DOUBLINGS));
+        let hop = scenario
+            .get_hop()
+            .mul_f64(doublings.exp2())
+            .min(delta * limit_factor);
         let interval = Duration::from_millis(scenario.parameters.block_interval_ms);
         let sync = scenario.max_sync_latency;
-        let proposal = COMPLAINT_INTERVAL.max(4 * hop) + interval + 2 * hop;
-        let commit = 2 * delta + 3 * hop + 4 * sync;
-        let lateness = 2 * delta + 2 * hop;
-        let complaint = (interval + 3 * hop).max(COMPLAINT_INTERVAL) + 4 * hop;
-        let first = complaint + proposal + commit + lateness + hop;
+        let commit = interval + 6 * hop + 2 * delta;
+        let complaint = (interval + hop).max(COMPLAINT_INTERVAL) + 4 * hop;
+        let first = complaint + commit + 10 * delta + hop;
         // Waits are 1/64 longer than stated, and clocks drift by as much.
-        [first, 5 * hop + 2 * delta + sync + first].map(|bound| bound + bound / 32)
+        [first, 3 * hop + 2 * delta + sync + first].map(|bound| bound + bound / 32)
     }
 
     /// Returns the bound on the current term if the hop allowance may exceed Δ by now.
     pub fn get_backed_off_term_bound(&self) -> Option<Duration> {
         let term_count = self.payments.term_starts.len();
         (term_count >= FIRST_DOUBLING_TERMS + self.committee.get_fault_limit())
-            .then(|| self.get_term_bounds(term_count, false)[1])
+            .then(|| self.get_term_bounds(term_count)[1])
     }
 
     /// Returns when `batch` must have reached `stage`.
@@ -198,16 +192,15 @@ impl World {
             held_at = held_at.min(batch.held_at);
         }
         let term_starts = &self.payments.term_starts;
-        let is_recovering = held_at < undisturbed_since + PEAK_MEMORY;
+
         let earlier_count = term_starts.partition_point(|time| *time <= held_at);
         // The term that is under way may be at its very beginning.
         let is_new = (term_starts[..earlier_count].last()).is_some_and(|time| {
-            let [first, later] = self.get_term_bounds(earlier_count, is_recovering);
+            let [first, later] = self.get_term_bounds(earlier_count);
             held_at < *time + (later - first)
         });
-        let bounds = (earlier_count..=term_starts.len()).map(|count| {
-            self.get_term_bounds(count, is_recovering)[usize::from(count > earlier_count || is_new)]
-        });
+        let bounds = (earlier_count..=term_starts.len())
+            .map(|count| self.get_term_bounds(count)[usize::from(count > earlier_count || is_new)]);
         let settlement_time = match stage {
             PaymentStage::Commit => Duration::ZERO,
             PaymentStage::Settlement => SETTLEMENT_BULK_DELAYS * bulk_delay + BULK_RETRY_TIME,

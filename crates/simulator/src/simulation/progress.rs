@@ -1,10 +1,7 @@
 //! The liveness checks: honest leaders stay in office, and every honest lane advances once the
 //! faults have ended, although the Byzantine validators continue.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use vatrena_consensus::{BlameReason, IDLE_BLOCK_INTERVAL};
 use vatrena_types::{Height, ValidatorIndex};
@@ -37,8 +34,6 @@ pub(super) struct Progress {
     clock_excused_until: Duration,
     /// Per validator, when its last recovery (S4) had ended at the latest.
     recovery_ends: Vec<Duration>,
-    /// Per term and validator, the first view in which the validator blamed the term.
-    first_blamed_views: BTreeMap<(u64, ValidatorIndex), u64>,
     /// The end of the last fault so far.
     disturbed_until: Duration,
     /// The committed height when the last disturbance was over, which everyone must have settled.
@@ -60,7 +55,7 @@ impl Progress {
             excused_until: Duration::ZERO,
             clock_excused_until: Duration::ZERO,
             recovery_ends: vec![Duration::ZERO; validator_count],
-            first_blamed_views: BTreeMap::new(),
+
             disturbed_until: Duration::ZERO,
             catch_up_height: None,
             back_off_time: Duration::ZERO,
@@ -218,7 +213,7 @@ impl World {
         let view = self.checker.highest_view;
         let term_start = self.payments.term_starts.last().copied();
         let term_age = self.now - term_start.unwrap_or_default();
-        if !self.committee.is_election_view(view)
+        if self.committee.has_leader(view)
             && self.byzantine.contains(self.committee.get_leader(view))
             && (self.get_backed_off_term_bound())
                 .is_some_and(|bound| (self.get_max_term()..bound).contains(&term_age))
@@ -325,34 +320,21 @@ impl World {
                 .any(|block| block.view == view)
     }
 
-    /// Returns whether `view` is its term's second led view, or an election whose voters rank different
-    /// last leaders last, which Theorem 6 excludes.
-    fn may_split_election(&self, view: u64) -> bool {
-        let (committee, entered_views) = (&self.committee, &self.checker.entered_views);
-        if committee.is_election_view(view) {
-            return (entered_views.get(&view)).is_some_and(|last_leaders| last_leaders.len() > 1);
-        }
-        (entered_views.range(..view).next_back()).is_some_and(|(&earlier_view, _)| {
-            committee.get_term(earlier_view) == committee.get_term(view)
-                && !committee.is_election_view(earlier_view)
-        })
-    }
-
     /// P4 and C6: neither Byzantine validators nor slow bulk data make a timely validator blame a
     /// timely leader.
     pub fn check_blame(&mut self, host: HostIndex, view: u64, reason: BlameReason) {
         self.coverage.add_blame(reason);
         let leader = self.committee.get_leader(view);
         let term = self.committee.get_term(view);
-        let blamed_views = &mut self.progress.first_blamed_views;
-        (blamed_views.entry((term, self.hosts[host].get_validator()))).or_insert(view);
-        // A split election can lead to a second view of a term, whose leader may have blamed the first.
-        if reason == BlameReason::Resignation
-            && (blamed_views.get(&(term, leader))).is_some_and(|blamed_view| *blamed_view < view)
+        // A split election can lead to a second leader of a term, who gets what is left of the first one's time.
+        let term_start_view = self.committee.get_term_start_view(term);
+        if self
+            .checker
+            .entered_views
+            .range(term_start_view + 1..view)
+            .next()
+            .is_some()
         {
-            return;
-        }
-        if reason == BlameReason::NoElection && self.may_split_election(view) {
             return;
         }
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
@@ -360,13 +342,11 @@ impl World {
             let lag_end = self.hosts[host].health.ledger_time_lags_until;
             (self.find_correct_since(host)).is_some_and(|time| is_settled(time.max(lag_end)))
         };
-        let may_follow_rejected_round =
-            matches!(reason, BlameReason::NoProgress | BlameReason::Censorship(_));
-        // A faulty validator can make an election fail if it has the lowest ticket.
-        let is_honest = match self.committee.is_election_view(view) {
-            true => self.byzantine.is_empty() && self.honest.iter().map(usize::from).all(is_timely),
-            false => self.honest.contains(leader),
-        };
+        let may_follow_rejected_round = matches!(
+            reason,
+            BlameReason::NoProposal | BlameReason::NoProgress | BlameReason::Censorship(_)
+        );
+        let is_honest = self.honest.contains(leader);
         if is_honest
             && !self.is_approval_unexecuted()
             && self.find_boundary_height().is_none()

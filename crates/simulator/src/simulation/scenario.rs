@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::RemovedRule;
+use vatrena_consensus::{Config, RemovedRule};
 use vatrena_types::Parameters;
 
 use super::{CpuModel, Failure, Incident};
@@ -179,6 +179,8 @@ pub struct Scenario {
     /// so that the leaders of the views 1, 2... win in turn. With `None`, both are random.
     pub first_byzantine_view: Option<u64>,
     pub parameters: Parameters,
+    /// Overrides the hop allowance.
+    pub hop: Option<Duration>,
     pub checkpoint_record_count: usize,
     /// What the lanes assume. Links have this capacity only in a [`super::TrafficScenario`].
     pub link_bytes_per_second: f64,
@@ -297,6 +299,16 @@ impl Scenario {
     /// Returns Δ.
     pub fn get_delta(&self) -> Duration {
         Duration::from_millis(self.parameters.delta_ms)
+    }
+
+    /// Returns h before its back-off. It is raised for links that are always slower than the default,
+    /// which is the premise of Theorem 4.
+    pub(super) fn get_hop(&self) -> Duration {
+        let default = Config::new(self.parameters).hop;
+        self.hop.unwrap_or(match self.delay_profile {
+            DelayProfile::Fast | DelayProfile::Noisy => default,
+            _ => default.max(self.max_control_delay),
+        })
     }
 
     pub(super) fn get_startup_timeout(&self) -> Duration {

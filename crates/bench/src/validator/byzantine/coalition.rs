@@ -115,6 +115,12 @@ impl Coalition {
         self.members.contains(self.get_committee().get_leader(view))
     }
 
+    /// Returns the views whose blame makes some validator the leader of the next term.
+    pub fn list_blamable_views(&self) -> std::ops::Range<u64> {
+        let first_view = self.get_committee().get_last_view(self.get_view()) + 1;
+        first_view..self.get_committee().get_last_view(first_view)
+    }
+
     pub fn is_member(&self, peer: usize) -> bool {
         self.members.contains(ValidatorIndex::from_usize(peer))
     }

@@ -29,6 +29,7 @@ const GARBAGE_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub struct ControlFlood {
     burst_count: u64,
+    blamed_view: Option<u64>,
     /// The last proposal and the last certificate that were received, to be sent again.
     header: Option<BlockHeader>,
     certificate: Option<Message>,
@@ -87,7 +88,10 @@ impl Strategy<ControlMessage> for ControlFlood {
             },
             build_blame(view + nonce),
         ];
-        messages.extend((!coalition.controls_view(view)).then(|| build_blame(view)));
+        // Any successor will do, so that few blames of outsiders end the term.
+        if !coalition.controls_view(view) && self.blamed_view.replace(view) != Some(view) {
+            messages.extend(coalition.list_blamable_views().map(build_blame));
+        }
         messages.extend(self.header.clone().map(Message::Header));
         messages.extend(self.certificate.clone());
         for message in messages {
@@ -98,6 +102,7 @@ impl Strategy<ControlMessage> for ControlFlood {
             );
         }
 
+        let view = coalition.list_blamable_views().start;
         let signature = Signature([1; 64]);
         outbox.send_lie(
             "invalid_control_messages",

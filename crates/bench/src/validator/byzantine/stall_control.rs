@@ -54,6 +54,7 @@ impl Bursts {
         for (peer, message) in backlog {
             outbox.send_lie("burst_messages", [peer], message);
         }
+        let view = coalition.list_blamable_views().start;
         let signature = coalition.sign_statement(&Blame { view });
         if coalition.is_leading() {
             let others = coalition

@@ -23,9 +23,14 @@ struct LeaderFixture {
 
 impl LeaderFixture {
     fn new(behavior: Behavior) -> Self {
+        Self::with_led_views(behavior, [0, 1, 2])
+    }
+
+    /// The node is in view 0.
+    fn with_led_views(behavior: Behavior, views: [u64; 3]) -> Self {
         let workload = build_workload("");
         let genesis = build_test_genesis(&workload);
-        let members = [0, 1, 2].map(|view| usize::from(genesis.build_committee().get_leader(view)));
+        let members = views.map(|view| usize::from(genesis.build_committee().get_leader(view)));
         let adversary = Adversary::new(&genesis, workload.seed, members[0], Counters::default());
         adversary.apply_faults(&[ScheduledFault {
             kind: FaultKind::Byzantine,
@@ -161,8 +166,9 @@ fn delayed_messages_are_released_after_the_behavior_ends() {
 
 #[test]
 fn members_blame_only_outside_leaders() {
-    let mut fixture = LeaderFixture::new(Behavior::Censor);
-    for (view, expected_count) in [(1, 0), (3, 1)] {
+    for (led_views, expected_count) in [([0, 1, 2], 0), ([1, 2, 3], 1)] {
+        let mut fixture = LeaderFixture::with_led_views(Behavior::Censor, led_views);
+        let view = fixture.coalition.list_blamable_views().start;
         let signature = fixture
             .coalition
             .sign_statement(&vatrena_consensus::Blame { view });

@@ -8,8 +8,12 @@ use vatrena_consensus::Message;
 use super::filter::{Disposition, Outbox, Strategy};
 use super::wire::ControlMessage;
 
-/// The part of a complaint's deadline that an honest leader needs only for a Byzantine owner.
-const COMPLAINT_DELAY: Duration = Duration::from_millis(100);
+const TICK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Returns the four hop allowances of a complaint's deadline that an honest leader needs only for a Byzantine owner.
+fn get_complaint_delay(delta: Duration) -> Duration {
+    delta * 8 / 5
+}
 
 /// As leader, orders an outsider's lane only on a complaint, and as late as that is allowed. The members
 /// send no fast votes, so that enough of them force the wait.
@@ -45,12 +49,13 @@ impl Strategy<ControlMessage> for DeadlineUse {
 
     fn handle_tick(&mut self, outbox: &mut Outbox<ControlMessage>) -> Option<Duration> {
         let age = outbox.coalition.get_age();
+        let delay = get_complaint_delay(outbox.coalition.get_delta());
         while let Some((_, peer, complaint)) =
-            (self.complaints).pop_front_if(|(arrived_at, ..)| *arrived_at + COMPLAINT_DELAY <= age)
+            (self.complaints).pop_front_if(|(arrived_at, ..)| *arrived_at + delay <= age)
         {
             outbox.deliver_message(peer, complaint);
         }
-        Some(COMPLAINT_DELAY / 20)
+        Some(TICK_INTERVAL)
     }
 
     fn filter_outbound(

@@ -87,7 +87,7 @@ impl WireMessage for ControlMessage {
 
     fn harms_coalition(&self, coalition: &Coalition) -> bool {
         match self {
-            Self::Consensus(Message::Blame { view, .. }) => coalition.controls_view(*view),
+            Self::Consensus(Message::Blame { .. }) => coalition.controls_view(coalition.get_view()),
             Self::Consensus(Message::Equivocation(evidence)) => {
                 coalition.controls_view(evidence.get_view())
             }

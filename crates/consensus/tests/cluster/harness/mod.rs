@@ -178,7 +178,7 @@ impl Cluster {
     pub fn get_leader(&self, offset: u64) -> ValidatorIndex {
         self.committee.get_leader(match offset {
             0 => self.get_view(),
-            _ => self.get_term() + 1 + offset,
+            _ => self.get_term() + offset,
         })
     }
 

@@ -1,6 +1,6 @@
 //! [`LeaderStrategy::UseDeadlines`] and [`LeaderStrategy::SignAbsentHeaders`].
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use vatrena_consensus::{Complaint, Message, SignedProposal};
 use vatrena_types::{BlockHeader, BlockRef, Digest, Height, Proposal, ValidatorIndex, VoteSetting};
@@ -9,11 +9,13 @@ use super::forger::build_child_fields;
 use crate::simulation::{LeaderStrategy, Mark, World, clock::get_true_wall_ms};
 
 impl World {
-    pub(super) fn record_complaint(&mut self, sender: ValidatorIndex, complaint: &Complaint) {
+    pub(super) fn record_complaint(&mut self, sender: ValidatorIndex, complaint: &Arc<Complaint>) {
         let tip = complaint.poll.candidates[0];
         let strategies = &self.scenario.leader_strategies;
         if tip.lane == sender && strategies.contains(&LeaderStrategy::UseDeadlines) {
-            self.adversary.open_complaints.push_back((self.now, tip));
+            self.adversary
+                .open_complaints
+                .push_back((self.now, complaint.clone()));
         }
     }
 
@@ -35,11 +37,13 @@ impl World {
         let acceptable_at_ms = get_true_wall_ms(self.now + acceptance_delay);
         let mut fields = build_child_fields(&parent, view, acceptable_at_ms);
         fields.child_setting = VoteSetting::Wide;
-        while let Some((_, tip)) = (self.adversary.open_complaints)
+        while let Some((_, complaint)) = (self.adversary.open_complaints)
             .pop_front_if(|(time, _)| *time + attack.leader_delay <= self.now)
         {
+            let tip = complaint.poll.candidates[0];
             if let Some(entry) = parent.lanes[tip.lane].advance_tip(&tip) {
                 fields.lanes[tip.lane] = entry;
+                messages.push(Message::CertifiedComplaint(complaint));
             }
         }
         let header = BlockHeader::new(fields);

@@ -21,7 +21,8 @@ fn reduce_to_heartbeat(message: &Message) -> Option<Message> {
         Message::Heartbeat { .. }
         | Message::StateRequest { .. }
         | Message::StateEnd { .. }
-        | Message::Ticket { .. } => Some(message.clone()),
+        | Message::Ticket { .. }
+        | Message::Nomination { .. } => Some(message.clone()),
         Message::Echo {
             proposal,
             finalized_height,
@@ -123,12 +124,23 @@ impl World {
             None => self.scenario.has_behavior(Behavior::Silent),
         };
         // A ticket that does not win only shortens the election.
-        if let Message::Ticket { view, .. } = *message
+        if let Message::Ticket { term, .. } = *message
             && self.scenario.has_behavior(Behavior::Silent)
             && self.scenario.first_byzantine_view.is_some()
-            && self.committee.get_leader(self.committee.get_term(view) + 1) != sender
+            && self.committee.get_leader(term) != sender
         {
             return;
+        }
+        // This makes the sender eligible although it withholds its votes.
+        if let Message::Ticket { term, ticket } = *message
+            && self.scenario.has_behavior(Behavior::Blame)
+        {
+            let nomination = Message::Nomination {
+                term,
+                owner: sender,
+                ticket,
+            };
+            self.send_as_byzantine(host, recipients, &nomination);
         }
         if matches!(message, Message::Announce(_)) && self.scenario.hoards_certificates() {
             return;

@@ -12,12 +12,13 @@ mod hoard;
 mod voter_stall;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use vatrena_consensus::{Attestation, Blame, Message};
+use vatrena_consensus::{Attestation, Blame, Complaint, Message};
 use vatrena_types::{BatchId, BlockHeader, Committee, Digest, ValidatorIndex, ValidatorSet};
 
 use self::{
@@ -70,7 +71,11 @@ pub(super) struct Adversary {
     /// By the digest of its poll, the honest validators that monitor a victim's complaint.
     complaint_monitors: BTreeMap<Digest, ValidatorSet>,
     /// The honest complaints that a scripted leader has yet to order, oldest first.
-    open_complaints: VecDeque<(Duration, BatchId)>,
+    open_complaints: VecDeque<(Duration, Arc<Complaint>)>,
+    /// The views that honest validators have blamed.
+    blamed_views: BTreeSet<u64>,
+    /// By the next term, who gets the Byzantine blames, and from when on.
+    blame_targets: BTreeMap<u64, Vec<(ValidatorSet, Duration)>>,
     recorded_messages: Vec<Message>,
     /// The honest validators that are censored, and whose messages are dropped most.
     victims: ValidatorSet,
@@ -97,6 +102,8 @@ impl Adversary {
             voter_stall: None,
             complaint_monitors: BTreeMap::new(),
             open_complaints: VecDeque::new(),
+            blamed_views: BTreeSet::new(),
+            blame_targets: BTreeMap::new(),
             recorded_messages: Vec::new(),
             victims: random.choose_members(honest, scenario.attack.victim_count),
             body_holders: random.choose_members(honest, honest_quorum),
@@ -163,7 +170,7 @@ impl World {
 
     /// Returns `None` if the leader of `view` is honest, or has yet to begin its attack.
     fn get_plan(&mut self, view: u64) -> Option<ViewPlan> {
-        if self.committee.is_election_view(view)
+        if !self.committee.has_leader(view)
             || !self.byzantine.contains(self.committee.get_leader(view))
             || self.awaits_incident()
         {
@@ -318,10 +325,40 @@ impl World {
         }
     }
 
+    /// Blames the term of `view`, in favor of every successor that an honest validator names from now on.
     fn inject_blames(&mut self, view: u64, targets: ValidatorSet, delay: Duration) {
-        let view = self.committee.get_last_view(view);
+        let term = self.committee.get_term(view) + 1;
+        self.adversary
+            .blame_targets
+            .entry(term)
+            .or_default()
+            .push((targets, self.now + delay));
+        let first_view = self.committee.get_term_start_view(term);
+        // A leader's blame is its resignation, whichever view it names.
+        let named_views = self
+            .adversary
+            .blamed_views
+            .range(first_view + 1..self.committee.get_last_view(first_view));
+        for view in Vec::from_iter(named_views.copied().chain([first_view])) {
+            self.inject_signed_blames(view, targets, delay);
+        }
+    }
+
+    fn support_blame(&mut self, view: u64) {
+        if self.adversary.blamed_views.insert(view) {
+            let targets = self
+                .adversary
+                .blame_targets
+                .get(&self.committee.get_term(view));
+            for (targets, time) in targets.cloned().unwrap_or_default() {
+                self.inject_signed_blames(view, targets, time.saturating_sub(self.now));
+            }
+        }
+    }
+
+    fn inject_signed_blames(&mut self, view: u64, targets: ValidatorSet, delay: Duration) {
         for attacker in self.byzantine.iter() {
-            let signature = (self.hosts[attacker].signer).sign_statement(&Blame { view });
+            let signature = self.hosts[attacker].signer.sign_statement(&Blame { view });
             self.inject_message(
                 attacker,
                 targets,
@@ -367,6 +404,7 @@ impl World {
         );
         match message {
             Message::Heartbeat { .. } => return,
+            Message::Blame { view, .. } => self.support_blame(*view),
             Message::Complaint(complaint) => self.record_complaint(sender, complaint),
             Message::Attest {
                 attestation,
