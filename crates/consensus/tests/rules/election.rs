@@ -6,7 +6,7 @@ use vatrena_types::{BlockHeader, CommitVote, Ticket, ValidatorIndex};
 use crate::subject::{Subject, build_rival};
 
 /// A term for which the subject has none of the three lowest tickets.
-const TERM: u64 = 16;
+const TERM: u64 = 4;
 /// The views of the term before it: the one without a leader, and another.
 const LEADERLESS_VIEW: u64 = 8 * (TERM - 1);
 const VIEW: u64 = LEADERLESS_VIEW + 1;

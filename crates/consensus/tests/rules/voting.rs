@@ -335,8 +335,8 @@ fn a_complaint_that_the_parent_of_round_zero_resolves_gets_the_commit_timeout() 
     });
     subject.receive_proposal(&block);
     subject.receive_lock(&block);
-    subject.activate_view(2);
-    subject.receive_proposal(&subject.build_block(Some(&block), 2, 0));
+    subject.activate_view(9);
+    subject.receive_proposal(&subject.build_block(Some(&block), 9, 0));
     let has_blamed =
         |subject: &Subject| subject.has_sent(|message| matches!(message, Message::Blame { .. }));
     let commit_timeout_ms = subject.config.parameters.block_interval_ms + 6 * 20 + 102;
