@@ -54,8 +54,16 @@ impl StallHistory {
 
     /// Returns the stalled time since `start`.
     pub fn sum_stalls(&self, start: Duration) -> Duration {
-        let stalls = self.stalls.iter().take_while(|(end, _)| *end > start);
-        stalls.map(|&(end, length)| length.min(end - start)).sum()
+        self.iter_stalls(start)
+            .map(|(end, length)| length.min(end - start))
+            .sum()
+    }
+
+    fn iter_stalls(&self, start: Duration) -> impl Iterator<Item = (Duration, Duration)> {
+        self.stalls
+            .iter()
+            .copied()
+            .take_while(move |(end, _)| *end > start)
     }
 }
 
@@ -112,6 +120,14 @@ impl Clock {
     /// Returns for how long the thread has not run since `start`.
     pub fn get_stalled_time(&self, start: Duration) -> Duration {
         self.stalls.sum_stalls(start)
+    }
+
+    /// Returns the whole length of the stalls that ended after `start`.
+    pub fn sum_recent_stalls(&self, start: Duration) -> Duration {
+        self.stalls
+            .iter_stalls(start)
+            .map(|(_, length)| length)
+            .sum()
     }
 
     pub fn start_tick(&mut self) {

@@ -27,7 +27,7 @@ pub struct Config {
     /// The write-ahead log is rewritten after this many appends. A block appends two records, about
     /// 6 KB in all for 64 validators. Default: 2,048.
     pub checkpoint_record_count: usize,
-    /// h before its back-off: the time that the deadlines allow for one message or sync. Default: 0.4Δ.
+    /// h before its back-off: the time that the deadlines allow for one message or sync. It counts up to Δ. Default: 0.4Δ.
     pub hop: Duration,
     /// The longest that the driver delays a lazy message. Default: zero.
     pub lazy_delay: Duration,
@@ -69,8 +69,6 @@ pub enum RemovedRule {
     StallTimeout,
     /// Fetching availability certificates from peers, and requiring them for a delivery (C6, C8).
     CertificateRelay,
-    /// Committing the accepted blocks before a departed leader is blamed (C6).
-    Drain,
 }
 
 impl Config {
@@ -124,7 +122,7 @@ impl Settings {
             fast_quorum: get_fast_quorum(committee),
             window_rounds: parameters.window_rounds,
             delta: Duration::from_millis(parameters.delta_ms),
-            hop: config.hop,
+            hop: config.hop.min(Duration::from_millis(parameters.delta_ms)),
             block_interval: Duration::from_millis(parameters.block_interval_ms),
             startup_timeout: Duration::from_millis(parameters.startup_timeout_ms),
             availability_ttl_ms: parameters.availability_ttl_ms,

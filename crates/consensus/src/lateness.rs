@@ -22,7 +22,6 @@ impl LatenessBudget {
     pub fn record_deadline(
         &mut self,
         deadline: Duration,
-
         capacity: Duration,
         clock: &Clock,
     ) -> Duration {

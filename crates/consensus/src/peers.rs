@@ -9,6 +9,7 @@ use crate::{
     Phase,
     clock::Clock,
     config::{COMPLAINT_INTERVAL, Settings},
+    timeouts::RoundTrips,
 };
 
 /// How long a peer is ignored after a provable violation. It bounds wasted signature checks.
@@ -116,7 +117,6 @@ impl Peers {
             live: ValidatorSet::default(),
             timely: ValidatorSet::default(),
             passive: ValidatorSet::default(),
-
             quorum_round_trip: Duration::ZERO,
         };
         peers.update_quorum_round_trip();
@@ -279,6 +279,13 @@ impl Peers {
     /// Returns the round trip within which a quorum answers; 2Δ without a timely quorum.
     pub fn get_quorum_round_trip(&self) -> Duration {
         self.quorum_round_trip
+    }
+
+    pub fn get_round_trips(&self, leader: ValidatorIndex) -> RoundTrips {
+        RoundTrips {
+            quorum: self.quorum_round_trip,
+            leader: self.peers[leader].round_trip.unwrap_or_default(),
+        }
     }
 
     fn update_quorum_round_trip(&mut self) {

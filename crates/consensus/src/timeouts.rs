@@ -1,7 +1,7 @@
 //! The deadlines of C6, and their back-off. No safety property depends on them.
 //!
-//! Each is the longest that a correct leader needs if every step takes the *hop allowance* h. That is
-//! never measured, because Byzantine validators can inflate every measurement.
+//! Each is the longest that a correct leader needs if every step takes the *hop allowance* h. The time that
+//! blocks take never changes it, because Byzantine validators can choose that time.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -62,8 +62,17 @@ impl BackOff {
             .checked_sub(fault_limit + FAILURES_BEYOND_FAULT_LIMIT)
             .map_or(0, |excess| MAX_DOUBLINGS.min(1 + excess / 2));
         base.mul_f64(exponent.exp2())
-            .min(delta.max(base) * (1 << limit_doublings))
+            .min(delta * (1 << limit_doublings))
     }
+}
+
+/// The round trips of the probes, each at most 2Δ.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct RoundTrips {
+    /// Within which a quorum answers. Byzantine validators cannot raise it above that of a correct peer.
+    pub quorum: Duration,
+    /// A Byzantine leader can raise it, so it counts only for the two hops that cross that link.
+    pub leader: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -76,9 +85,16 @@ pub(crate) struct Timeouts {
 }
 
 impl Timeouts {
-    pub fn new(settings: &Settings, back_off: &BackOff, now: Duration) -> Self {
-        let hop = back_off.compute_hop(settings.hop, settings.delta, settings.fault_limit, now);
-        let delivery_timeout = settings.block_interval + 6 * hop;
+    pub fn new(
+        settings: &Settings,
+        back_off: &BackOff,
+        round_trips: RoundTrips,
+        now: Duration,
+    ) -> Self {
+        let hop = back_off
+            .compute_hop(settings.hop, settings.delta, settings.fault_limit, now)
+            .max(round_trips.quorum / 2);
+        let delivery_timeout = settings.block_interval + 4 * hop + round_trips.leader.max(2 * hop);
         Self {
             hop: hop.min(settings.delta),
             delivery_timeout,

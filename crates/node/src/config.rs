@@ -75,7 +75,7 @@ pub struct NodeConfig {
     pub snapshot_interval_blocks: u64,
     /// The most memory for the filters of the payment ids. With less, execution reads the disk more often.
     pub id_filter_mib: u64,
-    /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ.
+    /// The time that a leader's deadlines allow for one control message or sync. By default 0.4Δ, and at most Δ.
     pub hop_ms: Option<std::num::NonZeroU16>,
     /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
     pub min_delta_ms: Option<u64>,

@@ -30,7 +30,6 @@ pub enum RuleName {
     ComplaintRenewal,
     StallTimeout,
     CertificateRelay,
-    Drain,
 }
 
 impl RuleName {
@@ -46,7 +45,6 @@ impl RuleName {
             Self::ComplaintRenewal => &[RemovedRule::ComplaintRenewal],
             Self::StallTimeout => &[RemovedRule::StallTimeout],
             Self::CertificateRelay => &[RemovedRule::CertificateRelay],
-            Self::Drain => &[RemovedRule::Drain],
         }
     }
 }

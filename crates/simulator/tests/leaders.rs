@@ -17,8 +17,6 @@ const fn milliseconds(count: u64) -> Duration {
 
 /// The first term has started.
 const SETTLED_AT: Duration = Duration::from_secs(4);
-/// A hop allowance for the links of 8 ms of a loaded scenario.
-const QUIET_HOP: Option<Duration> = Some(milliseconds(20));
 
 #[test]
 fn leader_that_uses_its_deadlines_keeps_p99_below_600_ms_or_is_replaced() {
@@ -27,7 +25,6 @@ fn leader_that_uses_its_deadlines_keeps_p99_below_600_ms_or_is_replaced() {
         [(100, 0), (135, 10), (170, 0), (100, 60), (490, 590)]
     {
         let mut scenario = Scenario::create_loaded(0, 7, Duration::from_secs(12));
-        scenario.hop = QUIET_HOP;
         scenario.attack.leader_delay = milliseconds(order_delay_ms);
         scenario.attack.release_interval = milliseconds(acceptance_delay_ms);
         let report = run_passing_scenario(&scenario);
@@ -43,20 +40,18 @@ fn leader_that_uses_its_deadlines_keeps_p99_below_600_ms_or_is_replaced() {
 
 #[test]
 fn search_finds_no_sustained_delay_above_600_ms() {
-    let mut scenario = Scenario::create_loaded(0, 3, Duration::from_secs(10));
-    scenario.hop = QUIET_HOP;
+    let scenario = Scenario::create_loaded(0, 3, Duration::from_secs(10));
     let report = DelaySearch::new(scenario, Objective::Sustained)
         .climb(30)
         .report;
     assert!(report.outcome.is_ok(), "{:?}", report.outcome);
-    assert!((milliseconds(300)..milliseconds(600)).contains(&report.get_sustained_delay()));
+    assert!((milliseconds(400)..milliseconds(600)).contains(&report.get_sustained_delay()));
 }
 
 #[test]
 fn each_leader_that_fails_at_its_deadline_costs_at_most_700_ms() {
     let report = run_passing_scenario(&Scenario {
         leader_strategies: vec![LeaderStrategy::Silent],
-        hop: QUIET_HOP,
         ..Scenario::create_loaded(0, 15, Duration::from_secs(8))
     });
     let starts: Vec<_> = (report.term_starts.iter())

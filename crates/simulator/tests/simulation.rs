@@ -484,7 +484,7 @@ fn payments_settle_after_silent_leaders_whose_terms_the_back_off_has_extended() 
     }));
 }
 
-/// They keep the hop allowance at its minimum, while every quorum of attestations takes 1.6Δ.
+/// They keep the round trip to a quorum short, while every quorum of attestations takes 1.6Δ.
 #[test]
 fn byzantine_validators_that_are_near_everyone_and_attest_nothing_stop_no_lane() {
     assert_seeds_pass(0..12, &[Mark::CensorshipBlamed], |seed| Scenario {

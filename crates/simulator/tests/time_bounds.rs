@@ -14,16 +14,6 @@ fn commits_resume_after_a_clock_correction_that_no_recent_block_confirms() {
     run_passing_scenario(&Scenario::generate(610_026_642));
 }
 
-/// A known issue: n is odd and f validators are Byzantine, so only f peers echo the correct time.
-#[test]
-#[should_panic(expected = "blamed the timely leader")]
-fn corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past() {
-    run_passing_scenario(&Scenario {
-        excuses_ledger_time_lag: false,
-        ..Scenario::generate(610_026_642)
-    });
-}
-
 /// A slow disk recovers just as the view of a silent leader becomes active.
 #[test]
 fn batch_commits_within_its_bound_under_a_byzantine_leader_after_a_power_loss() {

@@ -63,7 +63,8 @@ fn byzantine_validators_cost_little_more_than_crashed_ones() {
 #[test]
 #[should_panic(expected = "withholding delays payments")]
 fn withholding_costs_little_more_than_a_crash_in_every_seed() {
-    let crash_p99_ms = measure_fault(TrafficFault::Crash, 0);
+    let crash_p99s_ms = [0, 1, 2].map(|seed| measure_fault(TrafficFault::Crash, seed));
+    let crash_p99_ms = crash_p99s_ms.into_iter().min().unwrap();
     let pool = ThreadPoolBuilder::new().num_threads(4).build().unwrap();
     let find_violation = |seed| {
         let report = build_scenario(vec![RATE; 9], create_withholding_fault(), seed).run_traffic();

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-
 use vatrena_node::operator::StatusReport;
 
 use crate::clock::RunClock;

@@ -10,6 +10,8 @@ const DELIVERY_BUDGET_DELTAS: u32 = 1;
 /// For how many Δ commits may be late. While f validators withhold their votes, a commit waits for every
 /// pause of a correct one.
 const COMMIT_BUDGET_DELTAS: u32 = 10;
+/// The same before the view's first commit.
+const FIRST_COMMIT_BUDGET_DELTAS: u32 = 2;
 
 /// A deadline of the leader, and the reason to blame it if it is missed.
 type Duty = (Duration, BlameReason);
@@ -66,14 +68,14 @@ impl Consensus {
         if self.view.equivocation.is_some() {
             return Some(BlameReason::Equivocation);
         }
-        if self.has_leader_resigned() && self.has_drained_view() {
+        if self.has_leader_resigned() {
             return Some(BlameReason::Resignation);
         }
         // Without a quorum no leader could do better, and this validator may be the one cut off.
         if !self.peers.has_live_quorum() {
             return None;
         }
-        if self.is_leader_silent() && self.has_drained_view() {
+        if self.is_leader_silent() {
             return Some(BlameReason::Silence);
         }
         if self.leads_view() && self.count_voters() < self.settings.quorum {
@@ -101,26 +103,6 @@ impl Consensus {
                 .has_expired(self.peers.get_disconnection_time(self.view.leader))
     }
 
-    /// Returns whether the last accepted block is committed, or has had the time for that. Blocks commit
-    /// without their leader, and a view change would keep their payments waiting.
-    fn has_drained_view(&mut self) -> bool {
-        let view = &self.view;
-        let Some(state) = view
-            .last_accepted
-            .and_then(|block| view.rounds.get(&block.round))
-        else {
-            return true;
-        };
-        let (Some(acceptance), Some(activated_at)) = (state.acceptance, view.activated_at) else {
-            return true;
-        };
-        let timeout = self.settings.get_vote_wait(acceptance.setting) + 3 * self.timeouts.hop;
-        self.settings.is_removed(RemovedRule::Drain)
-            || self
-                .clock
-                .has_expired(state.recorded_at.max(activated_at) + timeout)
-    }
-
     fn find_late_delivery(&mut self, activated_at: Duration) -> Option<BlameReason> {
         let mut duty = self.find_delivery_duty(activated_at);
         if duty.is_some_and(|(deadline, _)| deadline <= self.clock.now) {
@@ -146,6 +128,8 @@ impl Consensus {
         }
         let earliest_start = self.find_window_opening().max(activated_at);
         let (start, reason) = find_earliest_duty([
+            self.awaits_first_block()
+                .then_some((activated_at, BlameReason::NoProposal)),
             self.find_unanswered_announcement()
                 .map(|start| (start, BlameReason::NoProposal)),
             self.find_undelivered_signature()
@@ -161,19 +145,15 @@ impl Consensus {
     }
 
     fn find_late_commit(&mut self, activated_at: Duration) -> Option<BlameReason> {
-        if self.finality.get_committed_block().view != self.view.number {
-            // The views of one term share the time for its first commit, and there is no budget for it.
-            let used_time = self.view.entered_at - self.view.term_entered_at;
-            let deadline = self
-                .get_commit_deadline(activated_at)
-                .saturating_sub(used_time);
-            return self
-                .clock
-                .has_expired(deadline)
-                .then_some(BlameReason::NoProgress);
-        }
         let idle_start = self.finality.progressed_at.max(activated_at);
+        let has_committed = self.finality.get_committed_block().view == self.view.number;
         let duties = [
+            (!has_committed).then(|| {
+                (
+                    self.get_commit_deadline(activated_at),
+                    BlameReason::NoProgress,
+                )
+            }),
             self.complaints
                 .find_oldest_complaint(|_| 0)
                 .filter(|_| {
@@ -196,7 +176,10 @@ impl Consensus {
             }),
         ];
         let (deadline, reason) = self.verify_duty(find_earliest_duty(duties)?)?;
-        let capacity = COMMIT_BUDGET_DELTAS * self.settings.delta;
+        let capacity = match has_committed {
+            true => COMMIT_BUDGET_DELTAS * self.settings.delta,
+            false => FIRST_COMMIT_BUDGET_DELTAS * self.settings.delta,
+        };
         let exhausted_at =
             self.view
                 .commit_lateness

@@ -34,6 +34,10 @@ impl Delivery {
 }
 
 impl Consensus {
+    pub(super) fn awaits_first_block(&self) -> bool {
+        self.view.get_round_after(self.view.delivery.block) == 0
+    }
+
     pub(super) fn record_delivery(&mut self, header: &BlockHeader) {
         let delivery = &mut self.view.delivery;
         if delivery.block < Some(header.get_ref()) {

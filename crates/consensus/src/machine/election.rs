@@ -28,6 +28,8 @@ pub(super) struct Election {
     /// By the view that they end.
     blames: BTreeMap<u64, SignatureCollector<Blame>>,
     blamers: ValidatorSet,
+    /// Since when a quorum that includes this validator has blamed, without agreeing on a successor.
+    split_since: Option<Duration>,
     /// By nominee, the own nomination and blame.
     own_messages: BTreeMap<ValidatorIndex, [Message; 2]>,
 }
@@ -87,7 +89,7 @@ impl Consensus {
         Ok(())
     }
 
-    /// Makes `owner` eligible whatever this validator thinks of it, so that all agree on the lowest ticket.
+    /// Makes `owner` eligible in a split election, so that all agree on the lowest ticket.
     pub(super) fn handle_nomination(
         &mut self,
         sender: ValidatorIndex,
@@ -132,6 +134,9 @@ impl Consensus {
         }
         let election = self.elections.entry(term).or_default();
         election.blamers.insert(sender);
+        if election.blamers.len() >= self.settings.quorum && election.blamers.contains(self.index) {
+            election.split_since.get_or_insert(self.clock.now);
+        }
         let collector = election
             .blames
             .entry(view)
@@ -158,7 +163,9 @@ impl Consensus {
         self.send_tickets();
         let needs_leader = self.view.blame_reason.is_some()
             || (!self.view.has_leader && self.peers.has_live_quorum());
+        // A recovering validator does not know which peers are live.
         if needs_leader
+            && self.recovery.is_none()
             && self.has_enough_tickets()
             && let Some((owner, ticket)) = self.find_successor()
             && !self.get_next_election().own_messages.contains_key(&owner)
@@ -193,13 +200,21 @@ impl Consensus {
     }
 
     /// Returns the lowest eligible ticket. Equivocators and the present leader rank last.
-    fn find_successor(&self) -> Option<(ValidatorIndex, Ticket)> {
+    ///
+    /// Every validator nominates itself if its ticket is the lowest, even one that does not vote. So nominations
+    /// count only once the correct validators have had the time to agree without them.
+    fn find_successor(&mut self) -> Option<(ValidatorIndex, Ticket)> {
+        let split_since = self.get_next_election().split_since;
+        let is_split =
+            split_since.is_some_and(|time| self.clock.has_expired(time + 2 * self.timeouts.hop));
         let participants = self.peers.get_participants();
         let leader = self.view.has_leader.then_some(self.view.leader);
         let candidates = self.elections.get(&self.get_next_term())?.candidates.iter();
         candidates
             .filter(|&(&owner, candidate)| {
-                candidate.is_nominated || owner == self.index || participants.contains(owner)
+                (is_split && candidate.is_nominated)
+                    || owner == self.index
+                    || participants.contains(owner)
             })
             .min_by_key(|&(owner, candidate)| {
                 (

@@ -51,7 +51,7 @@ use crate::{
     header_store::{HeaderStore, StoredHeights},
     ledger_clock::LedgerClock,
     peers::{Peers, Work},
-    timeouts::{BackOff, Timeouts},
+    timeouts::{BackOff, RoundTrips, Timeouts},
     verification_allowance::VerificationAllowance,
     wal::WalProgress,
 };
@@ -142,7 +142,12 @@ impl Consensus {
             confirmed_time_ms: 0,
             monitors_restarted_at: now.monotonic,
             timely_at: None,
-            timeouts: Timeouts::new(&settings, &BackOff::default(), now.monotonic),
+            timeouts: Timeouts::new(
+                &settings,
+                &BackOff::default(),
+                RoundTrips::default(),
+                now.monotonic,
+            ),
             back_off: BackOff::default(),
             verification_allowance: VerificationAllowance::default(),
             actions: VecDeque::new(),
@@ -215,7 +220,8 @@ impl Consensus {
         if self.peers.has_timely_quorum() {
             self.timely_at = Some(self.clock.now);
         }
-        self.timeouts = Timeouts::new(&self.settings, &self.back_off, self.clock.now);
+        let round_trips = self.peers.get_round_trips(self.view.leader);
+        self.timeouts = Timeouts::new(&self.settings, &self.back_off, round_trips, self.clock.now);
         loop {
             while let Some(message) = self.local_messages.pop_front() {
                 let verdict = self.handle_message(self.index, message);

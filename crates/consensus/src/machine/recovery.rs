@@ -105,7 +105,7 @@ impl Consensus {
     pub(super) fn handle_interruption(&mut self, interrupted_at: Duration, suspension: Duration) {
         let (settings, now) = (self.settings, self.clock.now);
         let recent_start = now.saturating_sub(settings.long_stall);
-        let stall = self.clock.get_stalled_time(recent_start) + suspension;
+        let stall = self.clock.sum_recent_stalls(recent_start) + suspension;
         let drain_time = (4 * settings.delta + 4 * stall).min(settings.startup_timeout);
         let expected_peers = self.peers.renew_presence(interrupted_at, now);
         self.restart_recovery(expected_peers, drain_time);

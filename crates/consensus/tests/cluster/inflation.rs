@@ -31,10 +31,9 @@ enum Attack {
     WithheldProposal,
 }
 
-fn start_cluster(hop: Duration) -> Cluster {
+fn start_cluster() -> Cluster {
     let mut cluster = Cluster::new(VALIDATOR_COUNT);
     cluster.config = Config {
-        hop,
         is_lottery_rigged: true,
         ..Config::new(Parameters::recommend_values(100, 64))
     };
@@ -59,7 +58,7 @@ fn inject_message(
 /// Ramps up the delay of the Byzantine commit votes, and the leader's delay in ordering to
 /// `order_delay_ms`. Returns the longest recent latency, or `None` if the leader is replaced.
 fn measure_sustained_latency(attack: Attack, order_delay_ms: u64) -> Option<Duration> {
-    let mut cluster = start_cluster(milliseconds(40));
+    let mut cluster = start_cluster();
     let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
     let byzantine: Vec<_> = (0..BYZANTINE_COUNT)
         .map(|offset| cluster.get_leader(offset))
@@ -156,7 +155,7 @@ fn leader_that_delays_commits_and_orders_late_is_replaced() {
 /// Runs an honest leader whose links take `far_delay`, while the Byzantine validators withhold their
 /// votes and give one honest validator a short quorum round trip. Returns that validator's blames.
 fn count_blames_of_near_validator(far_delay: Duration) -> usize {
-    let mut cluster = start_cluster(far_delay);
+    let mut cluster = start_cluster();
     let byzantine = cluster.list_last_leaders(BYZANTINE_COUNT as usize);
     let near = cluster.get_leader(1);
     let mut honest = cluster.list_validators();

@@ -1,5 +1,4 @@
-//! If Byzantine validators
-//! withhold their attestations, every poll depends on honest answers that take up to 2Δ (A4, A5).
+//! If Byzantine validators withhold their attestations, every poll depends on honest answers that take up to 2Δ (A4, A5).
 
 use std::time::Duration;
 

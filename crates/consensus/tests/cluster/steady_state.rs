@@ -129,7 +129,6 @@ fn back_off_ends_the_view_changes_on_links_that_are_slower_than_the_hop_allowanc
 #[test]
 fn links_as_slow_as_delta_cause_no_view_change() {
     let mut cluster = Cluster::new(5);
-    cluster.config.hop = milliseconds(50);
     cluster.control_delay = milliseconds(50);
     cluster.start_validators(&cluster.list_validators());
     cluster.active_lanes = cluster.list_validators();

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, milliseconds};
 const MAX_FIRST_TERM: Duration = milliseconds(2_400);
 const MAX_LATER_TERM: Duration = milliseconds(2_300);
 
-/// Returns a loaded cluster with Δ = 100 ms .
+/// Returns a loaded cluster with Δ = 100 ms.
 pub fn start_settled_cluster(validator_count: usize) -> Cluster {
     let mut cluster = Cluster::new(validator_count);
     cluster.config = Config {
@@ -144,9 +144,12 @@ fn leader_resigns_once_its_corrected_clock_shows_a_proposal_to_be_stale() {
     cluster.validators[leader].clock_offset_ms = -60_000;
     let has_proposed = Rc::new(Cell::new(false));
     let flag = has_proposed.clone();
+    let byzantine = [4, 5].map(|view| cluster.committee.get_leader(view));
     cluster.filter = Box::new(move |sender, _, message| {
         flag.set(flag.get() || (sender == leader && matches!(message, Message::Proposal { .. })));
-        Some(Duration::ZERO)
+        // The view change then needs the leader's own blame.
+        let is_withheld = flag.get() && byzantine.contains(&sender);
+        (!is_withheld || matches!(message, Message::Heartbeat { .. })).then_some(Duration::ZERO)
     });
     cluster.start_validators(&cluster.list_validators());
     cluster.wait_until(milliseconds(10_000), |_| has_proposed.get());

@@ -1,6 +1,6 @@
 //! Rule C9: the lottery among the validators, with real tickets.
 
-use vatrena_consensus::{Action, Equivocation, Input, Message};
+use vatrena_consensus::{Action, Blame, Equivocation, Input, Message};
 use vatrena_types::{BlockHeader, CommitVote, Ticket, ValidatorIndex};
 
 use crate::subject::{Subject, build_rival};
@@ -46,6 +46,13 @@ fn list_votes(subject: &Subject) -> Vec<ValidatorIndex> {
         _ => None,
     });
     (views.map(|view| subject.network.committee.get_leader(view))).collect()
+}
+
+/// Lets `duration_ms` pass without heartbeats first.
+fn list_votes_after(subject: &mut Subject, duration_ms: u64) -> Vec<ValidatorIndex> {
+    subject.skip_time(duration_ms);
+    subject.apply_input(Input::Tick);
+    list_votes(subject)
 }
 
 fn enter_view() -> (Subject, Vec<ValidatorIndex>) {
@@ -116,14 +123,37 @@ fn a_copy_of_the_lowest_ticket_wins_nothing() {
 }
 
 #[test]
-fn a_nomination_makes_a_disconnected_owner_eligible() {
+fn a_nomination_makes_a_disconnected_owner_eligible_only_in_a_split_election() {
     let (mut subject, ranking) = enter_view();
     receive_tickets(&mut subject, None);
     subject.apply_input(Input::Disconnected(ranking[0]));
     disconnect_leader(&mut subject);
     let ticket = draw_ticket(&subject, ranking[0]);
     receive_nomination(&mut subject, ranking[2], ranking[0], ticket);
-    assert_eq!(list_votes(&subject), [ranking[1], ranking[0]]);
+    assert_eq!(list_votes_after(&mut subject, 100), [ranking[1]]);
+    let view = subject.network.committee.find_led_view(TERM, ranking[0]) - 1;
+    for peer in subject
+        .list_peers()
+        .into_iter()
+        .filter(|peer| *peer != ranking[0])
+        .take(3)
+    {
+        let signature = subject.sign_statement(peer, &Blame { view });
+        let message = Message::Blame { view, signature };
+        subject.apply_input(Input::Message { peer, message });
+    }
+    assert_eq!(list_votes_after(&mut subject, 39), [ranking[1]]);
+    assert_eq!(list_votes_after(&mut subject, 1), [ranking[1], ranking[0]]);
+}
+
+#[test]
+fn a_recovering_validator_does_not_vote_on_the_tickets_that_happen_to_reach_it() {
+    let (mut subject, _) = enter_view();
+    subject.apply_input(Input::InputInterrupted);
+    receive_tickets(&mut subject, None);
+    disconnect_leader(&mut subject);
+    subject.advance_time(100);
+    assert!(list_votes(&subject).is_empty());
 }
 
 #[test]

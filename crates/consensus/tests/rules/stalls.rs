@@ -203,3 +203,16 @@ fn a_short_stall_does_not_shorten_the_recovery_from_a_longer_one() {
     subject.advance_time(2_000);
     assert!(subject.has_commit_voted(&block));
 }
+
+#[test]
+fn open_connections_get_the_startup_timeout_to_drain_after_a_very_long_stall() {
+    let (mut subject, block) = propose_first_block();
+    subject.skip_time(3 * subject.config.long_stall.as_millis() as u64);
+    subject.receive_lock(&block);
+    let (nonce, source) = (1, StateSource::Current);
+    subject.receive_from_peers(5, &Message::StateEnd { nonce, source });
+    subject.advance_time(subject.config.parameters.startup_timeout_ms);
+    assert!(!subject.has_commit_voted(&block));
+    subject.advance_time(200);
+    assert!(subject.has_commit_voted(&block));
+}

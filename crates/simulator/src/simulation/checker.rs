@@ -32,9 +32,8 @@ pub enum RoundStatement {
 pub(super) struct Checker {
     /// The committed blocks by height, from the genesis block.
     pub chain: Vec<BlockHeader>,
-    /// The highest view that an honest validator has entered.
     pub entered_views: BTreeSet<u64>,
-
+    /// The highest view that an honest validator has entered.
     pub highest_view: u64,
     pub highest_view_entered_at: Duration,
     /// By view, round, statement and signer.

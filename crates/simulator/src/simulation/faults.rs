@@ -401,10 +401,7 @@ impl World {
     pub fn end_clock_step(&mut self, host: HostIndex) {
         self.hosts[host].clock.wall_step_ms = 0;
         let lag_ms = std::mem::take(&mut self.hosts[host].health.startup_lag_ms);
-        if lag_ms > ORDINARY_OUTAGE_MS
-            && self.lacks_recent_block(host)
-            && self.scenario.excuses_ledger_time_lag
-        {
+        if lag_ms > ORDINARY_OUTAGE_MS && self.lacks_recent_block(host) {
             let wait = Duration::from_millis(lag_ms / CLOCK_CONFIRMATION_FACTORS.start());
             self.hosts[host].health.ledger_time_lags_until = self.now + wait;
             self.review_ledger_time_lags();

@@ -151,7 +151,6 @@ impl Host {
         let chain = ChainThread::recover(self, now.monotonic, seed);
         let config = Config {
             checkpoint_record_count: scenario.checkpoint_record_count,
-            hop: scenario.get_hop(),
             lazy_delay: LAZY_DELAY.min(scenario.get_delta() / 2),
             long_stall: LONG_STALL_DELTAS * scenario.get_delta(),
             max_stall: scenario.max_stall,

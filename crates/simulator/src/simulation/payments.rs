@@ -156,10 +156,10 @@ impl World {
         let limit_factor = term_count
             .checked_sub(self.committee.get_fault_limit() + FIRST_DOUBLING_TERMS)
             .map_or(1, |excess| 1 << (1 + excess / 2).min(MAX_DOUBLINGS));
-        let hop = scenario
-            .get_hop()
+        let hop = (delta * 2 / 5)
             .mul_f64(doublings.exp2())
-            .min(delta * limit_factor);
+            .min(delta * limit_factor)
+            .max(scenario.get_max_probe_delay());
         let interval = Duration::from_millis(scenario.parameters.block_interval_ms);
         let sync = scenario.max_sync_latency;
         let commit = interval + 6 * hop + 2 * delta;

@@ -55,7 +55,6 @@ impl Progress {
             excused_until: Duration::ZERO,
             clock_excused_until: Duration::ZERO,
             recovery_ends: vec![Duration::ZERO; validator_count],
-
             disturbed_until: Duration::ZERO,
             catch_up_height: None,
             back_off_time: Duration::ZERO,
@@ -326,14 +325,16 @@ impl World {
         self.coverage.add_blame(reason);
         let leader = self.committee.get_leader(view);
         let term = self.committee.get_term(view);
-        // A split election can lead to a second leader of a term, who gets what is left of the first one's time.
-        let term_start_view = self.committee.get_term_start_view(term);
-        if self
+        let first_view = self.committee.get_term_start_view(term) + 1;
+        let is_second_leader = self
             .checker
             .entered_views
-            .range(term_start_view + 1..view)
+            .range(first_view..view)
             .next()
-            .is_some()
+            .is_some();
+        // Such a leader may have blamed the term's first leader, which its peers take for a resignation.
+        if is_second_leader
+            && matches!(reason, BlameReason::SecondLeader | BlameReason::Resignation)
         {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Config, RemovedRule};
+use vatrena_consensus::RemovedRule;
 use vatrena_types::Parameters;
 
 use super::{CpuModel, Failure, Incident};
@@ -179,8 +179,6 @@ pub struct Scenario {
     /// so that the leaders of the views 1, 2... win in turn. With `None`, both are random.
     pub first_byzantine_view: Option<u64>,
     pub parameters: Parameters,
-    /// Overrides the hop allowance.
-    pub hop: Option<Duration>,
     pub checkpoint_record_count: usize,
     /// What the lanes assume. Links have this capacity only in a [`super::TrafficScenario`].
     pub link_bytes_per_second: f64,
@@ -208,8 +206,6 @@ pub struct Scenario {
     pub batch_interval: Duration,
     /// Whether the load continues after `fault_period`. Without load, a lost wake-up stays visible.
     pub has_final_load: bool,
-    /// Whether a validator counts as faulty while its ledger time lags behind its corrected clock.
-    pub excuses_ledger_time_lag: bool,
 
     pub fault_model: FaultModel,
     pub fault_kinds: Vec<FaultKind>,
@@ -301,14 +297,13 @@ impl Scenario {
         Duration::from_millis(self.parameters.delta_ms)
     }
 
-    /// Returns h before its back-off. It is raised for links that are always slower than the default,
-    /// which is the premise of Theorem 4.
-    pub(super) fn get_hop(&self) -> Duration {
-        let default = Config::new(self.parameters).hop;
-        self.hop.unwrap_or(match self.delay_profile {
-            DelayProfile::Fast | DelayProfile::Noisy => default,
-            _ => default.max(self.max_control_delay),
-        })
+    /// Returns half of the longest round trip that a probe measures.
+    pub(super) fn get_max_probe_delay(&self) -> Duration {
+        match self.delay_profile {
+            DelayProfile::Fast => self.max_control_delay / 10,
+            DelayProfile::Noisy => self.get_delta(),
+            _ => self.max_control_delay,
+        }
     }
 
     pub(super) fn get_startup_timeout(&self) -> Duration {

@@ -42,7 +42,6 @@ fn list_targets(coalition: &Coalition) -> impl Iterator<Item = usize> {
 impl Bursts {
     fn send_burst(&mut self, outbox: &mut Outbox<ControlMessage>) {
         let (coalition, mut backlog) = (outbox.coalition, std::mem::take(&mut self.backlog));
-
         for target in list_targets(coalition) {
             let is_proposal = |(peer, message): &(usize, Message)| {
                 *peer == target && matches!(message, Message::Proposal { .. })
