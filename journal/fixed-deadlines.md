@@ -1,22 +1,48 @@
 # Fixed deadlines, and a successor that the blame names
 
-**Problem.** Byzantine validators could inflate the measured allowances to Δ, and each replacement had an election view.
+**Problem.** The deadlines followed five measured allowances, which Byzantine validators could inflate to Δ by delaying their votes. Each replacement of a leader also had an election view.
 
-**Figures.** `vatrena-simulator incidents --validators 32 --runs 9`, with Δ = 100 ms: the median run's longest wait from sealing to commit, in ms.
-Only the drain, which commits the blocks in flight before a departed leader is blamed, was measured by itself.
+**Decision.** The leader must deliver blocks within a fixed time, validators fetch from each other what it withholds, and each blame names the successor. [protocol.md](../docs/protocol.md#reasons-to-blame) has the rules.
 
-| Incident | Before, quiet / noisy | After | After, without the drain |
-|---|---|---|---|
-| Crash | 473 / 997 | 437 / 959 | 436 / 889 |
-| Crash that leaves a quorum | 769 / 1,737 | 793 / 1,314 | 794 / 1,296 |
-| Silent leader | 958 / 2,696 | 953 / 1,478 | |
-| Censor | 947 / 2,321 | 943 / failed: a correct leader was blamed in seed 5 | |
+**Figures.** `vatrena-simulator incidents --validators 32 --runs 9`, with Δ = 100 ms: the median run's longest wait from sealing to commit, in ms, on quiet / noisy hosts.
 
-In `vatrena-simulator leaders --validators 32 --outages 60`, the mean outage fell from 1.33 to 1.00 s, and the longest from 4.93 to 3.42 s. The lotteries differed: 125 terms against 115.
-A leader that orders 190 ms and commits 240 ms late is replaced under both designs, but the p99 of that scenario rose from 190 to 1,118 ms, with 11 terms against one. That is unexplained.
+| Incident | Before | First version | The same without the drain | Final |
+|---|---|---|---|---|
+| Crash | 473 / 997 | 437 / 959 | 436 / 889 | 448 / 876 |
+| Crash that leaves a quorum | 769 / 1,737 | 793 / 1,314 | 794 / 1,296 | 793 / 1,310 |
+| Silent leader | 958 / 2,696 | 953 / 1,478 | | 953 / 1,507 |
+| Censor | 947 / 2,321 | 943 / a correct leader was blamed in one run | | 943 / 1,515 |
+| Equivocation | | | | 862 / 1,308 |
 
-**A wrong guess.** The drain was expected to save a block interval. It gains nothing, and costs 70 ms on noisy hosts. It can pay only together with a proposal before activation, which is not built.
+In `vatrena-simulator leaders --validators 32 --outages 60`, the first version lowered the mean outage from 1.33 to 1.00 s, and the longest from 4.93 to 3.42 s. The lotteries differed: 125 terms against 115.
+
+## What was wrong with the first version
+
+- **It replaced correct leaders on links near Δ,** and its tests hid that by raising h. Two measurements came back, chosen by what Byzantine validators can gain. They cannot raise the round trip to a quorum
+  above a correct peer's. The round trip to the leader counts for the two hops that cross that link, not for all six. With those, every earlier test passes at the default h.
+- **The first commit had no lateness budget,** although it is the slowest one: it waits for the last activation. It now has 2Δ. The full 10Δ would have been the price of every leader that delivers round 0 to only some validators.
+- **A nomination made any ticket eligible.** Every validator nominates itself if its ticket is the lowest, so validators that never voted won terms, which the election view had prevented. A slow leader was followed by ten more terms,
+  and that scenario's p99 rose from 190 to 1,118 ms. Nominations now count only in a split election. Ignoring only self-nominations fails: a correct validator that the others wrongly exclude would then never agree with them.
+  An adversary that votes until it is elected still wins its share of the terms.
+- **It shortened a wait that safety needs.** Clipping stalls to the start of a deadline also clipped the stall from which a recovery computes its drain time. A review found it.
+
+## Rejected
+
+**The drain** committed the blocks in flight before a departed leader was blamed. It was expected to save a block interval, gained nothing, and cost 70 ms on noisy hosts. The commit "Replace the measured deadlines and the election view" has it.
 
 **Signed acknowledgements were rejected on paper.** A complaint would need q fresh signatures on one batch. Acknowledgements are cumulative and rate-limited, so holders sign different heights,
 and a fast holder's signature expires before a holder that is 5 s behind signs. Repairing either needs a request by the owner, which is its poll again.
 The latency model charges the polls about 75 ms. Owners now poll after I + h instead; the two designs were not compared by measurement.
+
+## The price
+
+The budget for late commits rose from 2Δ + 2h to 10Δ. So the proven bound on one term rose from 850 ms to 1.8 s where nobody inflated the old allowances; with inflation, it was 1.4 to 2.4 s.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `commit_timeout_follows_the_commit_exchange` | Deleted with its rule. `byzantine_validators_do_not_extend_the_sustained_latency_bound` was its expected failure, and now passes |
+| `corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past` | Deleted: it needed one seed, which no longer draws the fault. `corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down` scripts that fault, and asserts a time bound too |
+| `leader_resigns_once_its_corrected_clock_shows_a_proposal_to_be_stale` | f validators now withhold their blames. Otherwise the peers replace the leader before it resigns |
+| The simulator's time bound on each payment | It follows Theorem 5, so it allows the larger budget |

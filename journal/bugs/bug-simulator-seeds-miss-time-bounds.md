@@ -25,4 +25,4 @@ its silent peers are then the correct ones, which refuse the block. Following th
 **So this seed passes through an allowance of the checker.** docs/protocol.md counts a validator as faulty that "has restarted with a clock over ten minutes behind and knows no block of the last ten minutes".
 A first version excused every blame for 1/100 of the step, even with an even n; a model that did not write it judged it too wide. Now the allowance ends as soon as that validator finalizes a recent block.
 Blames among the others are excused, and the end of the faults is postponed, only while at most f of them are correct. The payments' time bound is suspended meanwhile, as for any faulty honest validator.
-`corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past` runs the seed without the allowance, and is expected to fail.
+`corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past`, [since replaced](../fixed-deadlines.md#tests-that-changed), ran the seed without the allowance, and is expected to fail.

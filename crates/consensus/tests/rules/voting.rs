@@ -537,7 +537,7 @@ fn commits_that_lag_behind_the_proposals_stop_acceptance_and_depose_the_leader()
     assert!(subject.has_echoed(&blocks[64]));
     let has_blamed =
         |subject: &Subject| subject.has_sent(|message| matches!(message, Message::Blame { .. }));
-    // P + C + L is 977 ms at the largest hop allowance, of which 228 have passed.
+    // T and the budget for commits are 747 ms.
     for block in &blocks[1..16] {
         subject.advance_time(50);
         subject.receive_commit_certificate(block);
