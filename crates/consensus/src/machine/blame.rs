@@ -12,6 +12,9 @@ const DELIVERY_BUDGET_DELTAS: u32 = 1;
 const COMMIT_BUDGET_DELTAS: u32 = 10;
 /// The same before the view's first commit.
 const FIRST_COMMIT_BUDGET_DELTAS: u32 = 2;
+/// The deadlines of an epoch's first view start this many Δ later, since each validator enters the epoch when it
+/// has executed the boundary block.
+const EPOCH_ENTRY_DELTAS: u32 = 7;
 
 /// A deadline of the leader, and the reason to blame it if it is missed.
 type Duty = (Duration, BlameReason);
@@ -89,6 +92,8 @@ impl Consensus {
             .view
             .activated_at
             .filter(|_| self.peers.has_timely_quorum())?;
+        let activated_at = activated_at
+            + EPOCH_ENTRY_DELTAS * self.settings.delta * u32::from(self.is_first_view());
         self.find_late_delivery(activated_at)
             .or_else(|| self.find_late_commit(activated_at))
     }

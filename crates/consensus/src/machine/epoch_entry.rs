@@ -52,6 +52,7 @@ impl Consensus {
     ) -> Self {
         let mut next = Self::new(config, signer, self.build_checkpoint(), nonce, now);
         next.history.handover_height = self.history.handover_height;
+        next.back_off = self.back_off.clone();
         let (Some(change), Continuity::Connected { overflowed_peers }) =
             (next.committee.get_last_change(), continuity)
         else {
