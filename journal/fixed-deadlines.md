@@ -46,3 +46,4 @@ The budget for late commits rose from 2Δ + 2h to 10Δ. So the proven bound on o
 | `corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past` | Deleted: it needed one seed, which no longer draws the fault. `corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down` scripts that fault, and asserts a time bound too |
 | `leader_resigns_once_its_corrected_clock_shows_a_proposal_to_be_stale` | f validators now withhold their blames. Otherwise the peers replace the leader before it resigns |
 | The simulator's time bound on each payment | It follows Theorem 5, so it allows the larger budget |
+| `withholding_costs_little_more_than_a_crash_in_every_seed` | No longer an expected failure. Before, two of 41 seeds failed, one with a settlement that took over 3.9 s. With these rules, none of 400 did. Which rule fixed it is not known |
