@@ -8,6 +8,9 @@
 //! A delay with another cause can also end by itself, which looks like a drained queue. So every limit
 //! but the total keeps a lowered estimate only on evidence: the queue grew large, or
 //! it returned when the previous estimate was tried again.
+//!
+//! A host that stalls has a large queue and delivers little, which says nothing about its link. So after a deep
+//! cut, the total *probes*: it doubles until it is back at the previous estimate, or the queue has returned.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +23,9 @@ use crate::link_budget::ClientClass;
 pub(super) const MAX_SHARE: f64 = 0.85;
 /// Keeps every priority moving. Traffic below it is not the cause of a queue.
 const MIN_SHARE: f64 = 0.02;
+/// A host whose delays are noisy falls behind most easily, and would get the least for catching up. So repair
+/// and catch-up keep this multiple of the live traffic. If the link lacks that room, the total's limit holds the queue.
+pub(super) const MIN_BACKGROUND_RATIO: f64 = 0.25;
 /// The estimate grows quickly up to this multiple of the traffic, or up to `RECOVERY_SHARE`. An unused
 /// estimate is untested, so beyond both it grows slowly, and a pause in a flood does not restore it.
 const HEADROOM: f64 = 1.5;
@@ -43,6 +49,11 @@ const MAX_DECREASE_COUNT: u32 = 5;
 const RECURRENCE_MARGIN_UPDATE_COUNT: u32 = 2;
 /// The updates for which a previous estimate is tried again, without growth.
 const RETRY_UPDATE_COUNT: u32 = 6;
+/// The factor on the estimate for each step of a probe. A smaller cut is not probed, since its queue would
+/// return too slowly to be told from a new one.
+const PROBE_FACTOR: f64 = 2.0;
+/// The lowest step of a probe. Catch-up may start at this share at any time.
+const MIN_PROBE_SHARE: f64 = 0.25;
 /// A delay above this share of Δ that grew in several updates needs no second try.
 const MAX_RETRIED_DELAY_SHARE: f64 = 0.5;
 /// Per update, so that a queue that was mistaken for the base delay is found again.
@@ -68,6 +79,8 @@ pub(super) struct Tuning {
     /// Whether the traffic comes in bursts, as pages do. The rate of a burst then counts as delivered, and
     /// the overshoot is measured on all traffic of the link, since only that determines a queue.
     is_bursty: bool,
+    /// The lowest limit, as a multiple of the link's other traffic.
+    min_other_ratio: f64,
     /// Whether the previous estimate is tried again after a small queue.
     retries_estimate: bool,
 }
@@ -83,6 +96,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         max_overshoot: HEADROOM,
         max_failover_share: 0.0,
         is_bursty: false,
+        min_other_ratio: 0.0,
         retries_estimate: false,
     },
     Tuning {
@@ -94,6 +108,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         max_overshoot: HEADROOM,
         max_failover_share: 0.0,
         is_bursty: false,
+        min_other_ratio: MIN_BACKGROUND_RATIO,
         retries_estimate: true,
     },
     Tuning {
@@ -105,6 +120,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         max_overshoot: HEADROOM,
         max_failover_share: 0.0,
         is_bursty: false,
+        min_other_ratio: MIN_BACKGROUND_RATIO,
         retries_estimate: true,
     },
 ];
@@ -119,6 +135,7 @@ pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
         initial_share: 0.1,
         max_overshoot: 1.12,
         max_failover_share: 0.25,
+        min_other_ratio: 0.0,
         ..TUNINGS[Priority::Repair as usize]
     },
     Tuning {
@@ -126,6 +143,7 @@ pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
         initial_share: 0.05,
         max_overshoot: 1.15,
         is_bursty: true,
+        min_other_ratio: 0.0,
         ..TUNINGS[Priority::CatchUp as usize]
     },
 ];
@@ -163,6 +181,8 @@ pub(super) struct Limit {
     recurrence_update_count: u32,
     /// The remaining updates in which a queue confirms the last one.
     retry_update_count: u32,
+    /// The estimate at which the current probe ends.
+    probe_target: Option<f64>,
     /// Newest first.
     history: VecDeque<Measurement>,
 }
@@ -179,6 +199,7 @@ impl Limit {
             growth_update_count: 0,
             recurrence_update_count: 0,
             retry_update_count: 0,
+            probe_target: None,
             history: vec![Measurement::default(); HISTORY_UPDATE_COUNT].into(),
         }
     }
@@ -210,6 +231,7 @@ impl Limit {
         }
         match &mut self.drain {
             None if self.retry_update_count > 0 => self.retry_update_count -= 1,
+            None if self.probe_target.is_some() => self.advance_probe(),
             None => self.raise_estimate(target_ratio, delivered_share),
             // With much jitter a drain ends early, and a real queue may remain.
             Some(drain)
@@ -228,7 +250,7 @@ impl Limit {
             }
             Some(drain) if drain.update_count == MAX_DRAIN_UPDATE_COUNT => {
                 (self.base_delay_s, self.estimate) = (standing_delay_s, drain.previous_estimate);
-                self.drain = None;
+                (self.drain, self.probe_target) = (None, None);
             }
             Some(drain) => {
                 drain.update_count += 1;
@@ -255,7 +277,13 @@ impl Limit {
                 }
             }
         }
-        (self.drain.map_or(self.estimate, |drain| drain.share)).max(MIN_SHARE)
+        let min_share = MIN_SHARE.max(self.tuning.min_other_ratio * self.compute_other_share());
+        min_share.max(self.drain.map_or(self.estimate, |drain| drain.share))
+    }
+
+    fn compute_other_share(&self) -> f64 {
+        let recent = self.history.iter().take(MEAN_UPDATE_COUNT);
+        recent.map(|entry| entry.other_share).sum::<f64>() / MEAN_UPDATE_COUNT as f64
     }
 
     fn start_drain(&mut self, delivered_share: f64) {
@@ -268,6 +296,9 @@ impl Limit {
         }
         self.estimate = self.estimate.max(MIN_SHARE);
         let is_retry = std::mem::take(&mut self.retry_update_count) > 0;
+        let is_deep_cut = previous_estimate > PROBE_FACTOR * self.estimate;
+        let is_probed = !self.tuning.retries_estimate && is_deep_cut && !is_retry;
+        self.probe_target = is_probed.then_some(previous_estimate);
         self.drain = Some(Drain {
             share: self.estimate,
             update_count: 0,
@@ -276,6 +307,13 @@ impl Limit {
             previous_growth_update_count: std::mem::take(&mut self.growth_update_count),
             is_confirmed: !self.tuning.retries_estimate || is_retry || has_recurred,
         });
+    }
+
+    fn advance_probe(&mut self) {
+        let target = self.probe_target.expect("a probe is in progress");
+        self.estimate = target.min((PROBE_FACTOR * self.estimate).max(MIN_PROBE_SHARE));
+        self.retry_update_count = RETRY_UPDATE_COUNT;
+        self.probe_target = Some(target).filter(|&target| self.estimate < target);
     }
 
     fn raise_estimate(&mut self, target_ratio: f64, delivered_share: f64) {
@@ -289,12 +327,7 @@ impl Limit {
             failover_share = failover_share.min(self.estimate);
         }
         let overshoot_share = if self.tuning.is_bursty {
-            let other_shares = self
-                .history
-                .iter()
-                .take(MEAN_UPDATE_COUNT)
-                .map(|entry| entry.other_share);
-            let other_share = other_shares.sum::<f64>() / MEAN_UPDATE_COUNT as f64;
+            let other_share = self.compute_other_share();
             let total_share = delivered_share.max(self.compute_burst_share()) + other_share;
             self.tuning.max_overshoot * total_share - other_share
         } else {

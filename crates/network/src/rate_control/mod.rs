@@ -13,7 +13,7 @@ mod tests;
 
 use std::time::Duration;
 
-use self::limit::{CLIENT_TUNINGS, Limit, MAX_SHARE, TUNINGS};
+use self::limit::{CLIENT_TUNINGS, Limit, MAX_SHARE, MIN_BACKGROUND_RATIO, TUNINGS};
 pub use self::signal::{DelaySample, QueueingDelay};
 use crate::frame::PRIORITY_COUNT;
 use crate::link_budget::{ClientClass, Direction};
@@ -143,26 +143,16 @@ impl RateController {
         received_shares[0] += client_received_shares.iter().sum::<f64>();
         let [client_egress, client_ingress] = &mut self.clients;
         let shares = BulkShares::from_shares(
-            update_limits(
-                &mut self.egress,
-                delay.outbound,
-                sent_shares,
-                sent_shares[0],
-            ),
-            update_limits(
-                &mut self.ingress,
-                delay.inbound,
-                received_shares,
-                received_shares[0],
-            ),
+            update_peer_limits(&mut self.egress, delay.outbound, sent_shares),
+            update_peer_limits(&mut self.ingress, delay.inbound, received_shares),
             [
-                update_limits(
+                update_client_limits(
                     client_egress,
                     delay.outbound,
                     client_sent_shares,
                     sent_shares[0],
                 ),
-                update_limits(
+                update_client_limits(
                     client_ingress,
                     delay.inbound,
                     client_received_shares,
@@ -183,7 +173,22 @@ fn compute_used_shares<const N: usize>(
     std::array::from_fn(|index| (current_bytes[index] - previous_bytes[index]) as f64 / link_bytes)
 }
 
-fn update_limits<const N: usize>(
+/// Each of `used_shares` includes the lower priorities.
+fn update_peer_limits(
+    limits: &mut [Limit; PRIORITY_COUNT],
+    delay: Duration,
+    used_shares: [f64; PRIORITY_COUNT],
+) -> [f64; PRIORITY_COUNT] {
+    let live_share = used_shares[0] - used_shares[1];
+    std::array::from_fn(|index| {
+        // Repair and catch-up share their lowest limit.
+        let repair_share = used_shares[index.min(1)] - used_shares[index];
+        let other_share = (live_share - repair_share / MIN_BACKGROUND_RATIO).max(0.0);
+        limits[index].update_share(delay, used_shares[index], other_share)
+    })
+}
+
+fn update_client_limits<const N: usize>(
     limits: &mut [Limit; N],
     delay: Duration,
     used_shares: [f64; N],

@@ -414,6 +414,39 @@ fn long_stalls_do_not_starve_the_ledger() {
     }
 }
 
+/// On a virtual machine whose CPU time is withheld, the network stack stalls like a narrow link.
+#[test]
+fn ledger_recovers_within_seconds_from_a_host_that_stalls_as_the_load_begins() {
+    for (stall_ms, stall_capacity) in [(700, 0.05), (1_200, 0.12), (500, 0.2)] {
+        let trace = simulate_link(30, |time_ms| Conditions {
+            capacity: if time_ms < stall_ms {
+                stall_capacity
+            } else {
+                1.0
+            },
+            external_delay_ms: draw_noise_ms(time_ms, 100, 20.0),
+            ..HEALTHY
+        });
+        let backlog_ms = trace.get_max(0..30, |step| step.live_backlog_ms);
+        assert!(backlog_ms < 1_500.0, "{stall_ms}: {backlog_ms}");
+        let backlog_ms = trace.get_max(5..30, |step| step.live_backlog_ms);
+        assert!(backlog_ms < 100.0, "{stall_ms}: {backlog_ms}");
+    }
+}
+
+#[test]
+fn catch_up_keeps_a_quarter_of_the_live_rate_under_delays_that_look_like_queues() {
+    let trace = simulate_link(30, |time_ms| Conditions {
+        capacity: 1.0,
+        demands: [LEDGER_SHARE, 0.0, 1.0],
+        // It grows for 600 ms and then ends, as a queue that the cuts drain would.
+        external_delay_ms: (time_ms % 900).min(600) as f64 / 8.0 * f64::from(time_ms % 900 < 700),
+        ..HEALTHY
+    });
+    let share = trace.get_mean(10..30, |step| step.sent_shares[2]);
+    assert!(share > 0.24 * LEDGER_SHARE, "{share}");
+}
+
 #[test]
 fn lasting_rise_of_the_path_delay_becomes_the_base_delay() {
     let trace = simulate_link(30, |time_ms| Conditions {
