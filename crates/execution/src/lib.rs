@@ -27,6 +27,7 @@ mod feeds;
 pub mod fuzzing;
 mod id_lookups;
 mod indexer;
+mod prefetcher;
 mod reader;
 mod resolutions;
 mod settlements;

@@ -1,5 +1,4 @@
-//! The threads that work ahead of the executor. One reads the log: during catch-up it parses and hashes
-//! the batches from disk, which costs more than executing them. The other looks up their payment ids.
+//! The threads that work ahead of the executor. One reads the log, and the other looks up its payment ids.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -15,6 +14,7 @@ use vatrena_types::{Batch, BlockHeader, Height, Outcome, Transaction};
 use crate::{
     ExecutionContext, Shared,
     claims::BlockClaims,
+    prefetcher::Prefetcher,
     receive_item,
     signatures::{PendingCheck, SignatureChecker},
 };
@@ -22,6 +22,8 @@ use crate::{
 /// A chunk ends with the batch that reaches this size, so it holds less than 2 MiB of batches.
 const CHUNK_BYTES: usize = 1 << 20;
 const MAX_QUEUED_CHUNKS: usize = 16;
+/// A block this far below the assembled height is decoded in parallel. A recent one is in the cache.
+const PREFETCH_BLOCK_COUNT: u64 = 4;
 /// How often to look for a header or a batch that is being repaired.
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -51,14 +53,17 @@ pub fn start_thread(
     first_height: Height,
 ) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
-    let searches = start_search_thread(context, shared.clone())?;
-    let checker = SignatureChecker::start_threads(context)?;
+    let workers = Workers {
+        searches: start_search_thread(context, shared.clone())?,
+        checker: SignatureChecker::start_threads(context)?,
+        prefetcher: Prefetcher::start_threads(context)?,
+    };
     let shared = shared.clone();
     context.spawn_thread("execution-read", move |context| {
         let mut height = first_height;
         while !context.is_stopping() {
             if context.log.wait_for_height(height, STOP_CHECK_INTERVAL) >= height {
-                if !send_block(context, &shared, height, &searches, &checker, &sender)? {
+                if !send_block(context, &shared, height, &workers, &sender)? {
                     break;
                 }
                 height += 1;
@@ -67,6 +72,12 @@ pub fn start_thread(
         Ok(())
     })?;
     Ok(receiver)
+}
+
+struct Workers {
+    searches: Sender<SearchRequest>,
+    checker: SignatureChecker,
+    prefetcher: Prefetcher,
 }
 
 type SearchRequest = (IdSearch, Sender<IdSearch>);
@@ -93,8 +104,7 @@ fn send_block(
     context: &ExecutionContext,
     shared: &Shared,
     height: Height,
-    searches: &Sender<SearchRequest>,
-    checker: &SignatureChecker,
+    workers: &Workers,
     sender: &Sender<Chunk>,
 ) -> Result<bool> {
     let read_header = || {
@@ -127,7 +137,7 @@ fn send_block(
                         let search = claims.create_search(transactions());
                         let (reply_sender, reply) = crossbeam_channel::bounded(1);
                         // The receiver is gone only when the node stops.
-                        _ = searches.send((search, reply_sender));
+                        _ = workers.searches.send((search, reply_sender));
                         IdCheck::Search(reply)
                     }
                 },
@@ -137,7 +147,7 @@ fn send_block(
         };
         let chunk = Chunk {
             block: header.clone(),
-            signature_checks: checker.start_checks(&batches),
+            signature_checks: workers.checker.start_checks(&batches),
             batches,
             id_check,
             ends_block,
@@ -145,12 +155,18 @@ fn send_block(
         Ok(sender.send(chunk).is_ok())
     };
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
+    let is_lagging = context.log.get_assembled_height() >= height + PREFETCH_BLOCK_COUNT;
+    let mut prefetched = is_lagging.then(|| workers.prefetcher.iter_batches(&header));
     for (lane, lane_height) in header.iter_batches() {
         let read_batch = || match context.log.read_required_batch(lane, lane_height) {
             Err(LogError::Unavailable { .. }) => Ok(None),
             result => Ok(Some(result?)),
         };
-        let Some(batch) = wait_for_data(context, read_batch)? else {
+        let batch = match prefetched.as_mut().and_then(Iterator::next).flatten() {
+            Some(batch) => Some(batch),
+            None => wait_for_data(context, read_batch)?,
+        };
+        let Some(batch) = batch else {
             return Ok(false);
         };
         size_bytes += batch.get_bytes().len();
