@@ -166,7 +166,7 @@ def test_bulk_call_of_large_and_small_transactions_fits_the_message_limits(
     key, payment = load_key(devnet, "alice"), Pay("bob", "EUR", 1)
     lengths = [59_000, 65_000, 65_000, *[0] * 1_100]
     transactions = [
-        client.sign_operation(key, "alice", sequence, payment, bytes(length))
+        client.sign_operation(key, "alice", sequence, payment, os.urandom(length))
         for sequence, length in enumerate(lengths)
     ]
     for settlement in client.submit_transactions(transactions):

@@ -62,7 +62,7 @@ pub(crate) const MAX_HEADER_BYTES: u32 = 4 << 10;
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 pub(crate) const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
-const METHODS: [&str; 11] = [
+const METHODS: [&str; 12] = [
     "Submit",
     "SubmitBatches",
     "GetFeed",
@@ -70,6 +70,7 @@ const METHODS: [&str; 11] = [
     "GetCertificate",
     "GetSettlement",
     "GetAccount",
+    "GetAccountMembers",
     "GetHead",
     "ReadLog",
     "GetStatus",
@@ -276,7 +277,10 @@ async fn serve_calls(
     let handover = api.handover.clone();
     let service = service_fn(move |request: Request<RequestBody>| {
         let method = find_method(&request);
-        let limit_bytes = if matches!(method, "Submit" | "SubmitBatches" | "GetSettlement") {
+        let limit_bytes = if matches!(
+            method,
+            "Submit" | "SubmitBatches" | "GetSettlement" | "GetAccountMembers"
+        ) {
             MAX_SUBMIT_REQUEST_BYTES
         } else {
             MAX_READ_REQUEST_BYTES

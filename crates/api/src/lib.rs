@@ -12,6 +12,7 @@
 
 mod absence;
 mod access;
+mod account_members;
 mod admission;
 mod buffers;
 mod changes;

@@ -195,7 +195,7 @@ impl<'a> Read<'a> {
 
     /// Precedes the report of an absence, so that it covers what was finalized before the call. A
     /// node whose execution lags longer than the timeout reports the height that it has reached.
-    async fn wait_for_certification(&self, minimum_height: Height) -> Result<(), Status> {
+    pub async fn wait_for_certification(&self, minimum_height: Height) -> Result<(), Status> {
         let subscribe_height = || self.api.settlements.subscribe_height();
         _ = self
             .wait_for_height(subscribe_height(), self.head_height, "settled")

@@ -172,6 +172,17 @@ impl Ledger for LedgerService {
         })
     }
 
+    async fn get_account_members(
+        &self,
+        request: Request<proto::GetAccountMembersRequest>,
+    ) -> Result<Response<proto::GetAccountMembersResponse>, Status> {
+        let read = self.admit_read()?;
+        let result = self
+            .run_authorized(read.read_account_members(request.get_ref()))
+            .await;
+        result.map(Response::new)
+    }
+
     async fn get_feed(
         &self,
         request: Request<proto::GetFeedRequest>,

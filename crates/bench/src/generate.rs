@@ -1,6 +1,8 @@
 //! Writes the network of a plan. The files depend on nothing but the plan.
 
+use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -11,12 +13,15 @@ use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_node::config::{NodeConfig, NodeDirectory};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::write_node_directory;
+use vatrena_payload::Keyring;
 use vatrena_storage::write_atomically;
 use vatrena_types::{AccountId, Currency, Digest, GENESIS_VERSION, Genesis, Parameters, Validator};
 
 use crate::history::INITIAL_BALANCE;
 use crate::host::remove_path;
-use crate::identity::{derive_epoch_key, derive_key, format_account_id, get_currency};
+use crate::identity::{
+    add_member_keys, derive_epoch_key, derive_key, format_account_id, get_currency,
+};
 use crate::old_ids::{link_old_ids, prepare_old_ids};
 use crate::plan::{Plan, RunDirectory};
 use crate::random::Stream;
@@ -57,6 +62,7 @@ pub fn generate_network(
         &directory.get_genesis_path(),
         genesis.format_toml().as_bytes(),
     )?;
+    write_keyrings(workload, directory)?;
     let accounts_path = directory.get_accounts_path();
     if !validators.is_empty() {
         write_atomically(&accounts_path, &accounts)?;
@@ -102,6 +108,21 @@ fn write_later_keys(workload: &Workload, node: &NodeDirectory, validator: usize)
                 write_key(&node.0.join(format!("{stem}-{epoch}.key")), stream, epoch)?;
             }
         }
+    }
+    Ok(())
+}
+
+/// The benchmark's own payments have no sealed payload. These let other clients use its network.
+fn write_keyrings(workload: &Workload, directory: &RunDirectory) -> Result<()> {
+    let key_directory = directory.0.join("keys");
+    std::fs::create_dir_all(&key_directory)?;
+    for index in 0..workload.validators {
+        let (name, mut keyring) = (format_member_name(index), Keyring::default());
+        add_member_keys(&mut keyring, workload.seed, index, name);
+        let mut options = std::fs::OpenOptions::new();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        let mut file = options.open(key_directory.join(format!("{name}.keyring")))?;
+        file.write_all(keyring.format_pem(true).as_bytes())?;
     }
     Ok(())
 }
@@ -192,7 +213,14 @@ fn build_accounts_file(workload: &Workload) -> (Vec<u8>, Digest) {
 pub fn describe_validator(plan: &Plan, validator: usize) -> Result<Validator> {
     let derive_public_key =
         |stream| derive_key(plan.workload.seed, stream, validator).get_public_key();
+    let name = format_member_name(validator);
     Ok(Validator {
+        encryption_key: Some(add_member_keys(
+            &mut Keyring::default(),
+            plan.workload.seed,
+            validator,
+            name,
+        )),
         transport_key: plan
             .workload
             .has_transport_key(validator)

@@ -21,6 +21,17 @@ pub fn derive_epoch_key(seed: u64, stream: Stream, validator: usize, epoch: u64)
     derive_key(seed, stream, epoch as usize * MAX_VALIDATORS + validator)
 }
 
+/// Adds the keys of the member at `index` to `keyring`, and returns its encryption key.
+pub fn add_member_keys(
+    keyring: &mut vatrena_payload::Keyring,
+    seed: u64,
+    index: usize,
+    member: AccountId,
+) -> vatrena_types::EncryptionKey {
+    let mut generator = create_generator(seed, Stream::Keyring, index as u64);
+    keyring.add_key(member, generator.random(), generator.random())
+}
+
 /// Creates a client group with a new credential, of every scope, from the member at `index` modulo
 /// the number of members.
 pub fn create_client_group(genesis: &Genesis, seed: u64, index: usize) -> ClientGroup {

@@ -23,6 +23,7 @@ pub enum Stream {
     OldIds,
     TransportKey,
     Answers,
+    Keyring,
 }
 
 /// Returns generator number `index` of `stream` under `seed`.

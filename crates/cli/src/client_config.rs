@@ -12,6 +12,7 @@ use vatrena_keys::file::{read_private_file, write_private_file};
 use vatrena_keys::{SigningKey, Token};
 use vatrena_types::{AccountId, Genesis, IdField, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
+use crate::keyring_file::add_keys;
 pub use crate::output_file::write_file;
 use crate::pending_keys::is_key_file;
 
@@ -160,12 +161,19 @@ impl ClientConfig {
         config_path.with_file_name("").join(directory).join(name)
     }
 
-    /// Gives `group` the credential with which to connect to the network of `genesis`, if there is one.
+    /// Gives `group` the credential with which to connect to the network of `genesis`, if there is one, and
+    /// the payload keys of that credential and of the key directory.
     pub fn attach_credential(&self, group: ClientGroup, genesis: &Genesis) -> Result<ClientGroup> {
-        Ok(match self.load_credential(genesis)? {
+        let group = match self.load_credential(genesis)? {
             Some(credential) => group.with_credential(credential),
             None => group,
-        })
+        };
+        let mut keyring =
+            KeyDirectory(self.key_directory.clone()).read_keyring(&genesis.list_member_names())?;
+        if let Some(path) = &self.credential {
+            add_keys(&mut keyring, path)?;
+        }
+        Ok(group.with_keyring(keyring))
     }
 
     fn load_credential(&self, genesis: &Genesis) -> Result<Option<Credential>> {

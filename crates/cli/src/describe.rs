@@ -139,6 +139,10 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
             Ok(change) => format!("{} approves change {}", body.payer, change.compute_digest()),
             Err(_) => format!("{} approves a malformed change", body.payer),
         },
+        _ if transaction.has_unreadable_payload() => format!(
+            "{} with encrypted details",
+            describe_operation(genesis, body)
+        ),
         (_, []) => describe_operation(genesis, body),
         // Debug formatting escapes terminal control sequences.
         (_, bytes) => format!(
@@ -252,6 +256,7 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
         object["debtor_name"] = json!(details.debtor_name);
         object["creditor_name"] = json!(details.creditor_name);
         object["attributes"] = json!(details.attributes);
+        object["has_unreadable_payload"] = json!(transaction.has_unreadable_payload());
     }
     if let Some(original) = transaction.get_original() {
         object["original"] = convert_transaction_to_json(genesis, &original.transaction);

@@ -1,6 +1,6 @@
 //! Member descriptors, and the genesis file that follows from them.
 //!
-//! A descriptor is signed by every key that it lists. That proves possession of the keys and
+//! A descriptor is signed by every signing key that it lists. That proves possession of the keys and
 //! detects changes in transit; that it comes from the named bank is for the members to confirm.
 
 use std::path::{Path, PathBuf};
@@ -13,8 +13,8 @@ use vatrena_types::{
     Signature, Validator, encode,
 };
 
-/// Version 1 has no profile, and versions 1 and 2 have no transport key.
-const DESCRIPTOR_VERSION: u32 = 3;
+/// Version 2 adds the profile, version 3 the transport key, and version 4 the encryption key.
+const DESCRIPTOR_VERSION: u32 = 4;
 const DOMAIN: &str = "vatrena/1/descriptor";
 
 /// What one member contributes to the genesis file.
@@ -111,6 +111,7 @@ impl Descriptor {
         let mut message = encode(&(self.version, validator, addresses, &self.currencies));
         message.extend(self.profile.iter().flat_map(encode));
         message.extend(validator.transport_key.iter().flat_map(encode));
+        message.extend(validator.encryption_key.iter().flat_map(encode));
         message
     }
 }
@@ -182,7 +183,10 @@ mod tests {
     #[test]
     fn signatures_cover_addresses_profile_and_currencies() {
         create_descriptor().verify_signatures().unwrap();
-        let changes: [fn(&mut Descriptor); 7] = [
+        let changes: [fn(&mut Descriptor); 8] = [
+            |descriptor| {
+                descriptor.validator.encryption_key = Some(vatrena_types::EncryptionKey([9; 32]))
+            },
             |descriptor| {
                 descriptor.validator.transport_key = None;
                 descriptor.signatures.pop();

@@ -9,7 +9,7 @@ use vatrena_client::Client;
 use vatrena_client::change_check::{CheckOptions, Proposal, check_change};
 use vatrena_storage::BlockStore;
 use vatrena_types::{
-    AccountId, Change, Day, Outcome, ProtocolVersion, Transaction, VersionedAction,
+    AccountId, Change, Day, Outcome, ProtocolVersion, Transaction, Validator, VersionedAction,
 };
 
 use crate::client_config::{ClientConfig, KeyDirectory};
@@ -84,6 +84,12 @@ async fn activate_version(
         actions.extend(
             last_business_date.map(|date| VersionedAction::SetLastLegacyDate { date }.into()),
         );
+        for (_, &Validator { name: member, .. }) in genesis.iter_active_members() {
+            // The approvals of an interrupted run must be for the same change.
+            let key = keys.read_keyring(&[member])?.iter_encryption_keys().last();
+            let key = key.map_or_else(|| keys.generate_encryption_key(member), Ok)?;
+            actions.push(VersionedAction::SetEncryptionKey { member, key }.into());
+        }
     }
     let epoch = genesis.get_epoch() + 1;
     let change = Change {

@@ -137,6 +137,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
             ports.describe_validator(&HOST.to_string(), name, key.get_public_key(), admin_key);
         genesis.validators.push(Validator {
             transport_key: Some(transport_keys[index].get_public_key()),
+            encryption_key: Some(key_directory.generate_encryption_key(name)?),
             ..validator
         });
         genesis.members.push(create_profile(name, index)?);
@@ -261,6 +262,7 @@ fn reopen_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         let (name, key, admin_key) = (validator.name, validator.key, validator.admin_key);
         *validator = Validator {
             transport_key: validator.transport_key,
+            encryption_key: validator.encryption_key,
             ..ports.describe_validator(&HOST.to_string(), name, key, admin_key)
         };
         let config_path = locate_validator(directory, index).get_config_path();

@@ -7,6 +7,7 @@ mod client_state;
 mod commands;
 mod describe;
 mod descriptor;
+mod keyring_file;
 mod known_changes;
 mod link_rate;
 mod local_activation;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::{runtime::Handle, task::block_in_place};
-use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, SubmitError};
+use vatrena_client::{
+    Client, ClientGroup, ClientOptions, EncryptionError, Payload, ReadError, Scope, SubmitError,
+};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::is_equivalent_text;
 use vatrena_payments::legacy;
@@ -55,7 +57,25 @@ pub struct Instruction<'a> {
     pub remittance: &'a [u8],
 }
 
-impl Instruction<'_> {
+impl<'a> Instruction<'a> {
+    /// Returns the payload of a transaction between two members, and the other member's account.
+    pub fn get_payload(&self) -> Option<(Payload<'a>, AccountId)> {
+        let other_account = match self.operation {
+            Operation::Pay { payee, .. }
+            | Operation::Reserve { payee, .. }
+            | Operation::Return { payee, .. }
+            | Operation::Recall { payee, .. } => payee,
+            Operation::RefuseRecall { payer, .. } => payer,
+            _ => return None,
+        };
+        let payload = Payload {
+            details: self.details?,
+            remittance: self.remittance,
+            document: "",
+        };
+        Some((payload, other_account))
+    }
+
     fn has_same_operation(&self, transaction: &Transaction) -> bool {
         let body = transaction.get_body();
         (body.payer, body.operation) == (self.payer, self.operation)
@@ -82,6 +102,7 @@ impl Instruction<'_> {
         let [own_text, other_text] = [self.remittance, transaction.get_remittance()]
             .map(|remittance| Approval::strip_remittance(self.operation, remittance));
         self.has_same_operation(transaction)
+            && !transaction.has_unreadable_payload()
             && (own_text == other_text || self.has_same_remittance(transaction))
             && (texts.iter()).all(|(own, other)| own.is_empty() || own == other)
             && (own.attributes.is_empty() || own.attributes == other.attributes)
@@ -354,6 +375,29 @@ impl Session {
         self.sender.compute_default_expiry_ms()
     }
 
+    /// Returns the details that replace those of `instruction` and its remittance, if it must be encrypted.
+    pub async fn encrypt_instruction(
+        &self,
+        instruction: Instruction<'_>,
+    ) -> Result<Option<PaymentDetails>, EncryptionError> {
+        let Some((payload, other_account)) = instruction.get_payload() else {
+            return Ok(None);
+        };
+        self.get_reader()
+            .encrypt_payload(instruction.payer, (other_account, None), payload)
+            .await
+    }
+
+    /// Attaches the payload of `instruction` to `transaction` if that has it; see [`vatrena_client::Keyring::recognize_transaction`].
+    pub fn recognize_payload(&self, instruction: Instruction<'_>, transaction: &Transaction) {
+        if let Some((payload, _)) = instruction.get_payload() {
+            self.client
+                .get_group()
+                .get_keyring()
+                .recognize_transaction(transaction, payload);
+        }
+    }
+
     /// Signs and submits `instruction` under `sequence`, and waits for its verified outcome.
     pub async fn submit_with_deadline(
         &self,
@@ -369,8 +413,17 @@ impl Session {
             expires_at_ms: validity.expires_at_ms,
             ..instruction.create_body(self.chain_id, key, sequence)
         };
+        let encrypted_details = match self.encrypt_instruction(instruction).await {
+            Err(error @ EncryptionError::Read(_)) => {
+                return Ok(Resolution::NotSent(error.to_string()));
+            }
+            result => result?,
+        };
+        let (details, remittance) = match &encrypted_details {
+            Some(details) => (Some(details), &[][..]),
+            None => (instruction.details, instruction.remittance),
+        };
         // A random nonce tells this attempt from an earlier one with the same deadline.
-        let (details, remittance) = (instruction.details, instruction.remittance);
         let transaction = match skipped_count {
             0 => Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?,
             _ => Transaction::sign_with_skipped_sequences(
@@ -405,6 +458,9 @@ impl Session {
             )?;
             submission = self.client.submit(cancellation);
             result = submission.wait_for_settlement().await.cloned();
+        }
+        if let Ok(settled) = &result {
+            self.recognize_payload(instruction, settled.get_transaction());
         }
         let describe_error = |error: SubmitError| match is_cancelling {
             true => format!(

@@ -145,7 +145,11 @@ fn invalid_input_gets_an_error_that_names_the_cause() {
     devnet.write_file("typo.toml", "timeout_seconds = 5\n");
     let long_remittance = format!(
         "pay --from alice --to bob --amount 1 --remittance {}",
-        "x".repeat(70_000)
+        rand::distr::SampleString::sample_string(
+            &rand::distr::Alphanumeric,
+            &mut rand::rng(),
+            100_000
+        )
     );
     for (arguments, exit_code, expected) in [
         (

@@ -13,7 +13,9 @@ const PAYMENT: &str = "pay --from alice --to bob --amount 1";
 fn list_key_files(devnet: &Devnet, account: &str) -> Vec<String> {
     let entries = devnet.get_directory().join("keys").read_dir().unwrap();
     let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    let mut names = Vec::from_iter(names.filter(|name| name.starts_with(account)));
+    let mut names = Vec::from_iter(
+        names.filter(|name| name.starts_with(account) && !name.ends_with(".keyring")),
+    );
     names.sort();
     names
 }

@@ -299,6 +299,12 @@ fn connections_are_authenticated_by_the_transport_key_and_not_by_the_voting_key(
     let mut changed = genesis.clone();
     changed.validators[0].transport_key = None;
     assert_ne!(changed.compute_chain_id(), genesis.compute_chain_id());
+    let chain_id = changed.compute_chain_id();
+    changed
+        .validators
+        .iter_mut()
+        .for_each(|validator| validator.encryption_key = None);
+    assert_ne!(changed.compute_chain_id(), chain_id);
     for (version, key, expected) in [
         (3, transport_key, "requires version 4"),
         (4, validator.key, "twice"),

@@ -13,15 +13,16 @@ use rand::{
 };
 use tokio::{sync::watch, time::Instant};
 use vatrena_load_control::FailoverPolicy;
+use vatrena_payload::Keyring;
 use vatrena_types::{
     CertifiedChange, ChangeError, CommitVote, Committee, Digest, Genesis, Operation, Outcome,
     PublicKey, ResultHeader, SettlementReceipt, StateHeader, Transaction, ValidatorIndex,
 };
 
 use crate::{
-    Credential, NodeError, NodeIndex, backlog::Backlog, certificates::CertificateCache,
-    current_height::HeightRounds, demotions::Demotions, epochs::KnownEpoch,
-    read_limiter::ReadLimiter, transport::Endpoint,
+    Credential, NodeError, NodeIndex, account_members::MemberCache, backlog::Backlog,
+    certificates::CertificateCache, current_height::HeightRounds, demotions::Demotions,
+    epochs::KnownEpoch, read_limiter::ReadLimiter, transport::Endpoint,
 };
 
 pub(crate) struct GroupContext {
@@ -37,6 +38,8 @@ pub(crate) struct GroupContext {
     /// The nodes to connect to, by key and API address, if they are not the validators.
     pub other_nodes: Option<Vec<(PublicKey, String)>>,
     pub credential: Option<Credential>,
+    pub keyring: Arc<Keyring>,
+    pub account_members: MemberCache,
     /// `None` for a member that is not active. It is never locked together with `policy`.
     endpoints: RwLock<Vec<Option<Arc<Endpoint>>>>,
     pub commit_certificates: CertificateCache<CommitVote>,
@@ -77,6 +80,7 @@ impl GroupContext {
         epochs: Arc<KnownEpoch>,
         other_nodes: Option<Vec<(PublicKey, String)>>,
         credential: Option<Credential>,
+        keyring: Arc<Keyring>,
     ) -> Self {
         let genesis = &epochs.get_latest().genesis;
         let policy = create_policy(genesis, 1, rand::random());
@@ -100,6 +104,8 @@ impl GroupContext {
             sibling: OnceLock::new(),
             other_nodes,
             credential,
+            keyring,
+            account_members: MemberCache::default(),
             endpoints: RwLock::default(),
         };
         context.enter_latest_epoch();
@@ -198,6 +204,7 @@ impl GroupContext {
     pub fn decode_settled_transaction(&self, encoded: &Bytes) -> Result<Transaction, NodeError> {
         let transaction = Transaction::decode(encoded.clone())?;
         transaction.verify_signature(self.chain_id)?;
+        self.keyring.try_decrypt(&transaction);
         Ok(transaction)
     }
 

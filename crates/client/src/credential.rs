@@ -16,6 +16,7 @@ use tokio_rustls::rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     sign::{CertifiedKey, SingleCertAndKey},
 };
+use vatrena_payload::Keyring;
 use vatrena_types::{
     AccountId, Digest, Genesis, MessageSigner, Parameters, PublicKey, SecretKey, Signature,
     SigningError, decode, encode,
@@ -221,11 +222,13 @@ fn read_certificate(text: &str) -> Result<CertificateDer<'static>, CredentialErr
         .map_err(|error| convert_to_malformed(format!("no PEM certificate ({error})")))
 }
 
-/// A certificate with its private key. Cloning is cheap, and `Debug` shows only the grant.
+/// A certificate with its private key, and the member's payload keys that its file has.
+/// Cloning is cheap, and `Debug` shows only the grant.
 #[derive(Clone)]
 pub struct Credential {
     certificate: Arc<CredentialCertificate>,
     resolver: Arc<SingleCertAndKey>,
+    pub(crate) keyring: Arc<Keyring>,
 }
 
 impl Credential {
@@ -282,7 +285,10 @@ impl Credential {
         let provider = aws_lc_rs::default_provider();
         let certified_key = CertifiedKey::from_der(vec![certificate_der], private_key, &provider)
             .map_err(convert_to_malformed)?;
+        let mut keyring = Keyring::default();
+        keyring.add_pem(text).map_err(convert_to_malformed)?;
         Ok(Self {
+            keyring: keyring.into(),
             certificate: Arc::new(certificate),
             resolver: Arc::new(certified_key.into()),
         })

@@ -8,6 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
+use vatrena_payload::Keyring;
 use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 use crate::{
@@ -58,7 +59,7 @@ impl ClientGroup {
     /// validators. Those addresses are not trusted, and changing them keeps the chain id.
     /// The group follows the changes of the committee by their proofs.
     pub fn new(genesis: &Genesis) -> Self {
-        Self::create_groups(genesis, None, None)
+        Self::create_groups(genesis, None, None, Arc::default())
     }
 
     /// Creates a group that reads from `nodes`, given by key and API address, such as
@@ -78,7 +79,7 @@ impl ClientGroup {
         let nodes = nodes
             .iter()
             .map(|&(key, address)| (key, address.to_owned()));
-        Self::create_groups(genesis, Some(nodes.collect()), None)
+        Self::create_groups(genesis, Some(nodes.collect()), None, Arc::default())
     }
 
     /// Creates the group of the committee, or one of `other_nodes` that shares its epochs with that.
@@ -86,10 +87,16 @@ impl ClientGroup {
         genesis: &Genesis,
         other_nodes: Option<Vec<(PublicKey, String)>>,
         credential: Option<Credential>,
+        keyring: Arc<Keyring>,
     ) -> Self {
         let epochs = Arc::new(KnownEpoch::new(genesis.clone()));
         let create_group = |nodes| {
-            Self::from_context(GroupContext::new(epochs.clone(), nodes, credential.clone()))
+            Self::from_context(GroupContext::new(
+                epochs.clone(),
+                nodes,
+                credential.clone(),
+                keyring.clone(),
+            ))
         };
         let committee_group = create_group(None);
         if other_nodes.is_none() {
@@ -115,15 +122,34 @@ impl ClientGroup {
     }
 
     /// Makes every connection of the group present `credential`. Only a node with
-    /// `anonymous_access` serves a group that has none.
+    /// `anonymous_access` serves a group that has none. The group's keyring becomes that of `credential`.
     ///
     /// # Panics
     ///
     /// If the group has a clone or a client.
     pub fn with_credential(self, credential: Credential) -> Self {
+        let keyring = credential.keyring.clone();
+        self.replace_secrets(Some(credential), keyring)
+    }
+
+    /// Makes the group encrypt and decrypt payloads with `keyring`. Call it after [`Self::with_credential`].
+    ///
+    /// # Panics
+    ///
+    /// If the group has a clone or a client.
+    pub fn with_keyring(self, keyring: Keyring) -> Self {
+        let credential = self.context.credential.clone();
+        self.replace_secrets(credential, keyring.into())
+    }
+
+    pub fn get_keyring(&self) -> &Keyring {
+        &self.context.keyring
+    }
+
+    fn replace_secrets(self, credential: Option<Credential>, keyring: Arc<Keyring>) -> Self {
         let context = Arc::into_inner(self.context).expect("the group has no clone or client");
         let nodes = context.other_nodes.clone();
-        let group = Self::create_groups(context.get_genesis(), nodes, Some(credential));
+        let group = Self::create_groups(context.get_genesis(), nodes, credential, keyring);
         group.context.policy.lock().generator = context.policy.into_inner().generator;
         group
     }

@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod account_members;
 mod backlog;
 mod call_stream;
 mod certificates;
@@ -29,6 +30,7 @@ mod context;
 mod credential;
 mod current_height;
 mod demotions;
+mod encryption;
 mod epochs;
 mod error;
 mod feed;
@@ -46,11 +48,13 @@ mod settlement_reads;
 mod submission;
 pub mod transport;
 
+pub use account_members::MAX_ACCOUNT_MEMBER_NAMES;
 pub use client::{Client, ClientOptions};
 pub use credential::{
     Credential, CredentialCertificate, CredentialError, Grant, Scope, compute_revocation_delay,
     get_lease_duration, get_max_state_age_ms, get_revocation_delay,
 };
+pub use encryption::EncryptionError;
 pub use error::{NodeError, ReadError, SubmitError};
 pub use feed::{FeedPage, FeedReader};
 pub use group::{ClientGroup, GroupStatistics};
@@ -61,4 +65,5 @@ pub use receipts::{Committed, Settled};
 pub use scoped_log::ScopedLogReader;
 pub use submission::{Submission, SubmissionHistory};
 pub use vatrena_load_control::{NodeIndex, ValidatorHealth};
+pub use vatrena_payload::{Keyring, Payload, PayloadError};
 mod witnesses;

@@ -198,7 +198,10 @@ pub(crate) fn apply_operation(
 #[inline]
 fn check_test_rule(ledger: &Ledger, transaction: &Transaction) -> OperationResult {
     let is_rejected = ledger.get_rules().protocol_version == ProtocolVersion::TEST
-        && transaction.get_remittance() == ProtocolVersion::TEST_REMITTANCE;
+        && transaction
+            .get_body()
+            .get_movement()
+            .is_some_and(|movement| movement.amount == ProtocolVersion::TEST_AMOUNT);
     check_condition(!is_rejected, Outcome::NotPermitted)
 }
 

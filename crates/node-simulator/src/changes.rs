@@ -188,11 +188,21 @@ fn list_actions(
                 .get_rules()
                 .protocol_version
                 .select_ready_version(true);
-            VersionedAction::SetProtocolVersion {
+            let activation = VersionedAction::SetProtocolVersion {
                 version,
                 min_ready_count,
-            }
-            .into()
+            };
+            let keys = (0..PERMANENT_MEMBER_COUNT).map(|index| VersionedAction::SetEncryptionKey {
+                member: format_member_name(index),
+                key: crate::network::add_encryption_key(&mut Default::default(), index),
+            });
+            return Some(
+                [activation]
+                    .into_iter()
+                    .chain(keys)
+                    .map(Into::into)
+                    .collect(),
+            );
         }
         ChangeKind::Suspension => set_status(MemberStatus::Suspended)?,
         ChangeKind::Resumption => set_status(MemberStatus::Active)?,

@@ -67,7 +67,7 @@ impl Order {
             member: ValidatorIndex::from_usize(self.payer as usize % PERMANENT_MEMBER_COUNT),
             ..PaymentDetails::default()
         };
-        let mut payment = Payment::new(transfer, details, &"x".repeat(self.remittance_bytes));
+        let mut payment = Payment::new(transfer, details, &self.generate_remittance());
         if self.has_ids {
             payment.details.uetr =
                 Some(format!("00000000-0000-4000-8000-{:012}", self.number).parse()?);
@@ -76,6 +76,17 @@ impl Order {
             payment.sequence = Some(self.number as u64 + 1);
         }
         Ok(payment)
+    }
+
+    /// Compression leaves most of its size.
+    fn generate_remittance(&self) -> String {
+        let blocks = (0u64..).map(|index| {
+            vatrena_types::Digest::hash_value("remittance", &(self.number as u64, index))
+        });
+        let bytes = blocks
+            .flat_map(|digest| digest.0)
+            .take(self.remittance_bytes);
+        bytes.map(|byte| char::from(byte & 0x7f)).collect()
     }
 
     fn get_payer_key(&self) -> SecretKey {

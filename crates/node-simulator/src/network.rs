@@ -18,6 +18,7 @@ use vatrena_node::{
     config::{NodeConfig, NodeDirectory},
     setup::{PortBlock, write_node_directory},
 };
+use vatrena_payload::Keyring;
 use vatrena_simulated_kernel::{HostId, access_kernel, spawn_process};
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::{AccountId, Currency, Genesis, Parameters, SecretKey, Validator};
@@ -126,7 +127,15 @@ pub fn get_key(stream: Stream, index: usize) -> SecretKey {
 }
 
 pub fn connect_group(genesis: &Genesis) -> ClientGroup {
-    create_client_group(genesis, KEY_SEED, 0)
+    let mut keyring = Keyring::default();
+    for member in 0..PERMANENT_MEMBER_COUNT {
+        add_encryption_key(&mut keyring, member);
+    }
+    create_client_group(genesis, KEY_SEED, 0).with_keyring(keyring)
+}
+
+pub fn add_encryption_key(keyring: &mut Keyring, member: usize) -> vatrena_types::EncryptionKey {
+    vatrena_bench::identity::add_member_keys(keyring, KEY_SEED, member, format_member_name(member))
 }
 
 pub fn format_member_name(member: usize) -> AccountId {
@@ -169,7 +178,7 @@ pub fn generate_genesis(validator_count: usize, version: u32) -> Result<Genesis>
     };
     // The margin allows the changes of the parameters.
     parameters.availability_ttl_ms = parameters.get_min_availability_ttl_ms() + 1_000;
-    let genesis = Genesis {
+    let mut genesis = Genesis {
         version,
         name: "simulation".into(),
         accounts_sha256: Some(build_accounts_file().1),
@@ -184,6 +193,11 @@ pub fn generate_genesis(validator_count: usize, version: u32) -> Result<Genesis>
         members: Vec::new(),
         epoch: Default::default(),
     };
+    if genesis.get_rules().has_payment_ids() {
+        for (member, validator) in genesis.validators.iter_mut().enumerate() {
+            validator.encryption_key = Some(add_encryption_key(&mut Keyring::default(), member));
+        }
+    }
     genesis.validate_fields()?;
     tracing::info!(?parameters, "validators: {validator_count}");
     Ok(genesis)

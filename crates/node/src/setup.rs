@@ -54,6 +54,7 @@ impl PortBlock {
             name,
             key,
             transport_key: None,
+            encryption_key: None,
             admin_key,
             control_address,
             bulk_address,

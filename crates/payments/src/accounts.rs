@@ -225,6 +225,15 @@ impl NamedRow {
             row.refusals
                 .extend(accounts.check_payee(genesis, transfer, &agents).err());
         }
+        let creditor_member = agents
+            .creditor
+            .as_ref()
+            .and_then(|(name, _)| genesis.find_member(name));
+        let payee_member =
+            creditor_member.or_else(|| match accounts.payee_roles.get(&stated.payee?)? {
+                Some(Role::Customer { member, .. }) => Some(*member),
+                _ => None,
+            });
         let mut details = stated.details.take().unwrap_or(row.payment.details);
         // The agents are a part of a CSV row's derived id, which no change of the directory may alter.
         let stated_agents = stated.agents.as_deref().filter(|_| has_directory);
@@ -244,6 +253,8 @@ impl NamedRow {
             details,
             sequence: stated.sequence,
             is_payee_derived: self.is_payee_derived,
+            payee_member,
+            ..Payment::default()
         };
         row.refusals.extend(check_payload_size(&row.payment).err());
         row

@@ -6,13 +6,18 @@
 //! An undated row with an id may repeat the id and the content of last month's row. Without a batch id, only
 //! its file tells the two apart. The binding then gives the file a name that reveals nothing of its rows.
 //!
+//! Every member reads the binding and the ids of the rows, so they are digests under the paying member's digest
+//! key, which confirm no guess of a row. The binding names that key. One that names none is from a release before
+//! 0.6.0, and its rows keep their unkeyed ids.
+//!
 //! Every value that is derived here is stored on the ledger. Changing a derivation would pay a file twice.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
+use vatrena_payload::{DigestKey, Keyring};
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR};
 use vatrena_types::{
-    Day, Digest, Operation, PaymentDetails, Reference, SettlementReceipt, Transaction,
+    Day, Digest, Genesis, Operation, PaymentDetails, Reference, SettlementReceipt, Transaction,
     ValidatorIndex, encode,
 };
 
@@ -25,27 +30,37 @@ const DIGEST_DIGITS: usize = 32;
 /// What precedes the digest of a title in the text of a binding.
 const TITLE_PREFIX: &str = " title-";
 
+/// What precedes the fingerprint of the digest key, which ends the text of a binding.
+const KEY_PREFIX: &str = " key-";
+
 /// The binding that must precede the rows of a file.
-#[derive(Debug)]
-pub struct Binding {
+pub struct Binding<'a> {
     kind: BindingKind,
-    reference: Reference,
-    /// The remittance of the `Void`: the digest of the rows, or the kind of column that identifies them.
-    subject: String,
+    keyring: &'a Keyring,
+    genesis: &'a Genesis,
+    subject: Subject,
     /// The digest of the title of a batch with undated rows, which may be all that names its period.
-    title: Option<String>,
+    title_digest: Option<Digest>,
+    /// The key of each member whose holder is known, or whose rows are identified. `None` is unkeyed.
+    digest_keys: HashMap<ValidatorIndex, Option<DigestKey>>,
     /// The transaction that holds the binding at each member.
     holder_ids: HashMap<ValidatorIndex, Digest>,
 }
 
-#[derive(Debug)]
 enum BindingKind {
     /// The rows derive their ids from this batch id.
     Rows(String),
     /// The rows have ids or sequences, and this batch id is their source.
     Batch(String),
-    /// The rows have ids or sequences, and the holder of the binding is their source.
-    File,
+    /// The rows have ids or sequences, and the holder of the binding is their source. This is the encoded content.
+    File(Vec<u8>),
+}
+
+/// What a binding's name stands for.
+enum Subject {
+    RowsDigest(Digest),
+    /// The kind of column that identifies the rows.
+    Column(&'static str),
 }
 
 /// Who holds the id of a binding at one member.
@@ -66,9 +81,13 @@ impl<'a> BindingState<'a> {
     }
 }
 
-impl Binding {
+impl<'a> Binding<'a> {
     /// Returns the binding that `plan` needs. Fails if nothing identifies its rows.
-    pub fn select_binding(plan: &Plan) -> Result<Option<Self>> {
+    pub fn select_binding(
+        plan: &Plan,
+        keyring: &'a Keyring,
+        genesis: &'a Genesis,
+    ) -> Result<Option<Self>> {
         if !plan.is_csv() {
             return Ok(None);
         }
@@ -78,25 +97,17 @@ impl Binding {
             None => payment.has_ids().then_some("id"),
         });
         let has_periods = plan.rows.iter().all(|row| has_own_period(&row.payment));
-        let subject = match column_name {
-            Some(name) => format!("rows with their own {name}"),
-            None => describe_rows(&plan.rows),
-        };
-        let (reference, kind) = match (plan.options.batch_id.clone(), column_name) {
-            (Some(batch_id), None) => (
-                derive_reference("batch", batch_id.as_bytes()),
-                BindingKind::Rows(batch_id),
-            ),
-            (Some(batch_id), Some(_)) => (
-                derive_reference("batch", batch_id.as_bytes()),
-                BindingKind::Batch(batch_id),
-            ),
-            (None, Some(_)) if has_periods => {
-                return Ok(None);
-            }
+        let subject = column_name.map_or_else(
+            || Subject::RowsDigest(hash_rows(&plan.rows)),
+            Subject::Column,
+        );
+        let kind = match (plan.options.batch_id.clone(), column_name) {
+            (Some(batch_id), None) => BindingKind::Rows(batch_id),
+            (Some(batch_id), Some(_)) => BindingKind::Batch(batch_id),
+            (None, Some(_)) if has_periods => return Ok(None),
             (None, Some(_)) => {
-                let content = encode(&(describe_rows(&plan.rows), plan.annotation_digests));
-                (derive_reference("file", &content), BindingKind::File)
+                let rows = Subject::RowsDigest(hash_rows(&plan.rows)).format_text(None);
+                BindingKind::File(encode(&(rows, plan.annotation_digests)))
             }
             (None, None) => bail!(
                 "nothing identifies these payments, so a rerun could pay them twice; \
@@ -108,36 +119,85 @@ impl Binding {
         let is_title_relevant = match kind {
             BindingKind::Rows(_) => true,
             BindingKind::Batch(_) => !plan.options.ignores_title,
-            BindingKind::File => false,
+            BindingKind::File(_) => false,
         };
         let [title_digest, _] = plan.annotation_digests;
-        let title = title_digest.filter(|_| is_title_relevant && !has_periods);
         Ok(Some(Self {
-            title: title.map(|digest| digest.to_string()[..DIGEST_DIGITS].to_owned()),
+            title_digest: title_digest.filter(|_| is_title_relevant && !has_periods),
             kind,
-            reference,
+            keyring,
+            genesis,
             subject,
+            digest_keys: HashMap::default(),
             holder_ids: HashMap::default(),
         }))
     }
 
+    /// Returns the key of the holder at `member`, or else that of a new binding.
+    fn select_digest_key(&self, member: ValidatorIndex) -> Result<Option<DigestKey>> {
+        match self.digest_keys.get(&member) {
+            Some(&key) => Ok(key),
+            None => Ok(Some(
+                self.keyring
+                    .select_digest_key(self.genesis.validators[member].name)?,
+            )),
+        }
+    }
+
     /// Returns the ids and the text of the `Void` at `member`. On a network with a window, `business_date` must
     /// be at least that of every row, so that the binding lasts as long as the rows can be sent.
-    pub fn create_payment(&self, member: ValidatorIndex, business_date: Option<Day>) -> Payment {
+    pub fn create_payment(
+        &self,
+        member: ValidatorIndex,
+        business_date: Option<Day>,
+    ) -> Result<Payment> {
+        Ok(self.create_keyed_payment(member, business_date, self.select_digest_key(member)?))
+    }
+
+    /// Returns the binding that a release before 0.6.0 may have made at `member`, if it has another id than
+    /// [`Self::create_payment`]. It must only be looked up.
+    pub fn create_legacy_payment(
+        &self,
+        member: ValidatorIndex,
+        business_date: Option<Day>,
+    ) -> Option<Payment> {
+        (!self.has_batch_id() && legacy::is_upgraded_network(self.genesis))
+            .then(|| self.create_keyed_payment(member, business_date, None))
+    }
+
+    fn create_keyed_payment(
+        &self,
+        member: ValidatorIndex,
+        business_date: Option<Day>,
+        key: Option<DigestKey>,
+    ) -> Payment {
+        let reference = match &self.kind {
+            BindingKind::Rows(batch_id) | BindingKind::Batch(batch_id) => {
+                derive_batch_reference(batch_id)
+            }
+            BindingKind::File(content) => derive_reference("file", content, key),
+        };
         let details = PaymentDetails {
             member,
-            reference: Some(self.reference.clone()),
+            reference: Some(reference),
             business_date,
             ..PaymentDetails::default()
         };
+        let mut text = self.subject.format_text(key);
+        text.extend(
+            self.format_title(key)
+                .map(|title| format!("{TITLE_PREFIX}{title}")),
+        );
+        text.extend(key.map(|key| format!("{KEY_PREFIX}{}", key.compute_fingerprint())));
         Payment {
-            remittance: match &self.title {
-                Some(title) => format!("{}{TITLE_PREFIX}{title}", self.subject).into(),
-                None => self.subject.as_str().into(),
-            },
+            remittance: text.into(),
             details: details.into(),
             ..Payment::default()
         }
+    }
+
+    fn format_title(&self, key: Option<DigestKey>) -> Option<String> {
+        Some(abbreviate_digest(apply_key(self.title_digest?, key)))
     }
 
     /// Records the state of the binding at `member`. Fails if the id is bound to other rows.
@@ -151,7 +211,7 @@ impl Binding {
             BindingKind::Rows(batch_id) | BindingKind::Batch(batch_id) => {
                 format!("batch id {batch_id:?}")
             }
-            BindingKind::File => "the digest of this file".to_owned(),
+            BindingKind::File(_) => "the digest of this file".to_owned(),
         };
         let holder = match state {
             BindingState::Unbound => return Ok(()),
@@ -162,15 +222,28 @@ impl Binding {
             ),
         };
         let text = find_subject(&holder.transaction).unwrap_or_default();
-        let (subject, title) = text
-            .split_once(TITLE_PREFIX)
-            .map_or((text, None), |(subject, title)| (subject, Some(title)));
+        let (text, fingerprint) = split_suffix(text, KEY_PREFIX);
+        let (subject, title) = split_suffix(text, TITLE_PREFIX);
+        let find_key = |fingerprint| {
+            let key = self
+                .keyring
+                .iter_digest_keys()
+                .find(|key| key.compute_fingerprint() == fingerprint);
+            key.with_context(|| format!(
+                "{name} was bound under digest key {fingerprint:?}, which this client lacks, so it cannot derive the ids \
+                 of the rows; nothing was sent\nrerun the file with the keyring or the credential of its first run"
+            ))
+        };
+        let key = fingerprint.map(find_key).transpose()?;
+        ensure!(
+            *self.digest_keys.entry(member).or_insert(key) == key,
+            "another run has just bound {name}; nothing was sent; repeat the command"
+        );
         let has_other_title = self
-            .title
-            .as_deref()
+            .format_title(key)
             .zip(title)
             .is_some_and(|(own, other)| own != other);
-        if has_other_title || !self.adopt_subject(subject, rows) {
+        if has_other_title || !self.adopt_subject(subject, key, rows) {
             bail!(
                 "{name} was already used for a file with other rows or another title, on {}; nothing was sent\n\
                  rerun that file to finish it and to see its outcomes, or see `vatrena statement`; \
@@ -184,8 +257,13 @@ impl Binding {
 
     /// Returns whether `subject` is that of `rows`, and gives their ambiguous dates the reading for which it
     /// is. A spreadsheet saves 2027-12-01 as 12/1/2027, which is no edit.
-    fn adopt_subject(&mut self, subject: &str, rows: &mut [PlannedRow]) -> bool {
-        if subject == self.subject {
+    fn adopt_subject(
+        &mut self,
+        subject: &str,
+        key: Option<DigestKey>,
+        rows: &mut [PlannedRow],
+    ) -> bool {
+        if subject == self.subject.format_text(key) {
             return true;
         }
         if !matches!(self.kind, BindingKind::Rows(_)) || !self.holder_ids.is_empty() {
@@ -198,13 +276,13 @@ impl Binding {
                 let reading = readings.split(DATE_READING_SEPARATOR).nth(reading_index);
                 reading.unwrap_or(readings).clone_into(date);
             }
-            self.subject = describe_rows(rows);
-            subject == self.subject
+            self.subject = Subject::RowsDigest(hash_rows(rows));
+            subject == self.subject.format_text(key)
         })
     }
 
     pub fn has_batch_id(&self) -> bool {
-        !matches!(self.kind, BindingKind::File)
+        !matches!(self.kind, BindingKind::File(_))
     }
 
     /// Returns whether a batch id is bound to these very rows, so that none of them can be corrected.
@@ -212,32 +290,54 @@ impl Binding {
         matches!(self.kind, BindingKind::Rows(_)) && !self.holder_ids.is_empty()
     }
 
-    /// Gives each row its derived id or its source. Call it after the last [`Self::record_state`].
-    pub fn identify_rows(&self, plan: &mut Plan) {
+    /// Gives each row its derived id or its source. Call it after [`Self::record_state`] of each member.
+    pub fn identify_rows(&mut self, plan: &mut Plan) -> Result<()> {
         // Equal rows are distinct payments, and interchangeable, so they are numbered.
         let mut row_counts = HashMap::<_, u64>::default();
         for PlannedRow { payment, .. } in &mut plan.rows {
             match &self.kind {
                 BindingKind::Rows(batch_id) => {
+                    let key = self.select_digest_key(payment.details.member)?;
+                    self.digest_keys.insert(payment.details.member, key);
                     let digest = hash_payment(payment);
                     let row_count = row_counts.entry(digest).or_default();
                     *row_count += 1;
                     payment.details.reference = Some(derive_reference(
                         "row",
                         &encode(&(batch_id, digest, *row_count)),
+                        key,
                     ));
                     // `adopt_subject` may have selected a reading of the date.
                     payment.details.business_date =
                         parse_row_date(payment).or(payment.details.business_date);
                 }
-                BindingKind::Batch(_) => payment.add_source(self.reference.to_string()),
-                BindingKind::File => {
+                BindingKind::Batch(batch_id) => {
+                    payment.add_source(derive_batch_reference(batch_id).to_string())
+                }
+                BindingKind::File(_) => {
                     let holder_id = self.holder_ids.get(&payment.details.member);
-                    payment.add_source(derive_reference("file", &encode(&holder_id)).to_string());
+                    payment.add_source(
+                        derive_reference("file", &encode(&holder_id), None).to_string(),
+                    );
                 }
             }
         }
+        Ok(())
     }
+}
+
+impl Subject {
+    fn format_text(&self, key: Option<DigestKey>) -> String {
+        match *self {
+            Self::RowsDigest(digest) => format!("rows {}", apply_key(digest, key)),
+            Self::Column(name) => format!("rows with their own {name}"),
+        }
+    }
+}
+
+fn split_suffix<'a>(text: &'a str, prefix: &str) -> (&'a str, Option<&'a str>) {
+    text.split_once(prefix)
+        .map_or((text, None), |(start, suffix)| (start, Some(suffix)))
 }
 
 /// Returns whether the transaction of `payment` has a UUID or a date. A sequence signs no business date.
@@ -283,18 +383,30 @@ fn hash_payment(payment: &Payment) -> Digest {
     Digest::hash_value("vatrena/2/payment-file/row", &content)
 }
 
-/// Returns a text with the digest of `rows`, whatever their order and their notation.
-fn describe_rows(rows: &[PlannedRow]) -> String {
+/// Returns the digest of `rows`, whatever their order and their notation.
+fn hash_rows(rows: &[PlannedRow]) -> Digest {
     let mut digests = Vec::from_iter(rows.iter().map(|row| hash_payment(&row.payment).0));
     digests.sort_unstable();
-    format!(
-        "rows {}",
-        Digest::hash_value("vatrena/2/payment-file/rows", &digests)
-    )
+    Digest::hash_value("vatrena/2/payment-file/rows", &digests)
 }
 
-fn derive_reference(kind: &str, content: &[u8]) -> Reference {
+fn apply_key(digest: Digest, key: Option<DigestKey>) -> Digest {
+    key.map_or(digest, |key| {
+        key.compute_digest("vatrena/6/payment-file", &[&digest.0])
+    })
+}
+
+fn abbreviate_digest(digest: Digest) -> String {
+    digest.to_string()[..DIGEST_DIGITS].to_owned()
+}
+
+/// It is unkeyed, so that a client with any key finds the binding.
+fn derive_batch_reference(batch_id: &str) -> Reference {
+    derive_reference("batch", batch_id.as_bytes(), None)
+}
+
+fn derive_reference(kind: &str, content: &[u8], key: Option<DigestKey>) -> Reference {
     let digest = Digest::hash_value("vatrena/2/payment-file/reference", &(kind, content));
-    let text = format!("{kind}-{}", &digest.to_string()[..DIGEST_DIGITS]);
+    let text = format!("{kind}-{}", abbreviate_digest(apply_key(digest, key)));
     text.parse().expect("the reference is short ASCII")
 }

@@ -1,6 +1,7 @@
 //! A payment, the transactions that a client signs for it, and its comparison with a stored transaction.
 
-use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, ID_ATTRIBUTES, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_payload::{Payload, is_content_attribute};
+use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
     AccountId, Claim, CurrencyCode, Digest, MessageSigner, Operation, PaymentDetails, ReasonCode,
     Transaction, TransactionBody, TransactionError,
@@ -59,6 +60,10 @@ pub struct Payment {
     pub sequence: Option<u64>,
     /// Whether the payee is the settlement account of the creditor agent, which a new directory can change.
     pub is_payee_derived: bool,
+    /// The member to which the payload is encrypted. The sender looks it up if it is `None`.
+    pub payee_member: Option<vatrena_types::ValidatorIndex>,
+    /// The ISO 20022 elements that the payment came from, for the payee's bank. A resending may change them.
+    pub document: Box<str>,
 }
 
 /// The fields in which two signed copies of a payment differ, and their network.
@@ -110,7 +115,8 @@ impl Payment {
                 .unwrap_or_default()
                 .into(),
             sequence: (!transaction.has_ids()).then_some(transaction.get_body().sequence),
-            is_payee_derived: false,
+            document: transaction.get_document().into(),
+            ..Self::default()
         }
     }
 
@@ -119,10 +125,31 @@ impl Payment {
         details.uetr.is_some() || details.reference.is_some() || details.instruction_id.is_some()
     }
 
-    /// Returns the encoded size of the details and the remittance.
+    /// Returns the encoded size of the details, the remittance and the document.
     pub fn measure_payload_bytes(&self) -> usize {
         borsh::object_length(&self.details).expect("the details fit in memory")
             + self.remittance.len()
+            + self.document.len()
+    }
+
+    /// Returns what only the two members may read.
+    pub fn get_payload(&self) -> Payload<'_> {
+        Payload {
+            details: &self.details,
+            remittance: self.remittance.as_bytes(),
+            document: &self.document,
+        }
+    }
+
+    /// Returns the payment that is signed in place of this one. `details` have its encrypted payload.
+    #[must_use]
+    pub fn replace_payload(&self, details: PaymentDetails) -> Self {
+        Self {
+            details: details.into(),
+            remittance: Box::default(),
+            document: Box::default(),
+            ..*self
+        }
     }
 
     /// Iterates over the sequence or the ids.
@@ -136,7 +163,7 @@ impl Payment {
             .chain(sequence)
     }
 
-    /// Signs the transaction that pays. `key` is the payer's.
+    /// Signs the transaction that pays, with the payload as it is. `key` is the payer's.
     pub fn sign_payment(
         &self,
         attempt: Attempt,
@@ -255,6 +282,8 @@ impl Payment {
         self.has_same_transfer(transaction)
             && (is_exact
                 || self.has_same_identity(transaction) && self.has_compatible_source(transaction))
+            // An unreadable payload equals only itself.
+            && own.sealed_payload == other.sealed_payload
             && self.remittance.as_bytes() == transaction.get_remittance()
             && own.end_to_end_id == other.end_to_end_id
             && own.debtor_name == other.debtor_name
@@ -288,16 +317,10 @@ impl Payment {
 }
 
 fn iter_content_attributes(details: &PaymentDetails) -> impl Iterator<Item = &(String, String)> {
-    details.attributes.iter().filter(|(name, _)| {
-        let name = name.as_str();
-        !ID_ATTRIBUTES.contains(&name)
-            && ![
-                SOURCE_ATTRIBUTE,
-                SETTLEMENT_DATE_ATTRIBUTE,
-                CSV_DATE_ATTRIBUTE,
-            ]
-            .contains(&name)
-    })
+    details
+        .attributes
+        .iter()
+        .filter(|(name, _)| is_content_attribute(name))
 }
 
 pub(crate) fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Option<&'a str> {

@@ -106,21 +106,13 @@ impl PlannedRow {
         self.signer.is_none() && !lacks_key && self.has_claims()
     }
 
-    /// Returns the reason and the text of the row's `Void`, or `None` if the row is valid. The text enters
-    /// the signer's feed, so it is empty unless the payer signs.
-    pub fn get_void_reason(&self) -> Option<(vatrena_types::ReasonCode, &str)> {
-        let refusal = self.refusals.first()?;
-        let reason = vatrena_types::ReasonCode::from_bytes(refusal.code.as_str().as_bytes());
-        let is_signed_by_payer = self
-            .payment
-            .transfer
-            .is_some_and(|transfer| Some(transfer.payer) == self.signer);
-        let text = if is_signed_by_payer {
-            &*refusal.message
-        } else {
-            ""
-        };
-        Some((reason.expect("a reason code has four characters"), text))
+    /// Returns the reason of the row's `Void`, or `None` if the row is valid. The `Void` has no text, since
+    /// every member reads it, and a refusal quotes the row's cells.
+    pub fn get_void_reason(&self) -> Option<vatrena_types::ReasonCode> {
+        let code = self.refusals.first()?.code.as_str().as_bytes();
+        Some(
+            vatrena_types::ReasonCode::from_bytes(code).expect("a reason code has four characters"),
+        )
     }
 
     pub fn record_decision(&mut self, decision: &Decision, genesis: &Genesis) {

@@ -8,7 +8,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_client::{ClientGroup, ClientOptions, Keyring};
 use vatrena_keys::SigningKey;
 use vatrena_sender::{Payment, Sender, Status, Transfer};
 use vatrena_types::{FeedCursor, FeedSubject, Genesis, PaymentDetails, Reference};
@@ -28,8 +28,14 @@ async fn main() -> Result<()> {
 pub async fn pay_and_follow(directory: &Path, reference: &str) -> Result<FeedCursor> {
     let genesis = Genesis::parse_toml(&std::fs::read_to_string(directory.join("genesis.toml"))?)?;
     let key = SigningKey::read_file(&directory.join("keys/alice.key"))?;
-    // Outside a devnet, add `.with_credential(Credential::parse_pem(..)?)`.
-    let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+    let mut keyring = Keyring::default();
+    keyring.add_pem(&std::fs::read_to_string(
+        directory.join("keys/member-0.keyring"),
+    )?)?;
+    // Outside a devnet, use `.with_credential(Credential::parse_pem(..)?)`, which has the keyring.
+    let client = ClientGroup::new(&genesis)
+        .with_keyring(keyring)
+        .create_client(ClientOptions::default());
 
     let transfer = Transfer {
         payer: "alice".parse()?,

@@ -3,10 +3,11 @@
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{PaymentFile, Problems};
 use vatrena_payments::{
-    Accounts, Binding, BindingState, FileOptions, NamedRows, Plan, PlannedRow, legacy,
+    Accounts, Binding, BindingState, FileOptions, NamedRows, Payment, Plan, PlannedRow, legacy,
 };
 use vatrena_types::{AccountId, ReasonCode};
 
@@ -81,6 +82,7 @@ impl Sender {
                  routing ids (vatrena member approve); nothing was sent"
             ),
         }
+        self.prepare_encryption(&mut plan).await?;
         Ok(PreparedFile {
             plan,
             keys: reader.keys,
@@ -112,7 +114,11 @@ impl Sender {
         reader: &mut AccountReader<'_, impl KeySource>,
         is_dry_run: bool,
     ) -> Result<()> {
-        let mut binding = match Binding::select_binding(plan) {
+        let mut binding = match Binding::select_binding(
+            plan,
+            self.client.get_group().get_keyring(),
+            self.get_genesis(),
+        ) {
             Ok(binding) => binding,
             Err(error) => {
                 return Err(plan
@@ -125,7 +131,7 @@ impl Sender {
             let is_read_only =
                 is_dry_run || plan.has_invalid_rows() || !self.has_current_rows(plan);
             self.bind_file(binding, plan, reader, is_read_only).await?;
-            binding.identify_rows(plan);
+            binding.identify_rows(plan)?;
         }
         self.look_up_used_sequences(plan, &reader.accounts).await?;
         let is_invalid = |row: &PlannedRow| !row.refusals.is_empty() && row.payment.has_ids();
@@ -143,7 +149,7 @@ impl Sender {
     /// Binds at one member after the other, so that the first decides between two concurrent files.
     async fn bind_file(
         &self,
-        binding: &mut Binding,
+        binding: &mut Binding<'_>,
         plan: &mut Plan,
         reader: &mut AccountReader<'_, impl KeySource>,
         is_read_only: bool,
@@ -169,41 +175,58 @@ impl Sender {
             self.client.get_ledger_time_ms(),
         );
         for (member, signer) in signers {
-            let payment = binding.create_payment(member, date);
-            let sign_void = |signer, attempt| {
-                payment.sign_void(
-                    signer,
-                    (ReasonCode::NARRATIVE, &payment.remittance),
-                    attempt,
-                    &reader.keys[&signer],
-                )
-            };
-            let answer = match signer {
-                Some(signer) if !is_read_only => {
-                    let result = self
-                        .submit_transaction(|attempt| sign_void(signer, attempt))
-                        .await;
-                    Some(result.context("cannot bind the file to its name")?.1)
-                }
-                _ => {
-                    let signer =
-                        signer.filter(|_| !self.client.get_group().can_read_member(member));
-                    let key_proof = signer
-                        .map(|signer| sign_void(signer, self.create_attempt(0)))
-                        .transpose()?;
-                    let claim = payment
-                        .iter_claims()
-                        .next()
-                        .context("the binding has no id")?;
-                    self.look_up_claim(claim, None, key_proof.as_ref()).await?
-                }
-            };
+            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
+            let mut answer = None;
+            if let Some(payment) = binding.create_legacy_payment(member, date) {
+                answer = self.request_binding(&payment, signer, true).await?;
+            }
+            if answer.is_none() {
+                let payment = binding.create_payment(member, date)?;
+                answer = self.request_binding(&payment, signer, is_read_only).await?;
+            }
             let state = answer.as_ref().map_or(BindingState::Unbound, |settled| {
                 BindingState::from_answer(&settled.receipt, &settled.holders)
             });
             binding.record_state(member, state, &mut plan.rows)?;
         }
         Ok(())
+    }
+
+    /// Sends the `Void` of a binding or, if `is_read_only` or without a `signer`, looks it up.
+    async fn request_binding(
+        &self,
+        payment: &Payment,
+        signer: Option<(AccountId, &SigningKey)>,
+        is_read_only: bool,
+    ) -> Result<Option<Settled>> {
+        let sign_void = |(signer, key), attempt| {
+            payment.sign_void(
+                signer,
+                (ReasonCode::NARRATIVE, &payment.remittance),
+                attempt,
+                key,
+            )
+        };
+        if let Some(signer) = signer.filter(|_| !is_read_only) {
+            let result = self
+                .submit_transaction(|attempt| sign_void(signer, attempt))
+                .await;
+            return Ok(Some(result.context("cannot bind the file to its name")?.1));
+        }
+        let signer = signer.filter(|_| {
+            !self
+                .client
+                .get_group()
+                .can_read_member(payment.details.member)
+        });
+        let key_proof = signer
+            .map(|signer| sign_void(signer, self.create_attempt(0)))
+            .transpose()?;
+        let claim = payment
+            .iter_claims()
+            .next()
+            .context("the binding has no id")?;
+        Ok(self.look_up_claim(claim, None, key_proof.as_ref()).await?)
     }
 
     /// Sets the status of each row whose sequence is used. Fails if a different transfer has used one.

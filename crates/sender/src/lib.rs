@@ -17,6 +17,7 @@
 //! ```
 
 mod accounts;
+mod encryption;
 mod file;
 mod rows;
 mod sender;

@@ -71,17 +71,13 @@ impl Sender {
         key: SigningKey,
     ) -> impl Future<Output = Result<Decision, SendError>> + use<> {
         let (sender, payment) = (self.clone(), row.payment.clone());
-        let void_reason = row
-            .get_void_reason()
-            .map(|(reason, text)| (reason, text.to_owned()));
+        let void_reason = row.get_void_reason();
         async move {
-            let sign_transaction = |attempt| match &void_reason {
-                Some((reason, text)) => payment.sign_void(signer, (*reason, text), attempt, &key),
-                None => payment.sign_payment(attempt, &key),
+            let Some(reason) = void_reason else {
+                return sender.encrypt_and_send(&payment, &key).await;
             };
-            sender
-                .send_transaction(&payment, &key, sign_transaction)
-                .await
+            let sign_void = |attempt| payment.sign_void(signer, (reason, ""), attempt, &key);
+            sender.send_transaction(&payment, &key, sign_void).await
         }
     }
 }

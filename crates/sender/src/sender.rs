@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use vatrena_client::{Client, ReadError, Settled, SubmitError};
+use vatrena_client::{Client, EncryptionError, ReadError, Settled, SubmitError};
 use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding, legacy};
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, ReasonCode,
@@ -25,6 +25,8 @@ pub enum SendError {
     Submit(#[from] SubmitError),
     #[error(transparent)]
     Read(#[from] ReadError),
+    #[error(transparent)]
+    Encryption(#[from] EncryptionError),
     #[error("not sent: an earlier transaction had no outcome within its timeout")]
     Stalled,
     #[error(
@@ -57,6 +59,7 @@ impl SendError {
             self,
             Self::Submit(SubmitError::Invalid(_) | SubmitError::NotSent { .. })
                 | Self::Read(_)
+                | Self::Encryption(_)
                 | Self::Stalled
                 | Self::MaybeUnrecorded
         )
@@ -129,7 +132,19 @@ impl Sender {
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
         self.check_recorded(payment)?;
-        self.send_transaction(payment, key, |attempt| payment.sign_payment(attempt, key))
+        self.encrypt_and_send(payment, key).await
+    }
+
+    pub(crate) async fn encrypt_and_send(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+    ) -> Result<Decision, SendError> {
+        if self.is_before_horizon(payment) {
+            return self.look_up_past_payment(payment, key).await;
+        }
+        let encrypted = self.encrypt_payment(payment).await?;
+        self.send_transaction(payment, key, |attempt| encrypted.sign_payment(attempt, key))
             .await
     }
 
@@ -154,7 +169,8 @@ impl Sender {
     ) -> Result<Decision, SendError> {
         if !self.is_before_horizon(payment) {
             self.check_recorded(payment)?;
-            let transaction = payment.sign_payment(self.create_attempt(deadline_ms), key)?;
+            let encrypted = self.encrypt_payment(payment).await?;
+            let transaction = encrypted.sign_payment(self.create_attempt(deadline_ms), key)?;
             let mut submission = self.client.submit(transaction.clone());
             match submission.wait_for_final_outcome().await.cloned() {
                 Ok(settled) => return self.decide_payment(payment, &settled, Some(&transaction)),
@@ -209,6 +225,7 @@ impl Sender {
             let Some(settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await? else {
                 continue;
             };
+            self.recognize_payloads(payment, &settled, None);
             if !is_before_horizon && let Ok(decision) = self.decide_payment(payment, &settled, None)
             {
                 return Ok(Some(decision));
@@ -256,6 +273,14 @@ impl Sender {
                 Err(error) => return Err(error),
             }
         }
+        self.look_up_past_payment(payment, key).await
+    }
+
+    async fn look_up_past_payment(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+    ) -> Result<Decision, SendError> {
         let decision = match self.look_up_recent_payment(payment, Some(key)).await {
             Err(SendError::Read(error)) if error.is_access_denied() => None,
             result => result?,
@@ -284,7 +309,7 @@ impl Sender {
         Ok((transaction, result?))
     }
 
-    fn is_before_horizon(&self, payment: &Payment) -> bool {
+    pub(crate) fn is_before_horizon(&self, payment: &Payment) -> bool {
         let rules = self.get_genesis().get_rules();
         let result = rules.check_date(
             payment.details.business_date,
@@ -324,6 +349,7 @@ impl Sender {
         settled: &Settled,
         submitted: Option<&Transaction>,
     ) -> Result<Decision, SendError> {
+        self.recognize_payloads(payment, settled, submitted);
         let context = self.create_receipt_context(settled);
         let decision = payment.compute_status(&settled.receipt, &settled.holders, context);
         let mut decision = decision.ok_or(SendError::ForeignReceipt)?;

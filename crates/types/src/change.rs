@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlockHeader, ChangeError, CurrencyCode, Day, Digest, Genesis, Operation, Parameters,
-    ProtocolVersion, PublicKey, ResultCertificate, ValidatorIndex, decode, encode,
+    AccountId, BlockHeader, ChangeError, CurrencyCode, Day, Digest, EncryptionKey, Genesis,
+    Operation, Parameters, ProtocolVersion, PublicKey, ResultCertificate, ValidatorIndex, decode,
+    encode,
 };
 
 /// An encoded change fits the transaction that approves it.
@@ -151,6 +152,11 @@ pub enum VersionedAction {
     SetIdWindow { days: Option<u16> },
     /// Open reservations keep their deadlines.
     SetInstantTimeout { timeout_ms: u64 },
+    /// Later payloads from and to `member` are encrypted to `key`.
+    SetEncryptionKey {
+        member: AccountId,
+        key: EncryptionKey,
+    },
     /// Any other bytes. A change with this action is invalid in every version of this release.
     #[serde(skip_deserializing)]
     Unknown {

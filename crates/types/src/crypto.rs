@@ -78,6 +78,10 @@ define_byte_string!(
     PublicKey, 32
 );
 define_byte_string!(
+    /// The public X25519 key to which the payloads of a member's payments are encrypted.
+    EncryptionKey, 32
+);
+define_byte_string!(
     /// An Ed25519 signature.
     Signature, 64
 );

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use crate::{
     AccountId, BlockHeader, CertificateError, CertifiedChange, Change, ChangeAction, Committee,
     Currency, DecodeError, Digest, Genesis, GenesisError, Height, MAX_CHANGE_BYTES, MemberStatus,
-    ProtocolVersion, PublicKey, Rules, Validator, ValidatorIndex, decode, encode,
+    ProtocolVersion, PublicKey, Rules, Validator, ValidatorIndex, VersionedAction, decode, encode,
     reserved_names::ReservedNames,
 };
 
@@ -370,6 +370,7 @@ impl Genesis {
                     name: member,
                     key,
                     transport_key,
+                    encryption_key: None,
                     admin_key,
                     control_address,
                     bulk_address,
@@ -434,6 +435,10 @@ impl Genesis {
                 issuer_key,
             }),
             ChangeAction::ProtectNames { .. } => self.epoch.names.is_protected = true,
+            ChangeAction::Versioned(VersionedAction::SetEncryptionKey { member, key }) => {
+                let member = self.find_changeable_member(member)?;
+                self.validators[member].encryption_key = Some(key);
+            }
             // `Rules::apply_change` has applied it.
             ChangeAction::Versioned(_) => {}
         }

@@ -11,12 +11,13 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ChangeError, Committee, CurrencyCode, Digest, Directory, DirectoryError, Epoch,
-    IdRetention, MAX_VALIDATORS, MemberProfile, PublicKey, Role, ValidatorIndex, encode,
+    AccountId, ChangeError, Committee, CurrencyCode, Digest, Directory, DirectoryError,
+    EncryptionKey, Epoch, IdRetention, MAX_VALIDATORS, MemberProfile, PublicKey, Role,
+    ValidatorIndex, encode,
 };
 
 /// Version 1 has `commit_rule`, and no directory of members. Version 2 has the fields of version 3; see
-/// [`Genesis::has_only_checked_ids`]. Version 4 adds transport keys. Version 5 has the same fields, and
+/// [`Genesis::has_only_checked_ids`]. Version 4 adds transport keys. Version 5 adds encryption keys, and
 /// starts in [`crate::ProtocolVersion::PAYMENT_IDS`].
 pub const GENESIS_VERSION: u32 = 5;
 
@@ -58,6 +59,8 @@ pub enum GenesisError {
     CommitRule(u32),
     #[error("genesis version is {0}; transport_key requires version 4")]
     TransportKey(u32),
+    #[error("genesis version is {0}; encryption_key requires version 5")]
+    EncryptionKey(u32),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
     #[error("the genesis file has an unusable [[change]]: {0}")]
@@ -163,6 +166,9 @@ pub struct Validator {
     /// Authenticates connections. Without it, `key` does.
     #[borsh(skip)]
     pub transport_key: Option<PublicKey>,
+    /// Without it, no payment from or to the member can have a payload.
+    #[borsh(skip)]
+    pub encryption_key: Option<EncryptionKey>,
     /// The initial key of the member's administrative account.
     pub admin_key: PublicKey,
     #[borsh(skip)]
@@ -314,6 +320,13 @@ impl Genesis {
         if self.version < 4 && self.get_epoch() == 0 && transport_keys.clone().next().is_some() {
             return Err(GenesisError::TransportKey(self.version));
         }
+        let encryption_keys = validators
+            .clone()
+            .filter_map(|validator| validator.encryption_key);
+        if self.version < 5 && self.get_epoch() == 0 && encryption_keys.clone().next().is_some() {
+            return Err(GenesisError::EncryptionKey(self.version));
+        }
+        check_distinct("encryption key", encryption_keys)?;
         let voting_keys = validators.clone().map(|validator| validator.key);
         check_distinct("validator key", voting_keys.chain(transport_keys.clone()))?;
         let issuers = currencies.clone().map(|currency| currency.issuer);
@@ -394,6 +407,14 @@ impl Genesis {
         }
         bytes.extend(self.parameters.id_retention_days.0.iter().flat_map(encode));
         bytes.extend(self.parameters.instant_timeout_ms.iter().flat_map(encode));
+        let encryption_keys = Vec::from_iter(
+            self.validators
+                .iter()
+                .map(|validator| validator.encryption_key),
+        );
+        if encryption_keys.iter().any(Option::is_some) {
+            bytes.extend(encode(&encryption_keys));
+        }
         Digest::hash_bytes("vatrena/1/genesis", &bytes)
     }
 

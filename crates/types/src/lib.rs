@@ -72,7 +72,9 @@ pub use change::{
     VersionedAction,
 };
 pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, StatementScope};
-pub use crypto::{Digest, MessageSigner, PublicKey, SecretKey, Signature, SigningError};
+pub use crypto::{
+    Digest, EncryptionKey, MessageSigner, PublicKey, SecretKey, Signature, SigningError,
+};
 pub use day::{Day, DayError};
 pub use directory::{
     AccountPrefix, DEFAULT_MAX_ACCOUNTS, Directory, DirectoryError, MAX_DIRECTORY_BYTES,
@@ -125,7 +127,7 @@ pub use signature_batch::{
 pub use ticket::Ticket;
 pub use toml_text::{TomlError, parse_toml};
 pub use transaction::{
-    MAX_FOLLOW_UP_BYTES, MAX_TRANSACTION_BYTES, Movement, Operation, ReasonCode, Transaction,
-    TransactionBody, TransactionError,
+    MAX_FOLLOW_UP_BYTES, MAX_TRANSACTION_BYTES, Movement, Operation, Plaintext, ReasonCode,
+    Transaction, TransactionBody, TransactionError,
 };
 pub use validator_set::ValidatorSet;

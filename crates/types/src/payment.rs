@@ -321,7 +321,7 @@ pub struct PaymentDetails {
     /// It must be that of the operation. Only versions 6 and 7 encode this field and the following ones.
     #[borsh(skip)]
     pub namespace: IdNamespace,
-    /// Bytes that the ledger carries without reading them, such as encrypted details.
+    /// The encrypted payload, which the ledger carries without reading it.
     #[borsh(skip)]
     pub sealed_payload: Vec<u8>,
     /// Present exactly for a `Return`, a `Recall` and a `RefuseRecall`.
@@ -359,6 +359,8 @@ pub struct PaymentHeader {
     pub instruction_id: Option<Reference>,
     #[borsh(skip)]
     pub namespace: IdNamespace,
+    #[borsh(skip)]
+    pub has_sealed_payload: bool,
     #[borsh(skip)]
     pub original: Option<Box<Original>>,
 }

@@ -38,9 +38,9 @@ impl ProtocolVersion {
     /// The highest version that this release implements.
     pub const LATEST: Self = Self::PAYMENT_IDS;
     /// Stands for a future version in a rehearsal of an upgrade. It has the rules of [`Self::LATEST`],
-    /// except that it rejects a payment whose remittance is [`Self::TEST_REMITTANCE`]. No version follows it.
+    /// except that it rejects a payment of [`Self::TEST_AMOUNT`] minor units. No version follows it.
     pub const TEST: Self = Self(u16::MAX);
-    pub const TEST_REMITTANCE: &[u8] = b"rejected by the test protocol";
+    pub const TEST_AMOUNT: u64 = 65_535;
 
     /// Returns whether a node of this release can run this version.
     pub fn is_supported(self, allows_test: bool) -> bool {
@@ -161,6 +161,13 @@ impl Rules {
                         crate::genesis::check_range("id_retention_days", days.into(), 1, maximum)?;
                     }
                     next.id_window_days = days;
+                }
+                VersionedAction::SetEncryptionKey { .. } => {
+                    if !next.has_payment_ids() {
+                        return Err(ChangeError::InactiveAction {
+                            required: ProtocolVersion::PAYMENT_IDS,
+                        });
+                    }
                 }
                 VersionedAction::Unknown { .. } => return Err(ChangeError::UnknownAction),
             }

@@ -60,6 +60,7 @@ impl TestNetwork {
             name: parse_account(&format!("member-{index}")),
             key: key.get_public_key(),
             transport_key: None,
+            encryption_key: None,
             admin_key: derive_key(&format!("member-{index}")).get_public_key(),
             control_address: "127.0.0.1:0".to_owned(),
             bulk_address: "127.0.0.1:0".to_owned(),

@@ -9,6 +9,7 @@ from .errors import (
     AccessDeniedError,
     ExpiredError,
     FormatError,
+    MissingKeyError,
     NotSentError,
     OutcomeUnknownError,
     QuotaExceededError,
@@ -21,6 +22,7 @@ from .errors import (
 )
 from .feed import FeedEntry, FeedPage
 from .genesis import Currency, Genesis
+from .keyring import Keyring
 from .log import Block
 from .outcome import Outcome
 from .payment import Attribute, FollowUp, IdNamespace, PaymentDetails
@@ -87,9 +89,11 @@ __all__ = [
     "IdNamespace",
     "Issue",
     "Issuer",
+    "Keyring",
     "Member",
     "MemberProfile",
     "MemberRecord",
+    "MissingKeyError",
     "NotSentError",
     "OpenAccount",
     "Operation",

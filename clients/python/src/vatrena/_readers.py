@@ -106,7 +106,7 @@ def _verify_next_page(
     *,
     waits: bool,
 ) -> FeedPage:
-    page = verify_page(subject, start, response, pool.genesis)
+    page = verify_page(subject, start, response, pool.genesis, pool.keyring)
     if waits and page.next_cursor == start:
         raise VerificationError(f"the page does not advance beyond cursor {start}")
     return page

@@ -4,6 +4,7 @@ import contextlib
 from datetime import date
 
 from ._details_codec import convert_to_day
+from ._plaintext import list_content_attributes
 from .payment import PaymentDetails
 from .receipt import SettlementReceipt
 from .transaction import Pay, Reserve, ReserveId, Return, Transaction, Void
@@ -11,8 +12,6 @@ from .transaction import Pay, Reserve, ReserveId, Return, Transaction, Void
 _SOURCE_ATTRIBUTE = "source"
 _CSV_DATE_ATTRIBUTE = "date"
 _DATE_ATTRIBUTES = ("IntrBkSttlmDt", _CSV_DATE_ATTRIBUTE)
-_ID_ATTRIBUTES = ("PmtId/UETR", "PmtId/TxId", "PmtId/InstrId")
-_NON_CONTENT_ATTRIBUTES = {_SOURCE_ATTRIBUTE, *_DATE_ATTRIBUTES, *_ID_ATTRIBUTES}
 # On a network with an earlier genesis version, a payment may not have recorded its row's date.
 _RECORDED_DATES_VERSION = 3
 
@@ -69,10 +68,7 @@ def _list_content(transaction: Transaction) -> list[object]:
         details.debtor_name,
         details.creditor_name,
     )
-    return [
-        *texts,
-        *(item for item in details.attributes if item.name not in _NON_CONTENT_ATTRIBUTES),
-    ]
+    return [*texts, *list_content_attributes(details)]
 
 
 def _get_attribute(transaction: Transaction, name: str) -> str | None:

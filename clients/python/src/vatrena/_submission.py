@@ -290,6 +290,7 @@ def _verify_receipt(
     if event.transaction or transaction is None:
         transaction = Transaction.decode_bytes(event.transaction)
         transaction.verify_signature(pool.genesis.chain_id)
+        transaction = pool.keyring.decrypt_transaction(transaction)
     proof = decode_value(SettlementProof, event.proof)
     proof.verify_outcome(transaction.id)
     if (certificate := certificates.get(proof.header)) is None:

@@ -31,6 +31,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .head_proof import HeadProof
+from .keyring import Keyring
 from .v1 import ledger_pb2
 
 # One validator gets this long, or 20 delta if that is longer, before the next one is asked.
@@ -54,12 +55,14 @@ class ValidatorPool:
         genesis: Genesis,
         *,
         credential: str | os.PathLike[str] | None,
+        keyring: Keyring,
         timeout_s: float,
         high_water_mark: int,
         max_answer_age_s: float | None,
         preferred_validator: str | None,
     ) -> None:
         self.genesis = genesis
+        self.keyring = keyring
         self.timeout_s = timeout_s
         self.high_water_mark = high_water_mark
         self._has_default_answer_age = max_answer_age_s is None

@@ -145,8 +145,16 @@ class SetInstantTimeout:
 
 
 @dataclass(frozen=True)
+class SetEncryptionKey:
+    member: AccountName
+    key: Bytes32
+
+
+@dataclass(frozen=True)
 class _VersionedPayload:
-    action: SetProtocolVersion | SetLastLegacyDate | SetIdWindow | SetInstantTimeout
+    action: (
+        SetProtocolVersion | SetLastLegacyDate | SetIdWindow | SetInstantTimeout | SetEncryptionKey
+    )
 
 
 @dataclass(frozen=True)
@@ -324,6 +332,7 @@ def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
                 genesis,
                 validators=(*genesis.validators, Validator(member, key, admin_key)),
                 transport_keys=(*genesis.transport_keys, transport_key),
+                encryption_keys=(*genesis.encryption_keys, None),
                 api_addresses=(*genesis.api_addresses, addresses.api),
             )
         case SetParameter(name, value):
@@ -334,9 +343,14 @@ def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
             return replace(genesis, currencies=(*genesis.currencies, currency))
         case ProtectNames():
             return replace(genesis, protects_names=True)
-        case Versioned():
-            # `_apply_rules` has applied it.
-            return genesis
+        case Versioned(payload):
+            versioned = decode_value(_VersionedPayload, bytes(payload)).action
+            if not isinstance(versioned, SetEncryptionKey):
+                # `_apply_rules` has applied it.
+                return genesis
+            index = genesis.get_validator_index(versioned.member)
+            keys = _replace_item(genesis.encryption_keys, index, versioned.key)
+            return replace(genesis, encryption_keys=keys)
         case SetAccountKey() | SetQuota():
             # A client reads accounts from the ledger, and only nodes apply quotas.
             return genesis

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import date, datetime, timedelta
 from decimal import Decimal
+from pathlib import Path
 from typing import Generic, Self, TypeVar, cast
 
 from . import _readers
@@ -20,6 +21,7 @@ from ._borsh import U64, AccountName, decode_value, encode_text, encode_value
 from ._clearing import ClearingCalls, select_namespace
 from ._connection import Connection, parse_credential_member
 from ._details_codec import convert_to_day
+from ._encryption import Encryptor, recognize_answer
 from ._input import (
     list_payment_ids,
     normalize_account,
@@ -57,6 +59,7 @@ from .errors import (
 )
 from .feed import FeedPage
 from .genesis import Genesis
+from .keyring import Keyring
 from .log import Block
 from .outcome import Outcome
 from .payment import PaymentClaim, PaymentDetails, SequenceClaim
@@ -108,6 +111,16 @@ class _PoolAttribute(Generic[_T]):
         setattr(client._pool, self._name, value)
 
 
+def _load_default_keyring(
+    genesis: Genesis | str | os.PathLike[str], credential: str | os.PathLike[str] | None
+) -> Keyring:
+    if credential is not None:
+        return Keyring(credential)
+    if isinstance(genesis, Genesis):
+        return Keyring()
+    return Keyring(*sorted(Path(genesis).parent.glob("keys/*.keyring")))
+
+
 def _unwrap_result(result: Settlement | VatrenaError) -> Settlement:
     if isinstance(result, VatrenaError):
         raise result
@@ -139,6 +152,10 @@ class Client(ClearingCalls):
     `credential` is the path of a file from `vatrena credential issue`. Only validators with
     `anonymous_access`, such as those of a devnet, serve a client that has none.
 
+    Only the two members of a payment can read its remittance and details. `keyring` has the keys
+    for that. The default is those in the credential or, without one, those in the directory `keys`
+    beside the genesis file, where a devnet has them.
+
     Releases 0.1.0 and 0.2.0 recorded too few ids. On a network that they launched, a payment that
     they may have made raises `WithheldError` and is not sent, unless `unpaid_before_upgrade` states
     that no release before 0.6.0 has made any payment that this client is given.
@@ -154,6 +171,7 @@ class Client(ClearingCalls):
         genesis: Genesis | str | os.PathLike[str],
         *,
         credential: str | os.PathLike[str] | None = None,
+        keyring: Keyring | None = None,
         timeout_s: float = _DEFAULT_TIMEOUT_S,
         high_water_mark: int = 0,
         max_answer_age_s: float | None = None,
@@ -164,15 +182,18 @@ class Client(ClearingCalls):
         check_duration("max_answer_age_s", max_answer_age_s or 0, allows_infinity=True)
         encode_value(high_water_mark, U64)
         check_type("unpaid_before_upgrade", unpaid_before_upgrade, bool)
+        check_type("keyring", keyring, Keyring | None)
         self._is_unpaid_before_upgrade = unpaid_before_upgrade
         self._pool = ValidatorPool(
             genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis),
             credential=credential,
+            keyring=keyring or _load_default_keyring(genesis, credential),
             timeout_s=timeout_s,
             high_water_mark=high_water_mark,
             max_answer_age_s=max_answer_age_s,
             preferred_validator=preferred_validator,
         )
+        self._encryptor = Encryptor(self._pool, self._refresh_genesis)
 
     def __enter__(self) -> Self:
         return self
@@ -354,10 +375,13 @@ class Client(ClearingCalls):
     ) -> Settlement | VatrenaError:
         if not isinstance(answer, Answer | NoEffectError | QuotaExceededError | ExpiredError):
             return answer
+        if payment.has_unreadable_payload():
+            payment = self._pool.keyring.decrypt_transaction(payment)
         horizon = self._pool.compute_id_horizon()
         if (payment.business_date or date.max) >= horizon:
             if isinstance(answer, Answer):
                 answer = self._resolve_reservations(payment, answer)
+                answer = recognize_answer(self._pool, payment, answer)
                 return compute_status(payment, answer, self.genesis.version)
             return self._find_date_error(payment) or answer
         # An own receipt proves no rejection now, since its ids may have paid under a later date.
@@ -369,8 +393,7 @@ class Client(ClearingCalls):
             answers = []
         receipts = [
             resolve_reservation(self._pool, receipt)
-            for found in answers
-            if found
+            for found in (recognize_answer(self._pool, payment, item) for item in answers if item)
             for receipt in (found.own, *found.holders)
         ]
         return compute_past_status(payment, receipts, horizon, self.genesis.version)
@@ -453,7 +476,8 @@ class Client(ClearingCalls):
         """Sign a transaction that expires at `deadline`, or else after `validity_s`.
 
         The default is the timeout plus 60 s, or 90 s if the timeout is infinite. With a UETR or a
-        reference, `sequence` must be 0.
+        reference, `sequence` must be 0. To encrypt a payment's remittance and details, it reads the
+        member of each account once.
         """
         check_key(key)
         check_type("remittance", remittance, bytes | bytearray | memoryview)
@@ -481,7 +505,12 @@ class Client(ClearingCalls):
             int(expires_at_s * 1000),
             normalize_operation(operation),
         )
-        transaction = Transaction.sign_body(body, remittance, key, details, business_date)
+        if encrypted := self._encryptor.encrypt_payload(body, details, bytes(remittance)):
+            sealed_details, payload = encrypted
+            transaction = Transaction.sign_body(body, b"", key, sealed_details, business_date)
+            transaction = transaction.attach_payload(payload)
+        else:
+            transaction = Transaction.sign_body(body, remittance, key, details, business_date)
         if error := self._find_date_error(transaction):
             raise error
         return transaction
@@ -716,7 +745,9 @@ class Client(ClearingCalls):
         After an `UnavailableError`, call it again with the height that comes next.
         """
         encode_value(from_height, U64)
-        return _readers.follow_log(self._pool, from_height)
+        return (
+            self._decrypt_block(block) for block in _readers.follow_log(self._pool, from_height)
+        )
 
     def follow_own_settlements(self, from_height: int = 1) -> Iterator[Block]:
         """Like `follow_log`, with only the results that a `read-own` credential may read.
@@ -724,4 +755,10 @@ class Client(ClearingCalls):
         No proof shows that a validator sends all of them, so this merges the streams of a quorum.
         """
         encode_value(from_height, U64)
-        yield from _readers.follow_own_settlements(self._pool, from_height)
+        for block in _readers.follow_own_settlements(self._pool, from_height):
+            yield self._decrypt_block(block)
+
+    def _decrypt_block(self, block: Block) -> Block:
+        decrypt_transaction = self._pool.keyring.decrypt_transaction
+        results = ((decrypt_transaction(entry), outcome) for entry, outcome in block.results)
+        return replace(block, results=tuple(results))

@@ -15,6 +15,10 @@ class FormatError(VatrenaError, ValueError):
     """A value, a file or a byte string does not have the required format."""
 
 
+class MissingKeyError(VatrenaError):
+    """The details of a payment cannot be encrypted, so it was not sent."""
+
+
 class VerificationError(VatrenaError):
     """A signature, a certificate or a proof is not valid for this network."""
 

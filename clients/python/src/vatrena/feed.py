@@ -18,6 +18,7 @@ from .certificate import ResultCertificate, verify_assertion, verify_certificate
 from .crypto import hash_message
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
+from .keyring import Keyring
 from .merkle import MerklePath, hash_leaf
 from .outcome import Outcome, SettlementProof
 from .receipt import SettlementReceipt
@@ -45,10 +46,12 @@ class FeedEntry:
     certificate: ResultCertificate = field(repr=False)
     _encoded_proof: bytes = field(repr=False)
     _encoded_transaction: bytes = field(repr=False)
+    _keyring: Keyring | None = field(default=None, repr=False, compare=False)
 
     @functools.cached_property
     def transaction(self) -> Transaction:
-        return Transaction.decode_bytes(self._encoded_transaction)
+        transaction = Transaction.decode_bytes(self._encoded_transaction)
+        return self._keyring.decrypt_transaction(transaction) if self._keyring else transaction
 
     def count_bytes(self) -> int:
         return len(self._encoded_proof) + len(self._encoded_transaction)
@@ -121,6 +124,7 @@ def verify_page(
     start: FeedCursor,
     response: ledger_pb2.GetFeedResponse,
     genesis: Genesis,
+    keyring: Keyring | None = None,
 ) -> FeedPage:
     entries = []
     certificate, encoded_header, batch_indexes = None, b"", dict[tuple[bytes, bytes], int]()
@@ -142,7 +146,7 @@ def verify_page(
             batch_path.verify_leaf(hash_leaf(batch_key[0]), header.results_root, "outcome")
             batch_indexes[batch_key] = batch_path.index
         position = (header.height, batch_indexes[batch_key], result_path.index)
-        entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction))
+        entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction, keyring))
     end, last = _verify_ranges(subject, start, response, entries, genesis), response.ranges[-1]
     page = FeedPage(tuple(entries), end, end.height > last.height, last.timestamp_ms)
     if not (page.entries or page.is_at_head or end.height > start.height):

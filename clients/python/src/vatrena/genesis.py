@@ -13,7 +13,7 @@ from ._arguments import convert_file_errors
 from ._borsh import U8, U16, U32, U64, AccountName, Bytes32, CurrencyCode, String, encode_value
 from .crypto import hash_message
 from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize_routing_id
-from .errors import FormatError
+from .errors import FormatError, MissingKeyError
 
 _VERSIONS = (1, 2, 3, 4, 5)
 PAYMENT_IDS_PROTOCOL = 2
@@ -119,6 +119,8 @@ class Genesis(_LeadingFields):
     """The file's `instant_timeout_ms`."""
     instant_timeout_ms: int = _DEFAULT_INSTANT_TIMEOUT_MS
     """How long the payee of an instant payment has to answer in this epoch."""
+    encryption_keys: tuple[bytes | None, ...] = ()
+    """By validator; see `get_encryption_key`."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
@@ -182,6 +184,10 @@ class Genesis(_LeadingFields):
                 for entry in table["validator"]
             ),
             api_addresses=tuple(entry["api_address"] for entry in table["validator"]),
+            encryption_keys=tuple(
+                bytes.fromhex(entry["encryption_key"]) if "encryption_key" in entry else None
+                for entry in table["validator"]
+            ),
             transport_keys=tuple(
                 bytes.fromhex(entry["transport_key"]) if "transport_key" in entry else None
                 for entry in table["validator"]
@@ -197,7 +203,7 @@ class Genesis(_LeadingFields):
 
     def _encode_fields(self) -> bytes:
         """Return the preimage of the chain id, which excludes the addresses."""
-        timeout_ms = self.initial_instant_timeout_ms
+        timeout_ms, keys = self.initial_instant_timeout_ms, self.encryption_keys
         return (
             encode_value(self, _LeadingFields)
             + (bytes([_COMMIT_RULES.index(self.commit_rule)]) if self.commit_rule else b"")
@@ -207,6 +213,7 @@ class Genesis(_LeadingFields):
             + b"".join(encode_value(key, Bytes32 | None) for key in self.transport_keys)
             + (b"" if self.id_retention_days is None else encode_value(self.id_retention_days, U16))
             + (b"" if timeout_ms is None else encode_value(timeout_ms, U64))
+            + (encode_value(keys, tuple[Bytes32 | None, ...]) if any(keys) else b"")
         )
 
     def compute_id_horizon(self, day: date) -> date:
@@ -229,6 +236,24 @@ class Genesis(_LeadingFields):
     def get_transport_key(self, index: int) -> bytes:
         """Return the key that authenticates connections to validator `index`."""
         return (self.transport_keys and self.transport_keys[index]) or self.validators[index].key
+
+    def get_encryption_key(self, index: int) -> bytes:
+        """Return the X25519 key to which the payloads of member `index` are encrypted."""
+        if not 0 <= index < len(self.validators):
+            raise MissingKeyError(f"no member has index {index}")
+        if key := self.encryption_keys and self.encryption_keys[index]:
+            return key
+        raise MissingKeyError(
+            f"{self.validators[index].name} has no encryption key, so no payment from or to it can "
+            "have a remittance or details; that member runs `vatrena member new-encryption-key`"
+        )
+
+    def find_settling_member(self, account: str) -> int | None:
+        """Return the member whose name and a currency code form the name `account`."""
+        name, _, code = account.rpartition(".")
+        names = [entry.name for entry in self.validators]
+        is_match = name in names and any(entry.code == code for entry in self.currencies)
+        return names.index(name) if is_match else None
 
     def list_active_members(self) -> list[int]:
         """Return the indexes of the validators that form the committee."""

@@ -238,6 +238,9 @@ def _compute_sequence_status(
     }
     if isinstance(submitted.body.operation, Pay) and len(remittances) == 1:
         repetition = replace(repetition, remittance=first.remittance)
+    # Only an equal sealed payload shows that an unreadable one is this payment's.
+    if first.has_unreadable_payload():
+        repetition = submitted
     if repetition.has_same_instruction(first):
         return _report_receipt(submitted, receipt)
     is_similar = has_same_transfer(submitted, first) and len(remittances - {b""}) <= 1

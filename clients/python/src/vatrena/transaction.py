@@ -3,7 +3,7 @@
 import functools
 import re
 import secrets
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import date, datetime
 from typing import Annotated, Self
 
@@ -22,6 +22,7 @@ from ._borsh import (
     encode_value,
 )
 from ._details_codec import encode_details, encode_legacy_details, read_details, read_legacy_details
+from ._plaintext import Payload
 from .crypto import SigningKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
@@ -286,8 +287,10 @@ class TransactionBody:
     operation: Operation
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Transaction:
+    """Once its payload is decrypted, `remittance` and `details` have the plaintext."""
+
     body: TransactionBody
     remittance: bytes
     signature: bytes
@@ -299,6 +302,18 @@ class Transaction:
     """How many sequences below its own the transaction retires."""
     has_legacy_ids: bool = False
     """Whether it has ids in a format from before protocol version 2."""
+    document: str = ""
+    """The ISO 20022 elements that a decrypted payment came from."""
+    signed_details: PaymentDetails | None = field(default=None, repr=False)
+    """What is signed in place of a decrypted `remittance` and `details`."""
+    decrypted_original: "Transaction | None" = field(default=None, repr=False)
+
+    def __eq__(self, other: object) -> bool:
+        """A transaction equals its decrypted copy."""
+        return isinstance(other, Transaction) and self.encode_bytes() == other.encode_bytes()
+
+    def __hash__(self) -> int:
+        return hash(self.id)
 
     @classmethod
     def sign_body(
@@ -323,7 +338,9 @@ class Transaction:
             nonce = secrets.token_bytes(_NONCE_BYTES)
         elif body.sequence == 0:
             body = replace(body, sequence=secrets.randbits(64))
-        transaction = cls(body, remittance, b"", details, nonce, business_date)
+        # Without ids, only the version that can skip sequences has a sealed payload.
+        skipped_count = 0 if nonce and details and details.sealed_payload else None
+        transaction = cls(body, remittance, b"", details, nonce, business_date, skipped_count)
         transaction._check_details()
         _check_length(len(transaction._signed_bytes) + _SIGNATURE_BYTES, body.operation)
         vars(transaction)["signature"] = key.sign_message(_DOMAIN, transaction.id)
@@ -392,7 +409,8 @@ class Transaction:
 
     @functools.cached_property
     def _signed_bytes(self) -> bytes:
-        details, day = self.details, self.business_date
+        details, day = self.signed_details or self.details, self.business_date
+        remittance = b"" if self.signed_details else self.remittance
         if details and self.has_payment_id() and not self.has_legacy_ids:
             version, fields = _ID_VERSION, encode_details(details, day)
         elif self.skipped_sequence_count is not None:
@@ -401,7 +419,7 @@ class Transaction:
         else:
             version = _DATED_VERSION if day else 1 + bool(details) + 2 * bool(self.nonce)
             fields = encode_legacy_details(details, day) if details else b""
-        return bytes([version]) + encode_value(self.body) + fields + self.nonce + self.remittance
+        return bytes([version]) + encode_value(self.body) + fields + self.nonce + remittance
 
     @functools.cached_property
     def id(self) -> bytes:
@@ -413,8 +431,26 @@ class Transaction:
 
     def get_original(self) -> "Transaction | None":
         """Return the payment that a return, a recall or the refusal of a recall is about."""
+        if self.decrypted_original:
+            return self.decrypted_original
         original = self.details and self.details.original
         return Transaction.decode_bytes(BYTES_CODEC.read(Reader(original))) if original else None
+
+    def has_unreadable_payload(self) -> bool:
+        """Return whether the payload is encrypted, and this client could not read it."""
+        return bool(self.details and self.details.sealed_payload)
+
+    def attach_payload(self, payload: Payload) -> Self:
+        """Return the same signed transaction, with the plaintext of its sealed payload."""
+        transaction = replace(
+            self,
+            remittance=payload.remittance,
+            details=payload.details,
+            document=payload.document,
+            signed_details=self.details,
+        )
+        vars(transaction)["id"] = self.id
+        return transaction
 
     def has_payment_id(self) -> bool:
         return bool(self.details and self.details.list_claims())

@@ -119,7 +119,18 @@ async fn issue_credential(arguments: IssueArguments) -> Result<()> {
         "a credential named {name} was issued before, as {} records; choose another name",
         record_path.display()
     );
-    let text = Credential::try_issue_pem(grant.clone(), &[admin_key])?;
+    let keys = session
+        .keys
+        .read_keyring(&[member])?
+        .format_pem(grant.has_scope(Scope::ReadOwn));
+    if keys.is_empty() {
+        print_diagnostic(format_args!(
+            "warning: {} does not exist, so the credential can neither send nor read encrypted details; \
+             copy it here or, if {member} has none, run `vatrena member new-encryption-key`",
+            session.keys.get_keyring_path(member).display()
+        ));
+    }
+    let text = Credential::try_issue_pem(grant.clone(), &[admin_key])? + &keys;
     let (certificate, _) = text
         .split_once(PRIVATE_KEY_MARKER)
         .expect("the key follows the certificate");

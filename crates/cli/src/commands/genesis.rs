@@ -8,7 +8,8 @@ use vatrena_types::{Genesis, IdRetention, Parameters};
 
 use crate::client_config::write_file;
 use crate::descriptor::{assemble_genesis, read_descriptors};
-use crate::output::{Exit, print_line};
+use crate::keyring_file::describe_missing_keys;
+use crate::output::{Exit, print_diagnostic, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -115,6 +116,9 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
         ))?;
     }
     print_additions(genesis)?;
+    if let Some(text) = describe_missing_keys(genesis) {
+        print_diagnostic(format_args!("warning: {text}"));
+    }
     print_line(format_args!("chain id {}", committee.get_chain_id()))
 }
 

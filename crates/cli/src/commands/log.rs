@@ -63,6 +63,9 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         }
         let resolutions = reservations.join_resolutions(client, &block).await?;
         let entries = Vec::from_iter(iter_entries(&block, &resolutions));
+        for (transaction, ..) in &entries {
+            client.get_group().get_keyring().try_decrypt(transaction);
+        }
         if arguments.json {
             let entries = arguments.transactions.then_some(&entries[..]);
             print_stream_line(convert_block_to_json(&session.genesis, &block, entries))?;

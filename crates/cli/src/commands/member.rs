@@ -21,7 +21,7 @@ use crate::descriptor::Descriptor;
 use crate::link_rate::LinkRate;
 use crate::local_network::DEFAULT_BASE_PORT;
 use crate::output::{Exit, format_timestamp, print_diagnostic, print_line, warn_on_error};
-use crate::session::ConnectionArguments;
+use crate::session::{ConnectionArguments, Session};
 
 const DESCRIPTOR_NAME: &str = "descriptor.toml";
 
@@ -31,6 +31,14 @@ pub enum Command {
     Init(InitArguments),
     /// Check a genesis file against the member's descriptor and the agreed chain id, and install it
     Join(JoinArguments),
+    /// Add a decryption key to the member's keyring, and print the encryption key for `change propose`
+    NewEncryptionKey {
+        /// The member bank [default: the first one whose key is in the key directory]
+        #[arg(long, value_name = "NAME")]
+        member: Option<AccountId>,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
     /// Confirm that this host's clock is right, so that its stopped validator starts at once after a long outage of the network
     ConfirmClock {
         /// The validator's directory
@@ -133,6 +141,9 @@ pub fn run_command(command: Command) -> Result<Exit> {
     match command {
         Command::Init(arguments) => initialize_member(arguments)?,
         Command::Join(arguments) => join_network(arguments)?,
+        Command::NewEncryptionKey { member, connection } => {
+            return crate::run_async(add_encryption_key(member, connection));
+        }
         Command::ConfirmClock { dir } => confirm_validator_clock(NodeDirectory(dir))?,
         Command::Directory(arguments) => {
             return crate::run_async(directory::print_directory(arguments));
@@ -141,6 +152,31 @@ pub fn run_command(command: Command) -> Result<Exit> {
             return crate::run_async(directory::approve_directory(arguments));
         }
     }
+    Ok(Exit::Success)
+}
+
+async fn add_encryption_key(
+    member: Option<AccountId>,
+    connection: ConnectionArguments,
+) -> Result<Exit> {
+    let session = Session::open_config(&connection)?;
+    let member = session.select_member(member)?;
+    let path = session.keys.get_keyring_path(member);
+    let index = session.find_member(member).await?;
+    if session.genesis.validators[index].encryption_key.is_some() && !path.exists() {
+        print_diagnostic(format_args!(
+            "warning: {member} has an encryption key, but {} does not exist; a new keyring cannot read \
+             earlier payloads or rerun earlier batches, so use a copy of the first one if there is any",
+            path.display()
+        ));
+    }
+    let key = session.keys.generate_encryption_key(member)?;
+    print_diagnostic(format_args!(
+        "back up {}, issue new credentials to the systems that read payments, and then pass this to \
+         `vatrena change propose --encryption-key`:",
+        path.display()
+    ));
+    print_line(format_args!("{member}={key}"))?;
     Ok(Exit::Success)
 }
 
@@ -222,7 +258,9 @@ fn write_member_files(
     let public_keys = (node_key.get_public_key(), admin_key.get_public_key());
     let transport_key = SigningKey::generate_file(&node_directory.get_transport_key_path(), None)?;
     key_paths.push(node_directory.get_transport_key_path());
+    let encryption_key = key_directory.generate_encryption_key(*name)?;
     let validator = Validator {
+        encryption_key: Some(encryption_key),
         transport_key: Some(transport_key.get_public_key()),
         ..ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1)
     };
@@ -277,21 +315,23 @@ fn apply_substitutes(
     names.filter_map(replace_name).collect()
 }
 
-/// Renames the key file that `member init` has written to `directory` for `proposed_name`.
+/// Renames the key file and the keyring that `member init` has written to `directory` for `proposed_name`.
 fn adopt_substitute(
     directory: &Path,
     proposed_name: AccountId,
     substitute: AccountId,
 ) -> Result<()> {
     let keys = KeyDirectory::locate_default(directory);
-    let [source, destination] = [proposed_name, substitute].map(|name| keys.get_key_path(name));
-    if source.exists() && !destination.exists() {
-        std::fs::rename(&source, &destination)
-            .with_context(|| format!("cannot rename {}", source.display()))?;
+    for get_path in [KeyDirectory::get_keyring_path, KeyDirectory::get_key_path] {
+        let [source, destination] = [proposed_name, substitute].map(|name| get_path(&keys, name));
+        if source.exists() && !destination.exists() {
+            std::fs::rename(&source, &destination)
+                .with_context(|| format!("cannot rename {}", source.display()))?;
+        }
     }
     print_diagnostic(format_args!(
         "note: the network has {proposed_name} as {substitute}, whose key file is {}",
-        destination.display()
+        keys.get_key_path(substitute).display()
     ));
     Ok(())
 }
@@ -305,6 +345,10 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         "{genesis_name} has chain id {actual_chain_id}, expected {chain_id}"
     );
     let mut descriptor = Descriptor::read_file(&dir.join(DESCRIPTOR_NAME))?;
+    if !genesis.get_rules().has_payment_ids() {
+        // The activation of the next protocol version will set it.
+        descriptor.validator.encryption_key = None;
+    }
     let substitutions = apply_substitutes(&mut descriptor, &genesis);
     let name = descriptor.validator.name;
     ensure!(

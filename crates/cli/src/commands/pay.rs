@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use vatrena_client::SubmitError;
+use vatrena_client::{EncryptionError, SubmitError};
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
 use vatrena_payments::{Payment, Rejection, Status, Transfer, check_settlement_account, legacy};
@@ -155,14 +155,7 @@ async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Re
 }
 
 impl DetailArguments {
-    async fn create_details(
-        self,
-        session: &Session,
-        payer: &Account,
-    ) -> Result<Option<PaymentDetails>> {
-        if self == Self::default() {
-            return Ok(None);
-        }
+    async fn create_details(self, session: &Session, payer: &Account) -> Result<PaymentDetails> {
         let Role::Customer { member, .. } = payer.role else {
             bail!("{} is not a customer account", payer.id);
         };
@@ -170,7 +163,7 @@ impl DetailArguments {
             Some(argument) => Some(argument.into_normal_form(session, member).await?),
             None => None,
         };
-        Ok(Some(PaymentDetails {
+        Ok(PaymentDetails {
             member,
             uetr: self.uetr,
             reference,
@@ -178,7 +171,7 @@ impl DetailArguments {
             end_to_end_id: self.end_to_end_id.unwrap_or_default(),
             debtor_name: self.debtor_name.unwrap_or_default(),
             ..PaymentDetails::default()
-        }))
+        })
     }
 }
 
@@ -224,7 +217,10 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
     let has_agent = arguments.details.creditor_agent.is_some();
     let check_holder = async || check_payee(&session, arguments.to, has_agent).await;
     retry_read(deadline, check_holder).await?;
-    if arguments.details != DetailArguments::default() {
+    // An encrypted remittance is a part of the details.
+    let has_details =
+        arguments.details != DetailArguments::default() || !arguments.remittance.is_empty();
+    if has_details {
         let correct_member = async || session.correct_member(&mut account, &mut key).await;
         match retry_read(deadline, correct_member).await {
             Err(error) if is_transient_error(&error) => {
@@ -235,7 +231,10 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
             result => result?,
         }
     }
-    let mut details = arguments.details.create_details(&session, &account).await?;
+    let mut details = match has_details {
+        true => Some(arguments.details.create_details(&session, &account).await?),
+        false => None,
+    };
     let transfer = Transfer {
         payer: arguments.from,
         payee: arguments.to,
@@ -295,7 +294,11 @@ async fn send_payment(
     session.save_high_water_mark();
     let decision = match result {
         Ok(decision) => decision,
-        Err(error @ (SendError::WrongKey { .. } | SendError::MaybeUnrecorded)) => bail!(error),
+        Err(
+            error @ (SendError::WrongKey { .. }
+            | SendError::MaybeUnrecorded
+            | SendError::Encryption(EncryptionError::Payload(_))),
+        ) => bail!(error),
         Err(SendError::Submit(SubmitError::Invalid(error))) => match error {
             TransactionError::BusinessDate(BusinessDateError::Missing(_)) => {
                 bail!("{error}; pass --business-date, and keep it in a rerun")

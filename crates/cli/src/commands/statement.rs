@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::Timestamp;
 use tokio::time::timeout;
-use vatrena_client::{Client, LogContent};
+use vatrena_client::{Client, Keyring, LogContent};
 use vatrena_payment_file::camt053::{self, BookedEntry, StatementHeader};
 use vatrena_payment_file::get_sender_reference;
 use vatrena_payment_file::period::{Period, PeriodBound};
@@ -109,6 +109,7 @@ struct Spool {
     entry_count: usize,
     /// Entries from this time on are not listed.
     end_ms: u64,
+    unreadable_count: usize,
     listed_sum: i128,
     total_sum: i128,
 }
@@ -119,6 +120,7 @@ impl Spool {
             file: BufWriter::new(tempfile::tempfile()?),
             entry_count: 0,
             end_ms,
+            unreadable_count: 0,
             listed_sum: 0,
             total_sum: 0,
         })
@@ -129,6 +131,7 @@ impl Spool {
         if entry.timestamp_ms < self.end_ms {
             self.listed_sum += entry.get_movement();
             self.entry_count += 1;
+            self.unreadable_count += usize::from(entry.transaction.has_unreadable_payload());
             entry
                 .serialize(&mut self.file)
                 .context("cannot write a temporary file")?;
@@ -136,10 +139,17 @@ impl Spool {
         Ok(())
     }
 
-    fn into_entries(self) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
+    fn into_entries(
+        self,
+        keyring: &Keyring,
+    ) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
         let mut reader = BufReader::new(self.file.into_inner()?);
         reader.rewind()?;
-        Ok((0..self.entry_count).map(move |_| Entry::deserialize_reader(&mut reader)))
+        // The file has only the encrypted payloads.
+        Ok((0..self.entry_count).map(move |_| {
+            Entry::deserialize_reader(&mut reader)
+                .inspect(|entry| keyring.try_decrypt(&entry.transaction))
+        }))
     }
 }
 
@@ -201,9 +211,16 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         closing_balance,
         entry_count,
     };
+    if spool.unreadable_count > 0 {
+        print_diagnostic(format_args!(
+            "warning: {} entries have encrypted details that this client cannot read",
+            spool.unreadable_count
+        ));
+    }
+    let entries = spool.into_entries(client.get_group().get_keyring())?;
     let write_statement = |output: &mut dyn Write| match format {
-        Format::Csv => write_entries(output, currency, opening_balance, spool),
-        Format::Camt053 => write_booked_entries(output, &header, spool),
+        Format::Csv => write_entries(output, currency, opening_balance, entries),
+        Format::Camt053 => write_booked_entries(output, &header, entries),
     };
     match &arguments.out {
         Some(path) => replace_file(path, |file| Ok(write_statement(file)?))?,
@@ -339,9 +356,9 @@ fn get_transfer(transaction: &Transaction) -> Option<(&'static str, AccountId, A
 fn write_booked_entries(
     output: impl Write,
     header: &StatementHeader,
-    spool: Spool,
+    entries: impl Iterator<Item = io::Result<Entry>>,
 ) -> io::Result<()> {
-    let entries = spool.into_entries()?.map(|entry| {
+    let entries = entries.map(|entry| {
         let entry = entry?;
         Ok(BookedEntry {
             position: entry.position,
@@ -358,11 +375,11 @@ fn write_entries(
     output: impl Write,
     currency: &Currency,
     mut balance: i128,
-    spool: Spool,
+    entries: impl Iterator<Item = io::Result<Entry>>,
 ) -> io::Result<()> {
     let header = "time,height,type,counterparty,amount,balance,currency,signer,sequence,remittance,\
                   outcome,uetr,reference,end_to_end_id,debtor_name,creditor_name,details";
-    let records = spool.into_entries()?.map(|entry| {
+    let records = entries.map(|entry| {
         let entry = entry?;
         balance += entry.get_movement();
         let (transaction, no_details) = (&entry.transaction, PaymentDetails::default());

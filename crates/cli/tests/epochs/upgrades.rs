@@ -49,13 +49,11 @@ impl Network {
         )
     }
 
-    /// Pays 0.01 with the remittance that only the test protocol rejects.
+    /// Pays the amount that only the test protocol rejects.
     fn send_test_payment(&self) -> Output {
-        let arguments = "pay --from alice --to bob --amount 0.01 --timeout 100 --remittance";
-        let mut command = harness::create_command(&self.get_path().join("bank-a"), arguments);
-        Output::capture_command(
-            command.arg(str::from_utf8(ProtocolVersion::TEST_REMITTANCE).unwrap()),
-        )
+        let amount = vatrena_types::format_amount(ProtocolVersion::TEST_AMOUNT, 2);
+        let arguments = format!("pay --from alice --to bob --amount {amount} --timeout 100");
+        harness::run_command(&self.get_path().join("bank-a"), &arguments)
     }
 
     #[track_caller]
@@ -145,7 +143,7 @@ fn validators_roll_to_a_new_protocol_version_while_clients_pay() {
     payers.wait_for_payments();
     let settled_count = payers.stop();
     let balance = read_minor_units(network.run_as("bank-a", "balance --json bob"));
-    assert_eq!(balance, settled_count + 1);
+    assert_eq!(balance, settled_count + ProtocolVersion::TEST_AMOUNT);
     for member in ["bank-b", "bank-e"] {
         network.stop_node(member);
         network.run(&format!("audit --genesis genesis.toml {member}"));

@@ -7,6 +7,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
+use rand::distr::{Alphanumeric, SampleString};
 use vatrena_node::config::{NodeConfig, NodeDirectory};
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::StatusReport;
@@ -106,8 +107,10 @@ impl Cluster {
     /// Settles `count` large payments of 1.00 from alice to bob. 128 of them fill a segment.
     pub fn send_payments(&mut self, count: usize) {
         let mut rows = "payer,payee,amount,remittance\n".to_owned();
-        for index in self.payment_count..self.payment_count + count {
-            writeln!(rows, "alice,bob,1.00,{index:0REMITTANCE_BYTES$}").unwrap();
+        for _ in 0..count {
+            // Compression leaves three quarters of such a text.
+            let remittance = Alphanumeric.sample_string(&mut rand::rng(), REMITTANCE_BYTES * 4 / 3);
+            writeln!(rows, "alice,bob,1.00,{remittance}").unwrap();
         }
         self.devnet.write_file("payments.csv", rows);
         self.payment_count += count;

@@ -1,5 +1,6 @@
 //! The files of `data/payments`, each of which once moved money wrongly or was wrongly refused.
 
+mod confidentiality;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;

@@ -61,7 +61,10 @@ impl ResponseHandler<'_> {
         if !checks.is_empty() && !verify_signatures(&checks) {
             return Err(TransactionError::InvalidSignature.into());
         }
-        let mut transactions = transactions.into_iter();
+        let keyring = &self.context.keyring;
+        let mut transactions = transactions
+            .into_iter()
+            .inspect(|transaction| keyring.try_decrypt(transaction));
         for response in responses {
             self.handle_response(response, &mut transactions).await?;
         }

@@ -222,6 +222,7 @@ fn check_entry(
 ) -> Result<SettlementReceipt, NodeError> {
     let transaction = Transaction::decode(entry.transaction.clone())?;
     proof.check_outcome(&transaction.get_id())?;
+    context.keyring.try_decrypt(&transaction);
     let certificate = match previous_certificate {
         Some(certificate) if certificate.statement == proof.header => certificate.clone(),
         _ => (context.result_certificates).verify_encoded(&proof.header, &entry.certificate)?,

@@ -5,6 +5,7 @@
 //! signature is over the id, so the bytes are hashed only once.
 
 mod operation;
+mod plaintext;
 mod version_6;
 
 use std::{
@@ -17,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 pub use self::operation::{Movement, Operation, ReasonCode};
+pub use self::plaintext::Plaintext;
 use crate::{
     AccountId, BusinessDateError, Claim, Day, DecodeError, Digest, FollowUp, IdNamespace,
     MessageSigner, PaymentDetails, PaymentHeader, PaymentId, PublicKey, SecretKey, Signature,
@@ -140,6 +142,7 @@ struct Extension {
     span: Range<usize>,
     /// Decoded on demand, since that can take ten times the memory of the encoding.
     details: OnceLock<Box<PaymentDetails>>,
+    plaintext: OnceLock<Box<Plaintext>>,
 }
 
 impl Extension {
@@ -169,6 +172,7 @@ impl Extension {
                 header,
                 span,
                 details: OnceLock::new(),
+                plaintext: OnceLock::new(),
             }))
         };
         let extension = layout.has_details.then(&mut read_extension).transpose();
@@ -453,7 +457,7 @@ impl Transaction {
     }
 
     /// Decodes the details and keeps them. A node needs only [`Self::get_payment_header`].
-    pub fn get_details(&self) -> Option<&PaymentDetails> {
+    pub fn get_signed_details(&self) -> Option<&PaymentDetails> {
         let encoding = self.get_encoded_details()?;
         let decode_details = || {
             let details = match self.version >= version_6::VERSION {
@@ -580,7 +584,7 @@ impl Transaction {
         &self.bytes[end - layout.get_nonce_length()..end]
     }
 
-    pub fn get_remittance(&self) -> &[u8] {
+    pub fn get_signed_remittance(&self) -> &[u8] {
         &self.bytes[self.remittance_offset as usize..self.bytes.len() - SIGNATURE_BYTES]
     }
 

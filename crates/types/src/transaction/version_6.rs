@@ -138,6 +138,7 @@ fn read_header<'a>(
     };
     let mut header = PaymentHeader {
         namespace,
+        has_sealed_payload: has(HAS_SEALED_PAYLOAD),
         original: None,
         member,
         uetr: has(HAS_UETR)

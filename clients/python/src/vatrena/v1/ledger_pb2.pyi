@@ -198,6 +198,20 @@ class Absence(_message.Message):
     signatures: bytes
     def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
 
+class GetAccountMembersRequest(_message.Message):
+    __slots__ = ("names", "minimum_height")
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    names: _containers.RepeatedScalarFieldContainer[str]
+    minimum_height: int
+    def __init__(self, names: _Optional[_Iterable[str]] = ..., minimum_height: _Optional[int] = ...) -> None: ...
+
+class GetAccountMembersResponse(_message.Message):
+    __slots__ = ("members",)
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    members: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, members: _Optional[_Iterable[int]] = ...) -> None: ...
+
 class GetAccountRequest(_message.Message):
     __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences", "nonce")
     NAME_FIELD_NUMBER: _ClassVar[int]

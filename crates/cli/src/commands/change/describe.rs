@@ -222,6 +222,9 @@ fn describe_versioned_action(action: &VersionedAction) -> String {
         VersionedAction::SetInstantTimeout { timeout_ms } => {
             format!("set instant_timeout_ms to {timeout_ms}")
         }
+        VersionedAction::SetEncryptionKey { member, key } => format!(
+            "set the encryption key of {member} to {key}. Confirm it with {member}: its holder reads the details of that member's later payments"
+        ),
         VersionedAction::Unknown { bytes } => format!("an unknown action of {} bytes", bytes.len()),
     }
 }

@@ -6,13 +6,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, de::IntoDeserializer};
 use vatrena_node::setup::PortBlock;
 use vatrena_types::{
-    Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, Day, Genesis, MemberStatus,
-    ParameterName, ProtocolVersion, PublicKey, VersionedAction, compute_default_ready_count,
+    Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, Day, EncryptionKey, Genesis,
+    MemberStatus, ParameterName, ProtocolVersion, PublicKey, VersionedAction,
+    compute_default_ready_count,
 };
 
 use super::{Proposal, describe_change, open_current_session, write_proposal};
 use crate::commands::member::{derive_issuer_name, parse_currency};
 use crate::descriptor::Descriptor;
+use crate::keyring_file::describe_missing_keys;
 use crate::output::{print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Session};
 
@@ -38,6 +40,9 @@ pub struct Arguments {
     /// Replace a validator's transport key
     #[arg(long, value_name = "MEMBER=KEY", value_parser = parse_pair::<AccountId, PublicKey>)]
     transport_key: Vec<(AccountId, PublicKey)>,
+    /// Set a member's encryption key, which `member new-encryption-key` has printed
+    #[arg(long, value_name = "MEMBER=KEY", value_parser = parse_pair::<AccountId, EncryptionKey>)]
+    encryption_key: Vec<(AccountId, EncryptionKey)>,
     /// Move a validator; PORT is the first of its control, bulk and API ports
     #[arg(long, value_name = "MEMBER=HOST:PORT", value_parser = parse_addresses)]
     address: Vec<(AccountId, [String; 3])>,
@@ -127,8 +132,9 @@ fn create_currency_action(currency: &Currency) -> ChangeAction {
     }
 }
 
-fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
-    let mut actions = Vec::new();
+/// Also returns the actions that set the encryption keys of the added members.
+fn list_actions(arguments: &Arguments) -> Result<[Vec<ChangeAction>; 2]> {
+    let (mut actions, mut key_actions) = (Vec::new(), Vec::new());
     for path in &arguments.add_member {
         let descriptor = Descriptor::read_file(path)?;
         let (validator, profile) = (&descriptor.validator, descriptor.get_profile());
@@ -139,6 +145,12 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
             admin_key: validator.admin_key,
             addresses: validator.get_addresses().map(str::to_owned),
         });
+        let member = validator.name;
+        key_actions.extend(
+            validator
+                .encryption_key
+                .map(|key| VersionedAction::SetEncryptionKey { member, key }.into()),
+        );
         actions.extend(descriptor.currencies.iter().map(create_currency_action));
         if profile != vatrena_types::MemberProfile::new(validator.name) {
             print_diagnostic(format_args!(
@@ -153,6 +165,9 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
     }
     for &(member, key) in &arguments.transport_key {
         actions.push(ChangeAction::SetTransportKey { member, key });
+    }
+    for &(member, key) in &arguments.encryption_key {
+        actions.push(VersionedAction::SetEncryptionKey { member, key }.into());
     }
     for (member, addresses) in arguments.address.iter().cloned() {
         actions.push(ChangeAction::SetAddresses { member, addresses });
@@ -179,7 +194,7 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
     ] {
         actions.extend((members.iter()).map(|&member| ChangeAction::SetStatus { member, status }));
     }
-    Ok(actions)
+    Ok([actions, key_actions])
 }
 
 /// The activation comes first, since other actions may need its version.
@@ -272,7 +287,7 @@ async fn create_protection(
 }
 
 pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
-    let actions = list_actions(&arguments)?;
+    let [actions, key_actions] = list_actions(&arguments)?;
     let protects_names = arguments.protect_names || !arguments.substitute_name.is_empty();
     ensure!(
         !actions.is_empty() || protects_names || arguments.protocol_version.is_some(),
@@ -286,11 +301,22 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
         expires_at_ms: session.get_reader().get_ledger_time_ms() + arguments.valid_days * DAY_MS,
         actions,
     };
+    if genesis.get_rules().has_payment_ids() || arguments.protocol_version.is_some() {
+        change.actions.extend(key_actions);
+    }
     prepend_activation(&mut change, &genesis, &arguments)?;
     if protects_names || change.iter_new_accounts().next().is_some() {
         let names = arguments.substitute_name.iter().copied().collect();
         let action = create_protection(&session, &change, names).await?;
         change.actions.push(action);
+    }
+    if let Some(text) = genesis
+        .preview_change(&change)
+        .ok()
+        .as_ref()
+        .and_then(describe_missing_keys)
+    {
+        print_diagnostic(format_args!("warning: after this change, {text}"));
     }
     let proposal = Proposal::new(change, genesis)?;
     proposal.check_exposure()?;

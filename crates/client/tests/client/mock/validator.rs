@@ -457,6 +457,16 @@ impl Ledger for MockValidator {
         }))
     }
 
+    async fn get_account_members(
+        &self,
+        request: Request<vatrena_client::proto::GetAccountMembersRequest>,
+    ) -> Result<Response<vatrena_client::proto::GetAccountMembersResponse>, Status> {
+        let members = vec![0; request.get_ref().names.len()];
+        Ok(Response::new(
+            vatrena_client::proto::GetAccountMembersResponse { members },
+        ))
+    }
+
     async fn get_head(
         &self,
         request: Request<GetHeadRequest>,

@@ -1,0 +1,112 @@
+"""Only the two members of a payment read its payload."""
+
+import json
+import subprocess
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import REPOSITORY
+
+import vatrena
+from vatrena import (
+    Attribute,
+    Client,
+    Genesis,
+    Keyring,
+    MissingKeyError,
+    PaymentDetails,
+    SecretKey,
+    Transaction,
+    WithheldError,
+)
+from vatrena._plaintext import Payload
+
+_VECTORS: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/payloads.json").read_text())
+
+
+def _create_keyring(directory: Path, name: str) -> Keyring:
+    (directory / name).write_text(_VECTORS["keyrings"][name])
+    return Keyring(directory / name)
+
+
+def test_dictionary_is_that_of_the_rust_library() -> None:
+    own_path = Path(vatrena.__file__).with_name("dictionary.bin")
+    assert own_path.read_bytes() == (REPOSITORY / "crates/payload/dictionary.bin").read_bytes()
+
+
+@pytest.mark.parametrize("case", _VECTORS["cases"], ids=lambda case: case["name"])
+def test_shared_vector(case: dict[str, Any], tmp_path: Path) -> None:
+    encoding, expected = bytes.fromhex(case["transaction"]), case["plaintext"]
+    transaction = Transaction.decode_bytes(encoding)
+    for name in _VECTORS["keyrings"]:
+        result = _create_keyring(tmp_path, name).decrypt_transaction(transaction)
+        assert result.has_unreadable_payload() == (not expected or name not in ("payer", "payee"))
+        assert result.encode_bytes() == encoding
+        if result.details and not result.has_unreadable_payload():
+            assert expected == {
+                "remittance": result.remittance.hex(),
+                "end_to_end_id": result.details.end_to_end_id,
+                "debtor_name": result.details.debtor_name,
+                "creditor_name": result.details.creditor_name,
+                "attributes": [[item.name, item.text] for item in result.details.attributes],
+                "document": result.document,
+            }
+            guess = Payload(result.details, result.remittance)
+            submitter = _create_keyring(tmp_path, "submitter")
+            assert submitter.recognize_transaction(transaction, guess).details == result.details
+            wrong_guess = replace(guess, remittance=b"other")
+            assert submitter.recognize_transaction(
+                transaction, wrong_guess
+            ).has_unreadable_payload()
+
+
+def test_payment_is_readable_at_two_members_and_repeatable_after_a_rotation(
+    binary: str, devnet: Path
+) -> None:
+    def run_command(arguments: str) -> str:
+        command = [binary, *arguments.split()]
+        return subprocess.run(command, cwd=devnet, check=True, capture_output=True).stdout.decode()
+
+    def create_client(name: str) -> Client:
+        return Client(devnet / "genesis.toml", credential=devnet / f"{name}.pem")
+
+    run_command("credential issue submitter --member member-0 --scope submit")
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    details = PaymentDetails(0, reference="R-1", attributes=(Attribute("purpose", "Secret"),))
+    identities: list[dict[str, Any]] = [{"sequence": 1}, {"details": details}]
+    payment = {"payer": "alice", "payee": "bob", "amount": "1.00", "currency": "EUR"}
+    for is_repeated in (False, True):
+        with create_client("submitter") as client:
+            client.get_head_height()
+            for identity in identities:
+                result = client.send_payment(key, remittance="Secret", **payment, **identity)
+                assert (result.is_settled, result.is_repeated) == (True, is_repeated)
+                assert b"Secret" not in result.receipt.transaction.encode_bytes()
+                for remittance in ("", "Other"):
+                    with pytest.raises(WithheldError):
+                        client.send_payment(key, remittance=remittance, **payment, **identity)
+        if not is_repeated:
+            new_key = run_command("member new-encryption-key --member member-1")
+            run_command(f"change propose --output change.toml --encryption-key {new_key}")
+            for name in ("member-0", "member-1"):
+                run_command(f"change approve change.toml --member {name} --output {name}.approval")
+            run_command("change submit change.toml member-0.approval member-1.approval")
+
+    with create_client("submitter") as client:
+        client.get_head_height()
+        assert client.genesis.get_encryption_key(1).hex() in new_key
+        client.send_payment(key, sequence=2, remittance="Rotated", **payment)
+    assert "Rotated" in run_command("statement bob")
+    genesis = Genesis.load_file(devnet / "genesis.toml")
+    readable = [b"Secret", b"Secret", b"Rotated"]
+    for index, expected in enumerate([readable, readable, [b""] * 3]):
+        with Client(genesis, keyring=Keyring(devnet / f"keys/member-{index}.keyring")) as client:
+            entries = [entry for page in client.read_feed(account="bob") for entry in page.entries]
+            assert [entry.transaction.remittance for entry in entries] == expected
+            receipt = client.find_payment("member-0", "R-1")
+            assert receipt
+            assert receipt.transaction.remittance == expected[1]
+    with Client(genesis) as client, pytest.raises(MissingKeyError, match="no digest key"):
+        client.send_payment(key, sequence=3, remittance="Secret", **payment)

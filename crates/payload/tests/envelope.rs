@@ -1,0 +1,156 @@
+//! Who can read or recognize an encrypted payload.
+
+use vatrena_payload::{Keyring, MAX_PLAINTEXT_BYTES, Payload, PayloadError};
+use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
+use vatrena_types::{PaymentDetails, Transaction, ValidatorIndex};
+
+fn create_details(creditor_name: &str, source: &str) -> PaymentDetails {
+    PaymentDetails {
+        reference: "TX-1".parse().ok(),
+        creditor_name: creditor_name.to_owned(),
+        attributes: vec![("source".to_owned(), source.to_owned())],
+        ..PaymentDetails::default()
+    }
+}
+
+fn create_payload(details: &PaymentDetails) -> Payload<'_> {
+    Payload {
+        details,
+        remittance: b"Invoice \xff17",
+        document: "<Nm>Zo\u{eb}</Nm>",
+    }
+}
+
+fn sign_payment(payer: &str, details: &PaymentDetails) -> Transaction {
+    let body = *TestNetwork::new(1)
+        .sign_payment(payer, 0, "bob", 1)
+        .get_body();
+    Transaction::sign_with_details(body, Some(details), &[], &derive_key(payer)).unwrap()
+}
+
+/// Returns the details of a payment from the first of three members to the second, and their keyrings.
+fn encrypt_payment(payload: Payload) -> Result<(PaymentDetails, [Keyring; 3]), PayloadError> {
+    let (mut genesis, mut keyrings) = (TestNetwork::new(3).genesis, <[Keyring; 3]>::default());
+    for (validator, keyring) in genesis.validators.iter_mut().zip(&mut keyrings) {
+        validator.encryption_key = Some(keyring.generate_key(validator.name));
+    }
+    let encryptor = keyrings[0].create_encryptor(&genesis, [0, 1].map(ValidatorIndex))?;
+    Ok((
+        encryptor.encrypt_payload(parse_account("alice"), payload)?,
+        keyrings,
+    ))
+}
+
+fn copy_keyring(keyring: &Keyring, has_decryption_keys: bool) -> Keyring {
+    let mut copy = Keyring::default();
+    copy.add_pem(&keyring.format_pem(has_decryption_keys))
+        .unwrap();
+    copy
+}
+
+#[test]
+fn only_the_two_members_decrypt_a_payload_even_after_a_rotation() {
+    let details = create_details("Confidential", "M-1");
+    let payload = create_payload(&details);
+    let (sealed, [first, second, third]) = encrypt_payment(payload).unwrap();
+    for mut keyring in [first, second] {
+        let transaction = sign_payment("alice", &sealed);
+        assert!(!String::from_utf8_lossy(transaction.get_bytes()).contains("Confidential"));
+        assert_eq!(
+            third.decrypt_transaction(&transaction),
+            Err(PayloadError::NoDecryptionKey)
+        );
+        assert!(transaction.has_unreadable_payload());
+
+        keyring.generate_key(parse_account("bank"));
+        assert_eq!(keyring.iter_digest_keys().count(), 1);
+        copy_keyring(&keyring, true)
+            .decrypt_transaction(&transaction)
+            .unwrap();
+        assert_eq!(
+            (
+                transaction.get_details(),
+                transaction.get_remittance(),
+                transaction.get_document()
+            ),
+            (Some(&details), payload.remittance, payload.document)
+        );
+    }
+}
+
+#[test]
+fn only_the_digest_key_of_the_sender_confirms_a_guess() {
+    let details = create_details("Bob", "M-1");
+    let (sealed, [sender, receiver, _]) = encrypt_payment(create_payload(&details)).unwrap();
+    let recognize_guess = |keyring: &Keyring, name, source| {
+        let transaction = sign_payment("alice", &sealed);
+        keyring.recognize_transaction(&transaction, create_payload(&create_details(name, source)));
+        transaction
+            .get_details()
+            .cloned()
+            .filter(|_| !transaction.has_unreadable_payload())
+    };
+    assert_eq!(recognize_guess(&receiver, "Bob", "M-1"), None);
+    let submitter = copy_keyring(&sender, false);
+    submitter
+        .decrypt_transaction(&sign_payment("alice", &sealed))
+        .unwrap_err();
+    assert_eq!(recognize_guess(&submitter, "Bob", "M-1"), Some(details));
+    assert_eq!(
+        recognize_guess(&submitter, "Bob", "M-2")
+            .unwrap()
+            .attributes,
+        []
+    );
+    assert_eq!(recognize_guess(&submitter, "Eve", "M-1"), None);
+}
+
+#[test]
+fn an_envelope_that_is_truncated_or_copied_or_beside_a_clear_payload_is_malformed() {
+    let (sealed, [_, receiver, _]) =
+        encrypt_payment(create_payload(&create_details("Bob", "M-1"))).unwrap();
+    let truncations = (1..sealed.sealed_payload.len()).map(|length| {
+        let sealed_payload = sealed.sealed_payload[..length].to_vec();
+        (
+            "alice",
+            PaymentDetails {
+                sealed_payload,
+                ..sealed.clone()
+            },
+        )
+    });
+    let with_clear_name = PaymentDetails {
+        debtor_name: "Eve".to_owned(),
+        ..sealed.clone()
+    };
+    for (payer, details) in
+        truncations.chain([("carol", sealed.clone()), ("alice", with_clear_name)])
+    {
+        assert_eq!(
+            receiver.decrypt_transaction(&sign_payment(payer, &details)),
+            Err(PayloadError::Malformed)
+        );
+    }
+}
+
+#[test]
+fn a_payload_is_refused_only_above_the_size_limit() {
+    let (details, text) = (
+        create_details("Bob", "M-1"),
+        "x".repeat(MAX_PLAINTEXT_BYTES),
+    );
+    let encrypt_document = |document| {
+        encrypt_payment(Payload {
+            document,
+            ..create_payload(&details)
+        })
+    };
+    assert!(matches!(
+        encrypt_document(&text),
+        Err(PayloadError::TooLarge(_))
+    ));
+    let (sealed, [_, receiver, _]) = encrypt_document(&text[100..]).unwrap();
+    let transaction = sign_payment("alice", &sealed);
+    receiver.decrypt_transaction(&transaction).unwrap();
+    assert_eq!(transaction.get_document(), &text[100..]);
+}
