@@ -40,6 +40,8 @@ pub struct ClientConfig {
     pub state_directory: Option<PathBuf>,
     /// The elements that identify a pacs.008 transaction. Without it, a file for which that matters is refused.
     pub id_fields: Option<Vec<IdFieldName>>,
+    /// Which accounts a pacs.008 transaction settles between.
+    pub settle_between: Option<SettlementMode>,
     /// If set, the client reads from these nodes instead of the validators, and cannot pay.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerEndpoint>,
@@ -59,6 +61,15 @@ pub enum IdFieldName {
     Uetr,
     TxId,
     InstrId,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum SettlementMode {
+    /// DbtrAcct and CdtrAcct are accounts of the ledger
+    Accounts,
+    /// DbtrAgt and CdtrAgt select their settlement accounts
+    Agents,
 }
 
 impl From<IdFieldName> for IdField {
@@ -82,6 +93,7 @@ impl Default for ClientConfig {
             time_zone: None,
             state_directory: None,
             id_fields: None,
+            settle_between: None,
             followers: Vec::new(),
         }
     }

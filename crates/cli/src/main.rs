@@ -11,6 +11,7 @@ mod keyring_file;
 mod known_changes;
 mod link_rate;
 mod local_activation;
+mod local_gateways;
 mod local_network;
 mod node_user;
 mod output;
@@ -61,6 +62,8 @@ enum Command {
     /// Send and answer instant payments, returns and recalls
     #[command(subcommand)]
     Payment(commands::payment::Command),
+    /// Serve a bank's payment hub: ISO 20022 messages over HTTPS
+    Gateway(commands::gateway::Arguments),
     /// Print the verified balance of an account
     Balance(commands::balance::Arguments),
     /// Print the verified outcome of a payment, by its UETR, reference or sequence
@@ -122,7 +125,7 @@ enum Command {
 
 fn main() {
     let command = Command::parse();
-    let is_node = matches!(command, Command::Node(_));
+    let is_node = matches!(command, Command::Node(_) | Command::Gateway(_));
     let exit = run_command(command).unwrap_or_else(|error| {
         if error.is::<ClosedOutput>() {
             return Exit::Success;
@@ -190,6 +193,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Devnet(arguments) => run_async(commands::devnet::run_command(arguments)),
         Command::Pay(arguments) => run_async(commands::pay::run_command(arguments)),
         Command::PayFile(arguments) => run_async(commands::pay_file::run_command(arguments)),
+        Command::Gateway(arguments) => commands::gateway::run_command(arguments),
         Command::Balance(arguments) => run_async(commands::balance::run_command(arguments)),
         Command::Lookup(arguments) => run_async(commands::lookup::run_command(arguments)),
         Command::Statement(arguments) => run_async(commands::statement::run_command(arguments)),

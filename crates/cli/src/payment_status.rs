@@ -27,7 +27,7 @@ pub fn describe_decision(genesis: &Genesis, decision: &Decision) -> StatusOutput
                 "used_by": convert_settlement_to_json(genesis, holder),
             }),
         ),
-        (Status::Settled | Status::Rejected(_), Some(receipt)) => (
+        (Status::Settled | Status::Reserved | Status::Rejected(_), Some(receipt)) => (
             classify_outcome(receipt.proof.outcome).1,
             describe_settlement(genesis, receipt),
             convert_settlement_to_json(genesis, receipt),

@@ -20,7 +20,7 @@ use vatrena_types::{
 };
 
 use crate::client_config::{
-    CLIENT_CONFIG_NAME, ClientConfig, IdFieldName, KeyDirectory, MAX_TIMEOUT_S,
+    CLIENT_CONFIG_NAME, ClientConfig, IdFieldName, KeyDirectory, MAX_TIMEOUT_S, SettlementMode,
 };
 use crate::client_state::{SequenceStep, StateFile};
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
@@ -179,6 +179,7 @@ pub struct Session {
     pub keys: KeyDirectory,
     pub state_file: StateFile,
     pub id_fields: Option<Vec<IdFieldName>>,
+    pub settle_between: Option<SettlementMode>,
     client: Client,
     stored_high_water_mark: u64,
     timeout: Duration,
@@ -232,6 +233,7 @@ impl Session {
             chain_id,
             state_file,
             id_fields: config.id_fields,
+            settle_between: config.settle_between,
             sender: Sender::new(client.clone()),
             client,
             timeout,

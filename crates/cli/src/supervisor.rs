@@ -1,4 +1,4 @@
-//! The validator processes of a local network.
+//! The validator or gateway processes of a local network.
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -13,24 +13,52 @@ use vatrena_client::{Client, ClientGroup, ClientOptions};
 use vatrena_types::ValidatorIndex;
 
 use crate::client_config::ClientConfig;
+use crate::local_gateways::{GATEWAY_CONFIG_NAME, LocalGateway};
 use crate::local_network::LocalNetwork;
 use crate::output::print_diagnostic;
 
-const LOG_NAME: &str = "node.log";
-const PID_NAME: &str = "node.pid";
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 /// A validator that has not exited this long after SIGTERM is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct Validator {
+#[derive(Clone, Copy)]
+enum Role {
+    Validator,
+    Gateway,
+}
+
+impl Role {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Validator => "validator",
+            Self::Gateway => "gateway",
+        }
+    }
+
+    /// Returns the subcommand, which also names the files of the log and of the process id.
+    fn get_command(self) -> &'static str {
+        match self {
+            Self::Validator => "node",
+            Self::Gateway => "gateway",
+        }
+    }
+
+    fn get_file_name(self, extension: &str) -> String {
+        format!("{}.{extension}", self.get_command())
+    }
+}
+
+struct Service {
+    role: Role,
     directory: PathBuf,
     process: Child,
 }
 
-/// Owns the running validators. Dropping it kills them.
+/// Owns running processes. Dropping it kills them.
+#[derive(Default)]
 pub struct Supervisor {
-    validators: Vec<Validator>,
+    services: Vec<Service>,
 }
 
 impl Supervisor {
@@ -38,13 +66,37 @@ impl Supervisor {
     ///
     /// Call it on the main thread: the children are killed when the calling thread ends.
     pub fn start_validators(network: &LocalNetwork) -> Result<Self> {
-        let validators = network.iter_node_directories().map(|directory| {
-            let describe_failure =
-                format!("cannot start the validator in {}", directory.0.display());
-            Validator::start_process(directory.0, &network.lock).context(describe_failure)
+        Self::start_services(
+            Role::Validator,
+            network.iter_node_directories().map(|directory| directory.0),
+            network,
+        )
+    }
+
+    /// Like [`Self::start_validators`], with `gateway.log` and `gateway.pid`.
+    pub fn start_gateways(network: &LocalNetwork, gateways: &[LocalGateway]) -> Result<Self> {
+        Self::start_services(
+            Role::Gateway,
+            gateways.iter().map(|gateway| gateway.directory.clone()),
+            network,
+        )
+    }
+
+    fn start_services(
+        role: Role,
+        directories: impl Iterator<Item = PathBuf>,
+        network: &LocalNetwork,
+    ) -> Result<Self> {
+        let services = directories.map(|directory| {
+            let describe_failure = format!(
+                "cannot start the {} in {}",
+                role.get_name(),
+                directory.display()
+            );
+            Service::start_process(role, directory, &network.lock).context(describe_failure)
         });
         Ok(Self {
-            validators: validators.collect::<Result<_>>()?,
+            services: services.collect::<Result<_>>()?,
         })
     }
 
@@ -67,42 +119,52 @@ impl Supervisor {
         Ok(client)
     }
 
-    /// Waits for a validator to exit, and describes that. Returns `None` if none is running.
+    /// Waits for a process to exit, and describes that. Returns `None` if none is running.
     pub async fn wait_for_exit(&mut self) -> Option<String> {
-        if self.validators.is_empty() {
+        if self.services.is_empty() {
             return None;
         }
         let waits = self
-            .validators
+            .services
             .iter_mut()
-            .map(|validator| Box::pin(validator.process.wait()));
+            .map(|service| Box::pin(service.process.wait()));
         let (status, position, _) = select_all(waits).await;
-        let directory = self.validators.swap_remove(position).directory.clone();
+        let Service {
+            role, directory, ..
+        } = &self.services.swap_remove(position);
+        let log_name = role.get_file_name("log");
         let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
-        let log_path = directory.join(LOG_NAME);
+        let log_path = directory.join(&log_name);
         let log = fs::read_to_string(&log_path).unwrap_or_default();
         Some(format!(
-            "the validator in {} exited ({status}); the last line of its {LOG_NAME} is: {}",
+            "the {} in {} exited ({status}); the last line of its {log_name} is: {}",
+            role.get_name(),
             directory.display(),
             log.lines().next_back().unwrap_or_default(),
         ))
     }
 
-    /// Stops every validator with SIGTERM, or after `STOP_TIMEOUT` with SIGKILL.
-    pub async fn stop_validators(mut self) {
-        join_all(self.validators.iter_mut().map(Validator::stop_process)).await;
+    /// Stops every process with SIGTERM, or after `STOP_TIMEOUT` with SIGKILL.
+    pub async fn stop_services(mut self) {
+        join_all(self.services.iter_mut().map(Service::stop_process)).await;
     }
 }
 
-impl Validator {
-    fn start_process(directory: PathBuf, network_lock: &File) -> Result<Self> {
+impl Service {
+    fn start_process(role: Role, directory: PathBuf, network_lock: &File) -> Result<Self> {
         let log = File::options()
             .create(true)
             .append(true)
-            .open(directory.join(LOG_NAME))?;
+            .open(directory.join(role.get_file_name("log")))?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["node", "--dir"]).arg(&directory);
-        // A node reads no input; the inherited descriptor only keeps the lock.
+        command.arg(role.get_command());
+        match role {
+            Role::Validator => command.arg("--dir").arg(&directory),
+            Role::Gateway => command
+                .arg("--config")
+                .arg(directory.join(GATEWAY_CONFIG_NAME)),
+        };
+        // The process reads no input; the inherited descriptor only keeps the lock.
         command
             .stdin(network_lock.try_clone()?)
             .stdout(log.try_clone()?)
@@ -112,8 +174,15 @@ impl Validator {
         kill_with_parent(&mut command);
         let process = command.spawn()?;
         let pid = process.id().context("the process has no id")?;
-        fs::write(directory.join(PID_NAME), format!("{pid}\n"))?;
-        Ok(Self { directory, process })
+        fs::write(
+            directory.join(role.get_file_name("pid")),
+            format!("{pid}\n"),
+        )?;
+        Ok(Self {
+            role,
+            directory,
+            process,
+        })
     }
 
     async fn stop_process(&mut self) {
@@ -132,9 +201,9 @@ impl Validator {
     }
 }
 
-impl Drop for Validator {
+impl Drop for Service {
     fn drop(&mut self) {
-        let _ = fs::remove_file(self.directory.join(PID_NAME));
+        let _ = fs::remove_file(self.directory.join(self.role.get_file_name("pid")));
     }
 }
 

@@ -13,7 +13,9 @@ fn demo_shows_a_verified_payment() {
     run_command(&std::env::temp_dir(), "demo")
         .assert_exit(0)
         .assert_contains("valid receipt, settled: alice pays 12.50 EUR to bob")
-        .assert_contains("bob: 1000012.50 EUR");
+        .assert_contains("bob: 1000012.50 EUR")
+        .assert_contains("BANKBBBB  GET  pacs.008: TX-1 from Alice Example")
+        .assert_contains("BANKAAAA  gets pacs.002: ACSC");
 }
 
 #[test]

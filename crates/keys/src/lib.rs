@@ -17,16 +17,31 @@ pub use self::{token::Token, token_session::close_token_sessions};
 
 /// A key in memory or in a token. Cloning is cheap, and `Debug` shows no secret.
 #[derive(Debug, Clone)]
-pub struct SigningKey(Arc<dyn MessageSigner>);
+pub struct SigningKey {
+    signer: Arc<dyn MessageSigner>,
+    is_in_token: bool,
+}
 
 impl SigningKey {
+    fn from_token(key: token::TokenKey) -> Self {
+        Self {
+            signer: Arc::new(key),
+            is_in_token: true,
+        }
+    }
+
+    /// Returns whether a signature is a call of a token, which blocks.
+    pub fn is_in_token(&self) -> bool {
+        self.is_in_token
+    }
+
     /// Reads a key file. If it refers to a token, this logs in, once per process and token.
     pub fn read_file(path: &Path) -> Result<Self> {
         Ok(match KeyFile::read_file(path)? {
             KeyFile::Secret(key) => (*key).into(),
             KeyFile::Reference(reference) => {
                 let key = reference.open_key();
-                Self(Arc::new(key.with_context(|| file::describe_failure(path))?))
+                Self::from_token(key.with_context(|| file::describe_failure(path))?)
             }
         })
     }
@@ -48,7 +63,7 @@ impl SigningKey {
     /// Creates a key file at `path` for the key pair that `token` has under `label`.
     pub fn link_file(path: &Path, token: &Token, label: &str) -> Result<Self> {
         let reference = token.find_key(label)?;
-        let key = Self(Arc::new(reference.open_key()?));
+        let key = Self::from_token(reference.open_key()?);
         // A private key of another pair fails here, before its public key is registered.
         key.try_sign_message("vatrena/4/key-check", &[])?;
         file::write_reference(path, &reference)?;
@@ -56,23 +71,26 @@ impl SigningKey {
     }
 
     pub fn get_public_key(&self) -> PublicKey {
-        self.0.get_public_key()
+        self.signer.get_public_key()
     }
 }
 
 impl From<SecretKey> for SigningKey {
     fn from(key: SecretKey) -> Self {
-        Self(Arc::new(key))
+        Self {
+            signer: Arc::new(key),
+            is_in_token: false,
+        }
     }
 }
 
 impl MessageSigner for SigningKey {
     fn get_public_key(&self) -> PublicKey {
-        self.0.get_public_key()
+        self.signer.get_public_key()
     }
 
     fn try_sign_message(&self, domain: &str, message: &[u8]) -> Result<Signature, SigningError> {
-        self.0.try_sign_message(domain, message)
+        self.signer.try_sign_message(domain, message)
     }
 }
 

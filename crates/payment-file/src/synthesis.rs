@@ -6,7 +6,7 @@ use vatrena_types::{self as types, CurrencyCode, Day, RoutingId, Uetr};
 
 use crate::pacs002::{MAX_ID_CHARS, replace_illegal_characters};
 use crate::pacs008::NOT_PROVIDED;
-use crate::xml::{Element, convert_message};
+use crate::xml::{Element, sort_message};
 use crate::{Document, MessageType, TransferIds};
 
 /// The length of `Max140Text`, the type of a name and of a line of remittance.
@@ -193,14 +193,14 @@ impl PaymentSummary {
 }
 
 impl Document {
-    /// Sorts the elements of `children` into the order of the schema.
+    /// The result is valid unless an amount has more digits than ISO 20022 allows.
     fn from_children(
         message_type: MessageType,
         children: impl IntoIterator<Item = Element>,
-    ) -> Result<Self> {
-        let root = Element::create_group(message_type.get_root_name(), children);
-        let root = convert_message(&root, message_type.get_definition())?;
-        Ok(Self { message_type, root })
+    ) -> Self {
+        let mut root = Element::create_group(message_type.get_root_name(), children);
+        sort_message(&mut root, message_type.get_definition());
+        Self { message_type, root }
     }
 
     /// Creates a pacs.008. Each attribute becomes a `SplmtryData`.
@@ -209,7 +209,7 @@ impl Document {
         payment: &PaymentSummary,
         is_instant: bool,
         texts: &PaymentTexts,
-    ) -> Result<Self> {
+    ) -> Self {
         let mut ids = payment.ids.clone();
         ids.end_to_end_id.get_or_insert_with(|| NOT_PROVIDED.into());
         let create_party = |name, text| {
@@ -254,7 +254,7 @@ impl Document {
         header: &MessageHeader,
         follow_up: &FollowUpSummary,
         original: &PaymentSummary,
-    ) -> Result<Self> {
+    ) -> Self {
         let message_type = follow_up.message_type;
         let (debtor_agent, creditor_agent) = (
             original.debtor_agent.as_ref(),
@@ -333,7 +333,7 @@ impl Document {
             .create_elements("Orgnl")
             .chain(original.create_original_reference());
         add_missing_children(transaction, additions);
-        Self::from_children(self.message_type, self.root.children)
+        Ok(Self::from_children(self.message_type, self.root.children))
     }
 }
 

@@ -10,7 +10,7 @@ use vatrena_types::{
     RoutingId, SequenceSet, ValidatorIndex,
 };
 
-use crate::{Payment, PlannedRow, RowStatus, Transfer};
+use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer};
 
 /// Leaves room for the body and the signature, and for the ids and the source that are added later.
 const MAX_PAYLOAD_BYTES: usize = MAX_TRANSACTION_BYTES - 1_024;
@@ -67,6 +67,7 @@ pub struct NamedRows(Vec<NamedRow>);
 struct NamedRow {
     row: Row,
     agents: Option<Box<ResolvedAgents>>,
+    is_payer_derived: bool,
     is_payee_derived: bool,
 }
 
@@ -102,6 +103,32 @@ impl NamedRows {
             .collect()
     }
 
+    /// Fails if the rows name debtors' accounts, and none is an account of the ledger. Such a file is meant for
+    /// settlement between agents, and a rejection of its rows would use up their ids.
+    pub fn check_debtors(&self, accounts: &Accounts) -> Result<()> {
+        let mut payers = self
+            .0
+            .iter()
+            .filter_map(|named| {
+                let payer = named.row.transfer.as_ref()?.payer?;
+                Some(
+                    named.is_payer_derived
+                        || !matches!(
+                            accounts.payers[&payer],
+                            Err(PayerError::Absent | PayerError::Unreadable)
+                        ),
+                )
+            })
+            .peekable();
+        if payers.peek().is_some() && !payers.any(|is_known| is_known) {
+            bail!(
+                "no DbtrAcct of the file is an account of this member on the ledger; to pay from the settlement \
+                 account of DbtrAgt, pass --settle-between agents; nothing was sent"
+            );
+        }
+        Ok(())
+    }
+
     pub fn has_sequences(&self) -> bool {
         self.iter_transfers()
             .any(|transfer| transfer.sequence.is_some())
@@ -123,6 +150,10 @@ impl NamedRows {
 
 impl NamedRow {
     fn new(mut row: Row, genesis: &Genesis, directory: Option<&Directory>) -> Self {
+        let is_payer_derived = row
+            .transfer
+            .as_ref()
+            .is_some_and(|transfer| transfer.payer.is_none());
         let (mut agents, mut is_payee_derived) = (None, false);
         if let Some(transfer) = &mut row.transfer {
             let refusals = &mut row.refusals;
@@ -132,6 +163,14 @@ impl NamedRow {
                 .zip(directory)
                 .map(|(agents, directory)| Box::new(agents.resolve_members(directory, refusals)));
             let (currency, resolved) = (transfer.currency, agents.as_deref());
+            if let Some(code) = currency
+                .filter(|&code| transfer.payer.is_none() && genesis.find_currency(code).is_none())
+            {
+                refusals.push(
+                    ReasonCode::NotAllowedCurrency
+                        .with_message(format_args!("the network has no currency {code}")),
+                );
+            }
             // Where a row names no account, the agent itself pays or is paid.
             let mut derive_account =
                 |agent: Option<&(AccountId, RoutingId)>, code: ReasonCode, side: &str| {
@@ -161,6 +200,7 @@ impl NamedRow {
         Self {
             row,
             agents,
+            is_payer_derived,
             is_payee_derived,
         }
     }
@@ -254,7 +294,12 @@ impl NamedRow {
             sequence: stated.sequence,
             is_payee_derived: self.is_payee_derived,
             payee_member,
-            ..Payment::default()
+            kind: stated
+                .instant
+                .map_or(PaymentKind::Credit, |terms| PaymentKind::Instant {
+                    accepted_at_ms: terms.accepted_at_ms,
+                }),
+            document: stated.document,
         };
         row.refusals.extend(check_payload_size(&row.payment).err());
         row

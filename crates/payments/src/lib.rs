@@ -6,7 +6,9 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod accounts;
+mod agent;
 mod binding;
+mod kind;
 pub mod legacy;
 mod payment;
 mod plan;
@@ -14,7 +16,9 @@ mod row;
 mod status;
 
 pub use accounts::{Accounts, NamedRows, Payer, PayerError, check_settlement_account};
+pub use agent::{Agent, Delivery, Finding, Inquiry, OutgoingMessage};
 pub use binding::{Binding, BindingState};
+pub use kind::PaymentKind;
 pub use payment::{Attempt, Payment, Transfer};
 pub use plan::{FileOptions, Plan};
 pub use row::{PlannedRow, RowStatus};

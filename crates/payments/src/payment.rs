@@ -3,12 +3,18 @@
 use vatrena_payload::{Payload, is_content_attribute};
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Digest, MessageSigner, Operation, PaymentDetails, ReasonCode,
-    Transaction, TransactionBody, TransactionError,
+    AccountId, Claim, CurrencyCode, Day, Digest, IdNamespace, MessageSigner, Operation,
+    PaymentDetails, ReasonCode, Transaction, TransactionBody, TransactionError, Uetr,
+    ValidatorIndex,
 };
+
+use crate::PaymentKind;
 
 /// The attribute that names the message, the batch or the file of a payment.
 pub(crate) const SOURCE_ATTRIBUTE: &str = "source";
+
+/// What precedes the `MsgId` in that attribute.
+pub(crate) const MESSAGE_SOURCE_PREFIX: &str = "message ";
 
 /// The accounts and the amount of a payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -21,22 +27,9 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Returns `None` unless the operation is `Pay`.
+    /// Returns `None` unless the operation is of a [`PaymentKind`].
     pub fn from_transaction(transaction: &Transaction) -> Option<Self> {
-        let body = transaction.get_body();
-        match body.operation {
-            Operation::Pay {
-                payee,
-                currency,
-                amount,
-            } => Some(Self {
-                payer: body.payer,
-                payee,
-                currency,
-                amount,
-            }),
-            _ => None,
-        }
+        PaymentKind::from_transaction(transaction).map(|(_, transfer)| transfer)
     }
 
     pub fn to_operation(self) -> Operation {
@@ -51,6 +44,8 @@ impl Transfer {
 /// What a sender asks for. Any number of attempts can be signed for it.
 #[derive(Debug, Clone, Default)]
 pub struct Payment {
+    /// `details` must have its namespace and, if it follows a payment, that original.
+    pub kind: PaymentKind,
     /// `None` if an account, the amount or the currency is invalid.
     pub transfer: Option<Transfer>,
     pub remittance: Box<str>,
@@ -61,7 +56,7 @@ pub struct Payment {
     /// Whether the payee is the settlement account of the creditor agent, which a new directory can change.
     pub is_payee_derived: bool,
     /// The member to which the payload is encrypted. The sender looks it up if it is `None`.
-    pub payee_member: Option<vatrena_types::ValidatorIndex>,
+    pub payee_member: Option<ValidatorIndex>,
     /// The ISO 20022 elements that the payment came from, for the payee's bank. A resending may change them.
     pub document: Box<str>,
 }
@@ -76,6 +71,30 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// Signs `operation`, an `Accept` or a `Reject`, for `payee`, a customer of `member`. Each attempt has its own id.
+    pub fn sign_answer(
+        self,
+        (member, payee): (ValidatorIndex, AccountId),
+        operation: Operation,
+        business_date: Day,
+        key: &impl MessageSigner,
+    ) -> Result<Transaction, TransactionError> {
+        let details = PaymentDetails {
+            member,
+            namespace: IdNamespace::Answer,
+            uetr: Some(Uetr::from_random_bytes(self.nonce)),
+            business_date: Some(business_date),
+            ..PaymentDetails::default()
+        };
+        Transaction::sign_with_ids(
+            self.create_body(payee, operation, key),
+            &details,
+            self.nonce,
+            &[],
+            key,
+        )
+    }
+
     fn create_body(
         &self,
         payer: AccountId,
@@ -107,6 +126,9 @@ impl Payment {
     /// Returns what `transaction` asks for. A `Void` has no transfer.
     pub fn from_transaction(transaction: &Transaction) -> Self {
         Self {
+            kind: PaymentKind::from_transaction(transaction)
+                .map(|(kind, _)| kind)
+                .unwrap_or_default(),
             transfer: Transfer::from_transaction(transaction),
             remittance: String::from_utf8_lossy(transaction.get_remittance()).into(),
             details: transaction
@@ -154,12 +176,12 @@ impl Payment {
 
     /// Iterates over the sequence or the ids.
     pub fn iter_claims(&self) -> impl Iterator<Item = Claim> + use<> {
-        let member = self.details.member;
+        let (namespace, member) = (self.details.namespace, self.details.member);
         let sequence = self.transfer.zip(self.sequence);
         let sequence =
             sequence.map(|(Transfer { payer, .. }, sequence)| Claim::Sequence { payer, sequence });
         let ids = self.details.iter_ids();
-        ids.map(move |id| Claim::Payment { member, id })
+        ids.map(move |id| Claim::from_id(namespace, member, id))
             .chain(sequence)
     }
 
@@ -172,7 +194,7 @@ impl Payment {
         let transfer = self.transfer.ok_or(TransactionError::Inconsistent(
             "the payment has no transfer",
         ))?;
-        let body = attempt.create_body(transfer.payer, transfer.to_operation(), key);
+        let body = attempt.create_body(transfer.payer, self.kind.create_operation(transfer), key);
         let remittance = self.remittance.as_bytes();
         match (self.sequence, self.has_ids()) {
             (None, true) => {
@@ -203,6 +225,7 @@ impl Payment {
     ) -> Result<Transaction, TransactionError> {
         let details = PaymentDetails {
             member: self.details.member,
+            namespace: self.details.namespace,
             uetr: self.details.uetr,
             reference: self.details.reference.clone(),
             instruction_id: self.details.instruction_id.clone(),
@@ -219,44 +242,34 @@ impl Payment {
         transaction.is_version_6()
             && transaction.get_business_date() == own.business_date
             && transaction.get_payment_header().is_some_and(|other| {
-                (own.member, own.uetr, &own.reference, &own.instruction_id)
-                    == (
-                        other.member,
-                        other.uetr,
-                        &other.reference,
-                        &other.instruction_id,
-                    )
+                own.namespace == other.namespace
+                    && (own.member, own.uetr, &own.reference, &own.instruction_id)
+                        == (
+                            other.member,
+                            other.uetr,
+                            &other.reference,
+                            &other.instruction_id,
+                        )
             })
     }
 
-    /// Returns whether `transaction` moves or reserves the same amount between the same accounts.
+    /// Returns whether `transaction` could be this payment, if it has settled.
+    pub fn may_be_paid_by(&self, transaction: &Transaction) -> bool {
+        self.transfer.is_none() || self.has_same_transfer(transaction)
+    }
+
+    /// Returns whether `transaction` moves or reserves the same amount between the same accounts, and follows
+    /// the same payment, if any.
     pub fn has_same_transfer(&self, transaction: &Transaction) -> bool {
-        let TransactionBody {
-            payer, operation, ..
-        } = *transaction.get_body();
-        let (
-            Some(own),
-            Operation::Pay {
-                payee,
-                currency,
-                amount,
-            }
-            | Operation::Reserve {
-                payee,
-                currency,
-                amount,
-                ..
-            },
-        ) = (self.transfer, operation)
-        else {
+        let Some((own, other)) = self.transfer.zip(Transfer::from_transaction(transaction)) else {
             return false;
         };
-        let other = Transfer {
-            payer,
-            payee,
-            currency,
-            amount,
-        };
+        let [own_original, other_original] =
+            [self.details.original.as_deref(), transaction.get_original()]
+                .map(|original| Some(original?.transaction.get_id()));
+        if own_original != other_original {
+            return false;
+        }
         let has_same_agent = || {
             let header = transaction.get_payment_header();
             header.is_some_and(|header| header.creditor_agent == self.details.creditor_agent)
@@ -280,6 +293,7 @@ impl Payment {
         ];
         let is_exact = self.transfer == Transfer::from_transaction(transaction);
         self.has_same_transfer(transaction)
+            && PaymentKind::from_transaction(transaction).is_some_and(|(kind, _)| self.kind.is_equivalent(kind))
             && (is_exact
                 || self.has_same_identity(transaction) && self.has_compatible_source(transaction))
             // An unreadable payload equals only itself.
@@ -328,8 +342,20 @@ pub(crate) fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Opti
     attribute.map(|(_, text)| text.as_str())
 }
 
+/// Returns the `MsgId` in the source of `details`, which the time of its creation may follow.
+pub(crate) fn find_message_id(details: &PaymentDetails) -> Option<&str> {
+    let source = get_attribute(details, SOURCE_ATTRIBUTE)?.strip_prefix(MESSAGE_SOURCE_PREFIX)?;
+    let is_time = |text: &str| text.ends_with('Z') && text.contains(':');
+    Some(
+        source
+            .rsplit_once(' ')
+            .filter(|(_, time)| is_time(time))
+            .map_or(source, |(id, _)| id),
+    )
+}
+
 /// Returns the business date of `details`, or else the unambiguous date in their attributes.
-pub(crate) fn find_stated_date(details: &PaymentDetails) -> Option<vatrena_types::Day> {
+pub(crate) fn find_stated_date(details: &PaymentDetails) -> Option<Day> {
     let parse_attribute = |name| get_attribute(details, name)?.parse().ok();
     details
         .business_date

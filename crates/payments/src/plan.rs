@@ -10,7 +10,7 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
-use crate::payment::find_stated_date;
+use crate::payment::{MESSAGE_SOURCE_PREFIX, find_stated_date};
 use crate::row::describe_holder;
 use crate::{PlannedRow, Rejection, RowStatus, Status, legacy};
 
@@ -113,7 +113,11 @@ impl Plan {
         let mut rows = self.rows.iter_mut();
         for message in &self.messages {
             let created_at = message.created_at.map(|time| format!(" {time}"));
-            let source = format!("message {}{}", message.id, created_at.unwrap_or_default());
+            let source = format!(
+                "{MESSAGE_SOURCE_PREFIX}{}{}",
+                message.id,
+                created_at.unwrap_or_default()
+            );
             for row in rows.by_ref().take(message.transfers.len()) {
                 row.payment.add_source(source.clone());
             }

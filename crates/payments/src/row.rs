@@ -5,7 +5,7 @@ use vatrena_types::{
     AccountId, Day, Genesis, Height, Operation, Outcome, SettlementReceipt, format_amount,
 };
 
-use crate::{Decision, Payment, Rejection, Status, Transfer, Withholding};
+use crate::{Decision, Payment, PaymentKind, Rejection, Status, Transfer, Withholding};
 
 #[derive(Debug)]
 pub struct PlannedRow {
@@ -45,6 +45,7 @@ impl RowStatus {
             Self::Unknown => "unknown",
             Self::Decided { status, .. } => match status {
                 Status::Settled => "settled",
+                Status::Reserved => "unknown",
                 Status::Rejected(Rejection::Duplicate) | Status::Withheld(_) => "duplicate",
                 Status::Rejected(_) => "rejected",
             },
@@ -131,24 +132,15 @@ impl PlannedRow {
         };
     }
 
+    /// The row's own refusals describe a `Void` better than its receipt.
     fn explain_decision(&self, decision: &Decision, genesis: &Genesis) -> Option<Refusal> {
-        Some(match decision.status {
-            Status::Settled => return None,
-            Status::Rejected(Rejection::Ledger(outcome)) => {
-                get_reason_code(outcome).with_message(outcome)
-            }
-            Status::Rejected(Rejection::Voided(vatrena_types::ReasonCode::CANCELLED)) => {
-                ReasonCode::Narrative.with_message(Outcome::Expired)
-            }
-            Status::Rejected(Rejection::Voided(reason)) => {
-                let code = ReasonCode::from_code(reason.as_str()).unwrap_or(ReasonCode::Narrative);
-                let refusal = self.merge_refusals().filter(|refusal| refusal.code == code);
-                refusal.unwrap_or_else(|| code.with_message(decision.describe_cause(genesis)))
-            }
-            Status::Rejected(Rejection::Duplicate) | Status::Withheld(_) => {
-                ReasonCode::Duplication.with_message(decision.describe_cause(genesis))
-            }
-        })
+        let reason = decision.get_reason(genesis)?;
+        let is_voided = matches!(decision.status, Status::Rejected(Rejection::Voided(_)));
+        Some(
+            self.merge_refusals()
+                .filter(|own| is_voided && own.code == reason.code)
+                .unwrap_or(reason),
+        )
     }
 
     fn merge_refusals(&self) -> Option<Refusal> {
@@ -173,6 +165,9 @@ impl PlannedRow {
     /// Returns the status for a pacs.002 report.
     pub fn get_iso_status(&self) -> TransferStatus {
         match (&self.status, self.get_reason()) {
+            (status, _) if status.is_settled() && !self.payment.kind.moves_money() => {
+                TransferStatus::Forwarded
+            }
             (
                 &RowStatus::Decided {
                     status: Status::Settled,
@@ -201,6 +196,45 @@ impl PlannedRow {
 }
 
 impl Decision {
+    /// Returns why the payment is rejected or withheld.
+    pub fn get_reason(&self, genesis: &Genesis) -> Option<Refusal> {
+        let stated_reason = self
+            .receipt
+            .as_ref()
+            .and_then(|receipt| receipt.proof.reason);
+        Some(match self.status {
+            Status::Settled | Status::Reserved => return None,
+            Status::Rejected(Rejection::Ledger(outcome)) => stated_reason
+                .map_or(get_reason_code(outcome), Into::into)
+                .with_message(outcome),
+            Status::Rejected(Rejection::Voided(vatrena_types::ReasonCode::CANCELLED)) => {
+                ReasonCode::Narrative.with_message(Outcome::Expired)
+            }
+            Status::Rejected(Rejection::Voided(reason)) => {
+                ReasonCode::from(reason).with_message(self.describe_cause(genesis))
+            }
+            Status::Rejected(Rejection::Duplicate) | Status::Withheld(_) => {
+                ReasonCode::Duplication.with_message(self.describe_cause(genesis))
+            }
+        })
+    }
+
+    /// Returns the status for a pacs.002 report.
+    pub fn get_iso_status(&self, genesis: &Genesis) -> TransferStatus {
+        let payment = self
+            .receipt
+            .as_ref()
+            .and_then(|receipt| PaymentKind::from_transaction(&receipt.transaction));
+        match (self.status, self.get_reason(genesis)) {
+            (Status::Settled, _) if payment.is_some_and(|(kind, _)| !kind.moves_money()) => {
+                TransferStatus::Forwarded
+            }
+            (Status::Settled, _) => TransferStatus::Settled { remark: None },
+            (Status::Rejected(_), Some(reason)) => TransferStatus::Rejected(reason),
+            (_, reason) => TransferStatus::Pending(reason),
+        }
+    }
+
     /// Explains the status and its remedy to the sender.
     pub fn describe_cause(&self, genesis: &Genesis) -> String {
         const REMEDY: &str =
@@ -210,6 +244,7 @@ impl Decision {
         });
         match self.status {
             Status::Settled => Outcome::Settled.to_string(),
+            Status::Reserved => Outcome::Reserved.to_string(),
             Status::Rejected(Rejection::Ledger(outcome)) => outcome.to_string(),
             Status::Rejected(Rejection::Voided(_)) => {
                 format!(
@@ -259,6 +294,7 @@ pub(crate) fn describe_holder(receipt: &SettlementReceipt, genesis: &Genesis) ->
         currency,
         amount,
     }) = Transfer::from_transaction(transaction)
+        .filter(|_| transaction.get_body().get_movement().is_some())
     {
         let decimals = genesis
             .find_currency(currency)
@@ -282,7 +318,16 @@ fn get_reason_code(outcome: Outcome) -> ReasonCode {
         Outcome::InsufficientFunds => ReasonCode::InsufficientFunds,
         Outcome::UnknownAccount | Outcome::ForeignAccount => ReasonCode::InvalidCreditorAccount,
         Outcome::CurrencyMismatch | Outcome::UnknownCurrency => ReasonCode::NotAllowedCurrency,
-        Outcome::PayerFrozen | Outcome::PayeeFrozen => ReasonCode::BlockedAccount,
+        Outcome::PayerFrozen
+        | Outcome::PayeeFrozen
+        | Outcome::PayerBlocked
+        | Outcome::PayeeBlocked => ReasonCode::BlockedAccount,
+        Outcome::AboveLimit => ReasonCode::NotAllowedAmount,
+        Outcome::TooLate | Outcome::OriginalTooOld => ReasonCode::InvalidCutOffTime,
+        Outcome::TimedOut => ReasonCode::CreditorTimeout,
+        Outcome::UnknownOriginal | Outcome::NotRecalled => ReasonCode::NoOriginal,
+        Outcome::AboveOriginal => ReasonCode::WrongAmount,
+        Outcome::AlreadyReturned => ReasonCode::AlreadyReturned,
         Outcome::InvalidAmount => ReasonCode::InvalidAmount,
         Outcome::NotPermitted => ReasonCode::TransactionForbidden,
         Outcome::WrongDebtorAgent | Outcome::WrongCreditorAgent => {

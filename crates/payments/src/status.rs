@@ -12,6 +12,8 @@ use crate::{Payment, legacy};
 pub enum Status {
     /// This very payment has moved money: `ACSC`.
     Settled,
+    /// It is an instant payment whose resolution is not known: `PDNG`.
+    Reserved,
     /// It has never moved money: `RJCT`.
     Rejected(Rejection),
     /// Another transaction may have paid it, and a person must compare the two: `PDNG` with `AM05`.
@@ -68,17 +70,25 @@ impl Decision {
         holders: &[SettlementReceipt],
         context: StatusContext,
     ) -> Self {
-        let payment = Payment::from_transaction(&receipt.transaction);
+        if !receipt.proof.outcome.is_duplicate() {
+            return Self::from_outcome(receipt);
+        }
+        let decision = Payment::from_transaction(&receipt.transaction)
+            .compute_status(receipt, holders, context);
+        decision.unwrap_or_else(|| {
+            Self::new(Status::Withheld(Withholding::MissingHolder), Some(receipt))
+        })
+    }
+
+    /// Returns the status of the transaction in `receipt`, which is no duplicate.
+    pub fn from_outcome(receipt: &SettlementReceipt) -> Self {
         let status = match (receipt.proof.outcome, find_void_reason(receipt)) {
-            (Outcome::Duplicate(_), _) => match payment.compute_status(receipt, holders, context) {
-                Some(decision) => return decision,
-                None => Status::Withheld(Withholding::MissingHolder),
-            },
             (_, Some(reason)) => Status::Rejected(Rejection::Voided(reason)),
             _ if legacy::is_reservation(&receipt.transaction) => {
                 Status::Withheld(Withholding::LegacyClaim)
             }
             (Outcome::Settled, _) => Status::Settled,
+            (Outcome::Reserved, _) => Status::Reserved,
             (outcome, _) => Status::Rejected(Rejection::Ledger(outcome)),
         };
         Self::new(status, Some(receipt))
@@ -95,6 +105,7 @@ pub struct StatusContext {
 
 impl Payment {
     /// Returns the status by a node's answer, or `None` if `own` is not this payment's own receipt.
+    /// `holders` may also have the resolutions of the reservations among the receipts.
     pub fn compute_status(
         &self,
         own: &SettlementReceipt,
@@ -115,12 +126,13 @@ impl Payment {
                 Some(reason) => {
                     Decision::new(Status::Rejected(Rejection::Voided(reason)), Some(own))
                 }
-                None => self.apply_table(&[own], &[], false, context),
+                None => self.apply_table(&[apply_resolution(own, holders)], &[], false, context),
             });
         };
         let holders = holders
             .iter()
-            .filter(|holder| holder.is_holder_of(own, context.horizon));
+            .filter(|holder| holder.is_holder_of(own, context.horizon))
+            .map(|holder| apply_resolution(holder, holders));
         let used_ids = own
             .iter_used_fields()
             .filter_map(|field| self.get_canonical_id(field));
@@ -137,9 +149,15 @@ impl Payment {
     ) -> Option<Decision> {
         let mut used_ids = self.list_canonical_ids();
         used_ids.retain(|id| receipts.iter().any(|receipt| has_id(receipt, id)));
-        let holders = Vec::from_iter(receipts.iter().filter(|receipt| {
-            !receipt.proof.outcome.is_duplicate() && used_ids.iter().any(|id| has_id(receipt, id))
-        }));
+        let holders = Vec::from_iter(
+            receipts
+                .iter()
+                .filter(|receipt| {
+                    !receipt.proof.outcome.is_duplicate()
+                        && used_ids.iter().any(|id| has_id(receipt, id))
+                })
+                .map(|receipt| apply_resolution(receipt, receipts)),
+        );
         let has_legacy_claim = holders
             .iter()
             .any(|holder| !holder.transaction.is_version_6());
@@ -182,20 +200,29 @@ impl Payment {
         let find_holder = |predicate: &dyn Fn(&SettlementReceipt) -> bool| {
             holders.iter().copied().find(|holder| predicate(holder))
         };
+        // The receipt of a reservation does not show whether its payee has accepted it.
+        let may_be_settled = |holder: &SettlementReceipt| {
+            matches!(holder.proof.outcome, Outcome::Settled | Outcome::Reserved)
+        };
         let is_paid_by = |holder: &SettlementReceipt| {
-            is_settled(holder)
+            may_be_settled(holder)
                 && self.is_same_payment(holder, context)
                 && used_ids.iter().all(|id| has_id(holder, id))
         };
         let may_be_paid_by = |holder: &SettlementReceipt| {
-            // The receipt of a reservation does not show whether its payee has accepted it.
-            matches!(holder.proof.outcome, Outcome::Settled | Outcome::Reserved)
-                && (self.transfer.is_none() || self.has_same_transfer(&holder.transaction))
+            may_be_settled(holder) && self.may_be_paid_by(&holder.transaction)
         };
         let lacks_holder = |id| find_holder(&|holder| has_id(holder, id)).is_none();
         let first_holder = holders.first().copied();
         let (status, receipt) = if let Some(holder) = find_holder(&is_paid_by) {
-            (Status::Settled, Some(holder))
+            (
+                if is_settled(holder) {
+                    Status::Settled
+                } else {
+                    Status::Reserved
+                },
+                Some(holder),
+            )
         } else if let Some(holder) = find_holder(&may_be_paid_by) {
             (Status::Withheld(Withholding::SimilarPayment), Some(holder))
         } else if used_ids.iter().any(lacks_holder) {
@@ -258,6 +285,19 @@ impl Payment {
         };
         Some(id.to_canonical())
     }
+}
+
+/// Returns the resolution of `receipt` if `receipts` have it, and otherwise `receipt`.
+fn apply_resolution<'a>(
+    receipt: &'a SettlementReceipt,
+    receipts: &'a [SettlementReceipt],
+) -> &'a SettlementReceipt {
+    let is_own_resolution = |other: &&SettlementReceipt| {
+        receipt.proof.outcome == Outcome::Reserved
+            && other.is_resolution()
+            && other.transaction.get_id() == receipt.transaction.get_id()
+    };
+    receipts.iter().find(is_own_resolution).unwrap_or(receipt)
 }
 
 fn find_void_reason(receipt: &SettlementReceipt) -> Option<ReasonCode> {

@@ -48,6 +48,8 @@ impl Sender {
         reader.read_payers(&rows).await?;
         if file.messages.is_empty() {
             reader.read_payees(&rows).await?;
+        } else {
+            rows.check_debtors(&reader.accounts)?;
         }
         let genesis = self.get_genesis();
         let rows = rows.resolve_rows(genesis, &reader.accounts, reader.find_own_member());

@@ -19,13 +19,15 @@
 mod accounts;
 mod encryption;
 mod file;
+mod instant;
 mod rows;
 mod sender;
 mod window;
 
 pub use accounts::KeySource;
 pub use file::PreparedFile;
+pub use instant::Answer;
 pub use sender::{SendError, Sender};
 pub use vatrena_payments::{
-    Decision, FileOptions, Payment, Rejection, Status, Transfer, Withholding,
+    Decision, FileOptions, Payment, PaymentKind, Rejection, Status, Transfer, Withholding,
 };

@@ -2,9 +2,8 @@
 
 use anyhow::{Result, anyhow};
 use tokio::task::JoinSet;
-use vatrena_keys::SigningKey;
-use vatrena_payments::{Decision, PlannedRow, RowStatus};
-use vatrena_types::AccountId;
+use vatrena_payments::{Decision, Payment, PlannedRow, RowStatus};
+use vatrena_types::{AccountId, MessageSigner, ReasonCode};
 
 use crate::{PreparedFile, SendError, Sender};
 
@@ -41,7 +40,13 @@ impl Sender {
                 row.status = RowStatus::Unknown;
                 let payload_bytes = row.payment.measure_payload_bytes();
                 bytes_in_flight += payload_bytes;
-                let result = self.send_row(row, signer, file.keys[&signer].clone());
+                let (sender, key) = (self.clone(), file.keys[&signer].clone());
+                let (payment, void_reason) = (row.payment.clone(), row.get_void_reason());
+                let result = async move {
+                    sender
+                        .send_or_void(&payment, void_reason, (signer, &key))
+                        .await
+                };
                 tasks.spawn(async move { (index, payload_bytes, result.await) });
             }
             let Some(joined) = tasks.join_next().await else {
@@ -63,21 +68,30 @@ impl Sender {
         }
     }
 
-    /// Sends the payment of a valid `row`, or the `Void` of an invalid one.
-    fn send_row(
+    /// Sends the payment of a valid `row`, or the `Void` of an invalid one, and records its status. `key` is that of `signer`.
+    pub async fn send_row(
         &self,
-        row: &PlannedRow,
+        row: &mut PlannedRow,
         signer: AccountId,
-        key: SigningKey,
-    ) -> impl Future<Output = Result<Decision, SendError>> + use<> {
-        let (sender, payment) = (self.clone(), row.payment.clone());
-        let void_reason = row.get_void_reason();
-        async move {
-            let Some(reason) = void_reason else {
-                return sender.encrypt_and_send(&payment, &key).await;
-            };
-            let sign_void = |attempt| payment.sign_void(signer, (reason, ""), attempt, &key);
-            sender.send_transaction(&payment, &key, sign_void).await
-        }
+        key: &impl MessageSigner,
+    ) -> Result<(), SendError> {
+        let decision = self
+            .send_or_void(&row.payment, row.get_void_reason(), (signer, key))
+            .await?;
+        row.record_decision(&decision, self.get_genesis());
+        Ok(())
+    }
+
+    async fn send_or_void(
+        &self,
+        payment: &Payment,
+        void_reason: Option<ReasonCode>,
+        (signer, key): (AccountId, &impl MessageSigner),
+    ) -> Result<Decision, SendError> {
+        let Some(reason) = void_reason else {
+            return self.encrypt_and_send(payment, key).await;
+        };
+        let sign_void = |attempt| payment.sign_void(signer, (reason, ""), attempt, key);
+        Box::pin(self.send_transaction(payment, key, sign_void)).await
     }
 }

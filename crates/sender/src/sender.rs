@@ -11,6 +11,7 @@ use vatrena_types::{
     Transaction, TransactionError,
 };
 
+use crate::instant::ResolutionWaiters;
 use crate::window::SubmissionWindow;
 
 /// The client's queue of reads is bounded, and refuses the excess.
@@ -27,6 +28,8 @@ pub enum SendError {
     Read(#[from] ReadError),
     #[error(transparent)]
     Encryption(#[from] EncryptionError),
+    #[error("the amount is reserved, and the final status is unknown: {0}")]
+    Unresolved(ReadError),
     #[error("not sent: an earlier transaction had no outcome within its timeout")]
     Stalled,
     #[error(
@@ -72,6 +75,9 @@ pub struct Sender {
     pub(crate) client: Client,
     window: Arc<SubmissionWindow>,
     lookup_permits: Arc<Semaphore>,
+    /// A wait for a resolution lasts seconds, so it must not delay lookups.
+    pub(crate) resolution_permits: Arc<Semaphore>,
+    pub(crate) waiters: Arc<ResolutionWaiters>,
     is_unpaid_before_upgrade: bool,
 }
 
@@ -80,6 +86,8 @@ impl Sender {
         Self {
             window: SubmissionWindow::new(client.get_timeout()).into(),
             lookup_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
+            resolution_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
+            waiters: Arc::default(),
             client,
             is_unpaid_before_upgrade: false,
         }
@@ -173,7 +181,11 @@ impl Sender {
             let transaction = encrypted.sign_payment(self.create_attempt(deadline_ms), key)?;
             let mut submission = self.client.submit(transaction.clone());
             match submission.wait_for_final_outcome().await.cloned() {
-                Ok(settled) => return self.decide_payment(payment, &settled, Some(&transaction)),
+                Ok(mut settled) => {
+                    self.wait_for_resolutions(payment, &mut settled, None)
+                        .await?;
+                    return self.decide_payment(payment, &settled, Some(&transaction));
+                }
                 Err(SubmitError::NoEffect { .. }) if submission.has_wrong_key() => {
                     let body = transaction.get_body();
                     return Err(SendError::WrongKey {
@@ -222,9 +234,11 @@ impl Sender {
         let (is_before_horizon, mut receipts) = (self.is_before_horizon(payment), Vec::new());
         let date = payment.details.business_date.filter(|_| is_before_horizon);
         for claim in Vec::from_iter(payment.iter_claims()) {
-            let Some(settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await? else {
+            let Some(mut settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await?
+            else {
                 continue;
             };
+            self.look_up_resolutions(&mut settled).await?;
             self.recognize_payloads(payment, &settled, None);
             if !is_before_horizon && let Ok(decision) = self.decide_payment(payment, &settled, None)
             {
@@ -264,8 +278,15 @@ impl Sender {
         sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
     ) -> Result<Decision, SendError> {
         if !self.is_before_horizon(payment) {
-            match self.submit_transaction(sign_transaction).await {
-                Ok((transaction, settled)) => {
+            let mut waiter = None;
+            let sign_and_register = |attempt| {
+                sign_transaction(attempt)
+                    .inspect(|transaction| waiter = self.waiters.create_waiter(transaction))
+            };
+            match self.submit_transaction(sign_and_register).await {
+                Ok((transaction, mut settled)) => {
+                    self.wait_for_resolutions(payment, &mut settled, waiter)
+                        .await?;
                     return self.decide_payment(payment, &settled, Some(&transaction));
                 }
                 // The day has ended, or the client has learned of a change.

@@ -1,12 +1,19 @@
-//! `vatrena demo`: starts a temporary network, makes a payment and verifies it.
+//! `vatrena demo`: starts a temporary network, makes a payment and verifies it, and then makes an
+//! instant payment between two banks.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use vatrena_gateway::hub_client::{
+    ExamplePayment, GatewayEndpoint, HubClient, find_element_text, format_answer,
+};
 use vatrena_node::setup::PortBlock;
 use vatrena_node::signals::StopSignals;
 
 use super::{balance, pay, verify};
+use crate::local_gateways::{GATEWAY_PORT_COUNT, start_gateways};
 use crate::local_network::{LocalNetwork, NetworkOptions};
 use crate::output::{Exit, print_line};
 use crate::session::ConnectionArguments;
@@ -32,15 +39,21 @@ pub async fn run_command() -> Result<Exit> {
     };
     let network = LocalNetwork::open_directory(directory.path(), options)?;
     let mut supervisor = Supervisor::start_validators(&network)?;
+    let mut gateways = Supervisor::default();
     let show_payment = async {
-        supervisor.wait_until_ready(&network).await?;
-        make_payment(&network).await
+        let client = supervisor.wait_until_ready(&network).await?;
+        make_payment(&network).await?;
+        print_line("\nStarting each bank's ISO 20022 gateway...")?;
+        let endpoints = start_gateways(&network, &client, &mut gateways).await?;
+        make_instant_payment([&endpoints[0], &endpoints[1]], directory.path()).await?;
+        print_line("\nTo keep a network running: vatrena devnet --dir devnet --gateways")
     };
     let result = tokio::select! {
         result = show_payment => result.map(|()| Exit::Success),
         () = signals.wait_for_signal() => Ok(Exit::Error),
     };
-    supervisor.stop_validators().await;
+    gateways.stop_services().await;
+    supervisor.stop_services().await;
     result
 }
 
@@ -48,7 +61,10 @@ fn find_free_ports() -> Result<u16> {
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     std::iter::repeat_with(|| rand::random_range(PORT_RANGE))
         .take(MAX_PORT_ATTEMPTS)
-        .find(|&base| (base..base + VALIDATOR_COUNT * PortBlock::PORT_COUNT).all(is_free))
+        .find(|&base| {
+            (base..base + VALIDATOR_COUNT * (PortBlock::PORT_COUNT + GATEWAY_PORT_COUNT))
+                .all(is_free)
+        })
         .with_context(|| format!("found no free ports in {PORT_RANGE:?}"))
 }
 
@@ -98,5 +114,78 @@ async fn make_payment(network: &LocalNetwork) -> Result<()> {
         };
         balance::run_command(arguments).await?;
     }
-    print_line("\nTo keep a network running: vatrena devnet --validators 4 --dir devnet")
+    Ok(())
+}
+
+/// Acts as the payment hubs of both banks.
+async fn make_instant_payment(
+    [debtor, creditor]: [&GatewayEndpoint; 2],
+    directory: &Path,
+) -> Result<()> {
+    let debtor_hub = HubClient::open_connection(debtor, directory).await?;
+    let creditor_hub = HubClient::open_connection(creditor, directory).await?;
+    let cursor = creditor_hub
+        .get_messages("cursor=latest")
+        .await?
+        .next_cursor;
+    let payment = ExamplePayment {
+        transaction_id: "TX-1",
+        debtor_bic: &debtor.bic,
+        creditor_bic: &creditor.bic,
+        amount: "25.00",
+        is_instant: true,
+    };
+    let started_at = Instant::now();
+    let print_step = |endpoint: &GatewayEndpoint, text: &str| {
+        print_line(format_args!(
+            "{:>5} ms  {}  {text}",
+            started_at.elapsed().as_millis(),
+            endpoint.bic
+        ))
+    };
+    let print_status = |endpoint, report: &str| {
+        let status = find_element_text(report, "TxSts").unwrap_or_default();
+        print_step(endpoint, &format!("gets pacs.002: {status}"))?;
+        ensure!(
+            status == "ACSC",
+            "the instant payment did not settle: {report}"
+        );
+        Ok(())
+    };
+    let send_payment = async {
+        print_step(
+            debtor,
+            &format!(
+                "POST pacs.008: instant payment TX-1 of {} EUR to {}",
+                payment.amount, creditor.bic
+            ),
+        )?;
+        print_status(
+            debtor,
+            &debtor_hub.post_message(payment.format_message()).await?,
+        )
+    };
+    let answer_payment = async {
+        let page = creditor_hub
+            .get_messages(&format!("cursor={cursor}&wait_s=30"))
+            .await?;
+        let message = page.messages.first().context("no message has arrived")?;
+        let [id, name, remittance] = ["TxId", "Nm", "Ustrd"]
+            .map(|name| find_element_text(&message.xml, name).unwrap_or_default());
+        print_step(
+            creditor,
+            &format!(
+                "GET  {}: {id} from {name}, for {remittance:?}",
+                message.message_type
+            ),
+        )?;
+        print_step(creditor, "POST pacs.002: ACCP")?;
+        print_status(
+            creditor,
+            &creditor_hub
+                .post_message(format_answer(id, &debtor.bic, None))
+                .await?,
+        )
+    };
+    tokio::try_join!(send_payment, answer_payment).map(drop)
 }

@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use vatrena_node::signals::StopSignals;
 use vatrena_types::{Day, MAX_VALIDATORS};
 
 use crate::local_activation::{activate_latest_version, find_last_business_date};
+use crate::local_gateways::start_gateways;
 use crate::local_network::{LocalNetwork, NetworkOptions};
 use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
 use crate::supervisor::Supervisor;
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Forget ids after this many days, and refuse older payments [default for a new network: never]
     #[arg(long, value_name = "DAYS")]
     id_retention_days: Option<u16>,
+    /// Also run a gateway for each member, on two further ports each, and write DIR/gateways.json
+    #[arg(long)]
+    gateways: bool,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -43,11 +47,13 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         .then(|| find_last_business_date(&network))
         .flatten();
     let mut supervisor = Supervisor::start_validators(&network)?;
+    let mut gateways = arguments.gateways.then(Supervisor::default);
     let result = tokio::select! {
-        result = supervise_network(&network, &mut supervisor, last_business_date) => result,
+        result = supervise_network(&network, &mut supervisor, gateways.as_mut(), last_business_date) => result,
         () = signals.wait_for_signal() => Ok(Exit::Success),
     };
-    supervisor.stop_validators().await;
+    gateways.unwrap_or_default().stop_services().await;
+    supervisor.stop_services().await;
     result
 }
 
@@ -55,6 +61,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
 async fn supervise_network(
     network: &LocalNetwork,
     supervisor: &mut Supervisor,
+    gateways: Option<&mut Supervisor>,
     last_business_date: Option<Day>,
 ) -> Result<Exit> {
     let client = supervisor.wait_until_ready(network).await?;
@@ -63,6 +70,19 @@ async fn supervise_network(
         Ok(false) => {}
         Err(error) => print_diagnostic(format_args!("warning: {error:#}")),
     }
+    let mut no_gateways = Supervisor::default();
+    let gateways = match gateways {
+        Some(gateways) => {
+            for endpoint in start_gateways(network, &client, gateways).await? {
+                warn_on_error(print_line(format_args!(
+                    "gateway of {} ({}): {}",
+                    endpoint.member, endpoint.bic, endpoint.url
+                )));
+            }
+            gateways
+        }
+        None => &mut no_gateways,
+    };
     drop(client);
     warn_on_error(print_line(format_args!(
         "ready: {} validators are finalizing blocks; try\n  \
@@ -70,8 +90,11 @@ async fn supervise_network(
         network.genesis.validators.len(),
         network.get_client_config_path().display(),
     )));
-    while let Some(description) = supervisor.wait_for_exit().await {
+    loop {
+        let description = tokio::select! {
+            description = supervisor.wait_for_exit() => description.context("every validator has exited")?,
+            Some(description) = gateways.wait_for_exit() => description,
+        };
         print_diagnostic(description);
     }
-    bail!("every validator has exited")
 }

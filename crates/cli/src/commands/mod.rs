@@ -14,6 +14,7 @@ pub mod evidence;
 pub mod feed;
 mod first_start;
 pub mod follower;
+pub mod gateway;
 pub mod genesis;
 pub mod key;
 pub mod log;

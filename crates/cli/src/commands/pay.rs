@@ -320,7 +320,7 @@ async fn send_payment(
     let mut output = describe_decision(&session.genesis, &decision);
     match decision.status {
         Status::Withheld(_) => output.1 += "\nthis attempt has no effect",
-        Status::Rejected(Rejection::Duplicate) => {}
+        Status::Reserved | Status::Rejected(Rejection::Duplicate) => {}
         Status::Settled | Status::Rejected(_) => {
             output = mark_repetition(output, decision.is_repeated)
         }

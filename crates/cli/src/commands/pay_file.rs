@@ -13,7 +13,7 @@ use vatrena_sender::{PreparedFile, SendError};
 use vatrena_storage::read_bounded;
 use vatrena_types::{IdField, Reference};
 
-use crate::client_config::IdFieldName;
+use crate::client_config::{IdFieldName, SettlementMode};
 use crate::output::{
     Exit, UsageError, create_progress_bar, print_diagnostic, print_line, warn_on_error,
 };
@@ -50,6 +50,10 @@ pub struct Arguments {
     /// of the configuration]
     #[arg(long, value_name = "FIELDS", value_delimiter = ',')]
     id_fields: Option<Vec<IdFieldName>>,
+    /// Which accounts a pacs.008 transaction settles between [default: settle_between of the configuration,
+    /// or else accounts]
+    #[arg(long, value_name = "MODE")]
+    settle_between: Option<SettlementMode>,
     /// The lines above the CSV header have no bearing on the payments
     #[arg(long)]
     ignore_title: bool,
@@ -138,6 +142,10 @@ async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<Prepar
         let mut transfers = file.messages.iter().flat_map(|message| &message.transfers);
         transfers.try_for_each(|ids| ids.check_shared_field(&stated, &configured))?;
     }
+    ensure!(
+        !file.messages.is_empty() || arguments.settle_between != Some(SettlementMode::Agents),
+        "--settle-between agents applies only to pacs.008; a CSV file names accounts of the ledger"
+    );
     head_result?;
     let options = FileOptions {
         batch_id: arguments.batch_id.clone(),
@@ -176,7 +184,8 @@ fn create_read_options(session: &Session, arguments: &Arguments) -> ReadOptions 
         ignores_title: arguments.ignore_title,
         expected_count: arguments.expected_count,
         expected_total: arguments.expected_total,
-        settles_between_agents: false,
+        settles_between_agents: arguments.settle_between.or(session.settle_between)
+            == Some(SettlementMode::Agents),
         time_zone: Some(session.time_zone.clone()),
         today: select_due_date(session, arguments),
         currencies: Vec::from_iter(

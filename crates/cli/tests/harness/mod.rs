@@ -184,9 +184,14 @@ impl Devnet {
 
     /// Stops the network if it is running, and reopens it on other ports.
     pub fn restart_network(&mut self) {
+        self.restart_with_options("");
+    }
+
+    /// Like [`Self::restart_network`], with further `options` of `vatrena devnet`.
+    pub fn restart_with_options(&mut self, options: &str) {
         self.process.stop_with(Signal::TERM);
         (self.process, self.base_port) =
-            spawn_devnet(self.directory.path(), self.validator_count, "");
+            spawn_devnet(self.directory.path(), self.validator_count, options);
     }
 
     /// Restarts the network without `anonymous_access`, so that its nodes enforce scopes.
@@ -271,7 +276,8 @@ impl Drop for Devnet {
 
 /// Starts the network on free ports.
 fn spawn_devnet(directory: &Path, validator_count: u16, options: &str) -> (Process, u16) {
-    let base_port = reserve_ports(validator_count * PORTS_PER_NODE);
+    let gateway_port_count = if options.contains("--gateways") { 2 } else { 0 };
+    let base_port = reserve_ports(validator_count * (PORTS_PER_NODE + gateway_port_count));
     let arguments =
         format!("devnet --dir . --validators {validator_count} --base-port {base_port} {options}");
     let mut process = Process::spawn_command(directory, &arguments);

@@ -177,6 +177,22 @@ pub fn check_message(root: &mut Element, message_name: &str) -> Result<(), Viola
     check_element(root, TypeIndex::from_message_name(message_name))
 }
 
+/// Sorts the elements below `root` into the order of `message_name`.
+pub fn sort_message(root: &mut Element, message_name: &str) {
+    sort_children(root, TypeIndex::from_message_name(message_name));
+}
+
+fn sort_children(parent: &mut Element, type_index: TypeIndex) {
+    let fields = type_index.get_type().get_fields();
+    let find_field = |child: &Element| fields.iter().position(|field| child.has_name(field.name));
+    parent.children.sort_by_key(find_field);
+    for child in &mut parent.children {
+        if let Some(index) = find_field(child) {
+            sort_children(child, fields[index].type_index);
+        }
+    }
+}
+
 pub(super) fn check_element(element: &mut Element, type_index: TypeIndex) -> Result<(), Violation> {
     check_content(element, type_index.get_type()).map_err(|error| error.add_parent(&element.name))
 }

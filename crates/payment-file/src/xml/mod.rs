@@ -8,6 +8,6 @@ mod reader;
 
 pub use conversion::convert_message;
 pub use element::Element;
-pub use grammar::check_message;
+pub use grammar::{check_message, sort_message};
 pub use leaves::{Leaf, Leaves};
 pub use reader::{Tag, UnexpectedText, XmlReader, check_is_blank};

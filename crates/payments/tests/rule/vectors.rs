@@ -87,7 +87,7 @@ impl Vectors {
 
 fn format_reason(status: Status) -> Option<String> {
     Some(match status {
-        Status::Settled | Status::Rejected(Rejection::Duplicate) => return None,
+        Status::Settled | Status::Reserved | Status::Rejected(Rejection::Duplicate) => return None,
         Status::Rejected(Rejection::Ledger(outcome)) => outcome.to_string(),
         Status::Rejected(Rejection::Voided(reason)) => reason.as_str().to_owned(),
         Status::Withheld(Withholding::SimilarPayment) => "similar_payment".to_owned(),

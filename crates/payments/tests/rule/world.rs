@@ -67,7 +67,7 @@ impl From<Option<Status>> for Report {
         match status {
             Some(Status::Settled) => Self::Settled,
             Some(Status::Rejected(_)) => Self::Rejected,
-            Some(Status::Withheld(_)) => Self::Withheld,
+            Some(Status::Withheld(_) | Status::Reserved) => Self::Withheld,
             None => Self::Unknown,
         }
     }
@@ -540,6 +540,7 @@ fn is_own_settlement(row: &Row, paid: &Settlement) -> bool {
 pub fn format_status(status: Option<Status>) -> &'static str {
     match status {
         Some(Status::Settled) => "settled",
+        Some(Status::Reserved) => "reserved",
         Some(Status::Rejected(Rejection::Ledger(_))) => "rejected",
         Some(Status::Rejected(Rejection::Voided(_))) => "voided",
         Some(Status::Rejected(Rejection::Duplicate)) => "duplicate",

@@ -1,0 +1,399 @@
+//! Banks that exchange ISO 20022 messages through their gateways, on a network of real processes.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+mod hub;
+
+use harness::{Devnet, Process, Signal, send_signal};
+use hub::*;
+use vatrena_gateway::hub_client::{
+    GatewayEndpoint, HubClient, IncomingMessage, find_element_text, format_answer,
+};
+
+fn assert_balances(devnet: &Devnet, expected: [&str; 2]) {
+    assert_eq!(
+        ["member-0.EUR", "member-1.EUR"].map(|account| devnet.read_balance(account)),
+        expected
+    );
+}
+
+fn describe_messages(messages: &[IncomingMessage]) -> Vec<String> {
+    let describe_message = |message: &IncomingMessage| {
+        let id = find_element_text(&message.xml, "TxId")
+            .or(find_element_text(&message.xml, "OrgnlTxId"));
+        match message.message_type.as_str() {
+            "pacs.002" => format!("{} {}", id.unwrap(), parse_status(&message.xml)),
+            message_type => format!("{} {message_type}", id.unwrap()),
+        }
+    };
+    messages.iter().map(describe_message).collect()
+}
+
+/// Returns the statuses that the debtor's and the creditor's bank get.
+async fn answer_payment(
+    [debtor, creditor]: [&Hub; 2],
+    id: &str,
+    rejection: Option<&str>,
+) -> (String, String) {
+    let answer = async {
+        creditor.clone().wait_for_message("pacs.008", id).await;
+        creditor
+            .post_message(&format_answer(id, BIC_A, rejection))
+            .await
+    };
+    let payment = format_payment(id, "10.00", true);
+    tokio::join!(debtor.post_message(&payment), answer)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn instant_payments_are_accepted_rejected_or_expire() {
+    let devnet = start_devnet();
+    let (mut debtor, mut creditor) = (
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    );
+    assert_eq!(
+        answer_payment([&debtor, &creditor], "T1", None).await,
+        ("ACSC".into(), "ACSC".into())
+    );
+    assert_eq!(
+        answer_payment([&debtor, &creditor], "T2", Some("AC04")).await,
+        ("RJCT AC04".into(), "RJCT AC04".into())
+    );
+
+    let third_bank = Hub::open_connection(&devnet, 2).await;
+    let payment = format_payment("T3", "10.00", true);
+    let check_pending = async {
+        creditor.clone().wait_for_message("pacs.008", "T3").await;
+        assert_eq!(
+            debtor.post_message(&format_status_request("T3")).await,
+            "PDNG"
+        );
+        assert_eq!(
+            third_bank
+                .post_message(&format_answer("T3", BIC_A, None))
+                .await,
+            "PDNG NARR"
+        );
+        debtor.post_message(&payment).await
+    };
+    assert_eq!(
+        tokio::join!(debtor.post_message(&payment), check_pending),
+        ("RJCT AB05".into(), "RJCT AB05".into())
+    );
+    assert_eq!(
+        debtor
+            .post_message(&format_payment("T4", "9999999.00", true))
+            .await,
+        "RJCT AM04"
+    );
+    let late_payment = format_payment("T5", "1.00", true).replace(
+        "<ChrgBr>",
+        "<AccptncDtTm>2020-01-01T00:00:00Z</AccptncDtTm><ChrgBr>",
+    );
+    assert_eq!(debtor.post_message(&late_payment).await, "RJCT TM01");
+
+    for (id, expected) in [("T1", "ACSC"), ("T2", "RJCT AC04"), ("T3", "RJCT AB05")] {
+        assert_eq!(
+            debtor
+                .post_message(&format_payment(id, "10.00", true))
+                .await,
+            expected
+        );
+        for rejection in [None, Some("MS03")] {
+            assert_eq!(
+                creditor
+                    .post_message(&format_answer(id, BIC_A, rejection))
+                    .await,
+                expected
+            );
+        }
+        for hub in [&debtor, &creditor] {
+            assert_eq!(hub.post_message(&format_status_request(id)).await, expected);
+        }
+    }
+    assert_eq!(
+        debtor
+            .post_message(&format_payment("T1", "11.00", true))
+            .await,
+        "RJCT AM05"
+    );
+    assert_eq!(
+        debtor
+            .post_message(&format_payment("T1", "10.00", true).replace("DE89", "DE88"))
+            .await,
+        "PDNG AM05"
+    );
+    assert_eq!(
+        debtor.post_message(&format_status_request("T9")).await,
+        "PDNG NOOR"
+    );
+    assert_eq!(
+        third_bank.post_message(&format_status_request("T1")).await,
+        "PDNG NARR"
+    );
+    assert_eq!(
+        describe_messages(&debtor.read_all("").await),
+        [
+            "T1 ACSC",
+            "T2 RJCT AC04",
+            "T3 RJCT AB05",
+            "T4 RJCT AM04",
+            "T5 RJCT TM01"
+        ]
+    );
+    assert_eq!(
+        describe_messages(&creditor.read_all("").await),
+        [
+            "T1 pacs.008",
+            "T1 ACSC",
+            "T2 pacs.008",
+            "T2 RJCT AC04",
+            "T3 pacs.008",
+            "T3 RJCT AB05"
+        ]
+    );
+    assert_balances(&devnet, ["999990.00", "1000010.00"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn payments_are_recalled_and_returned_once() {
+    let devnet = start_devnet();
+    let (mut debtor, mut creditor) = (
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    );
+    assert_eq!(
+        answer_payment([&debtor, &creditor], "T1", None).await.0,
+        "ACSC"
+    );
+    assert_eq!(
+        debtor
+            .post_message(&format_payment("T2", "20.00", false))
+            .await,
+        "ACSC"
+    );
+    for (hub, message, expected) in [
+        (&creditor, format_refusal("N0", "T1"), "RJCT NOOR"),
+        (&debtor, format_recall("T1", "T1"), "ACTC"),
+        (&creditor, format_refusal("N1", "T1"), "ACTC"),
+        (&debtor, format_recall("C2", "T2"), "ACTC"),
+        (&debtor, format_recall("C9", "T9"), "RJCT NOOR"),
+        (&creditor, format_return("R1", "T2", "20.01"), "RJCT AM09"),
+        (&creditor, format_return("R2", "T2", "15.00"), "ACSC"),
+        (&creditor, format_return("R2", "T1", "5.00"), "RJCT AM05"),
+        (&creditor, format_return("R3", "T2", "5.00"), "RJCT ARDT"),
+        (&creditor, format_return("R4", "T9", "5.00"), "RJCT NOOR"),
+        (&creditor, format_return("R5", "T1", "10.00"), "ACSC"),
+    ] {
+        for _ in 0..2 {
+            assert_eq!(hub.post_message(&message).await, expected, "{message}");
+        }
+    }
+    let messages = debtor.read_all("").await;
+    assert_eq!(
+        describe_messages(&messages),
+        ["T1 ACSC", "T1 camt.029", "T2 pacs.004", "T1 pacs.004"]
+    );
+    assert!(messages[2].xml.contains("<AddtlInf>As agreed</AddtlInf>"));
+    assert_eq!(
+        describe_messages(&creditor.read_all("").await),
+        [
+            "T1 pacs.008",
+            "T1 ACSC",
+            "T2 pacs.008",
+            "T1 camt.056",
+            "T2 camt.056"
+        ]
+    );
+    assert_balances(&devnet, ["999995.00", "1000005.00"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_gateway_serves_the_same_messages_and_pays_nothing_twice() {
+    let devnet = start_devnet();
+    let (debtor, mut creditor) = (
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    );
+    let cursor = creditor
+        .client
+        .get_messages("cursor=latest")
+        .await
+        .unwrap()
+        .next_cursor;
+    let payments =
+        Vec::from_iter((0..40).map(|index| format_payment(&format!("T{index}"), "1.00", false)));
+    let statuses =
+        futures_util::future::join_all(payments.iter().map(|payment| debtor.post_message(payment)))
+            .await;
+    assert_eq!(statuses, ["ACSC"; 40]);
+    devnet.write_file("file.xml", format_payment("F1", "2.00", false));
+    devnet
+        .run_command("pay-file file.xml")
+        .assert_exit(1)
+        .assert_contains("--settle-between agents");
+    devnet
+        .run_command("pay-file file.xml --settle-between agents")
+        .assert_exit(0);
+    assert_eq!(
+        debtor.post_message(&devnet.read_file("file.xml")).await,
+        "ACSC"
+    );
+    devnet
+        .run_command("pay --from alice --to member-1.EUR --amount 3.00 --remittance Rent")
+        .assert_exit(0);
+    let messages = creditor.read_all("").await;
+    assert_eq!(messages.len(), 42);
+    assert!(
+        messages[40]
+            .xml
+            .contains("<IBAN>DE89370400440532013000</IBAN>")
+    );
+    assert!(messages[41].xml.contains("<Ustrd>Rent</Ustrd>"));
+    let cached = creditor
+        .client
+        .get_messages(&format!("cursor={cursor}"))
+        .await
+        .unwrap()
+        .messages;
+    assert_eq!(cached[..40], messages[..40]);
+
+    let _gateways = [0, 1].map(|index| {
+        send_signal(
+            devnet
+                .read_file(&format!("gateway-{index}/gateway.pid"))
+                .trim()
+                .parse()
+                .unwrap(),
+            Signal::KILL,
+        );
+        harness::wait_until("the gateway has exited", || {
+            !devnet
+                .get_directory()
+                .join(format!("gateway-{index}/gateway.pid"))
+                .exists()
+        });
+        Process::spawn_command(
+            devnet.get_directory(),
+            &format!("gateway --config gateway-{index}/gateway.toml"),
+        )
+    });
+    let (debtor, creditor) = (
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    );
+    assert_eq!(debtor.post_message(&payments[7]).await, "ACSC");
+    assert_eq!(creditor.clone().read_all("").await, messages);
+    let mut partitioned = Vec::new();
+    for index in 0..3 {
+        partitioned.extend(
+            creditor
+                .clone()
+                .read_all(&format!("partition={index}/3"))
+                .await,
+        );
+    }
+    assert!(
+        partitioned.len() == messages.len()
+            && messages.iter().all(|message| partitioned.contains(message))
+    );
+    assert_balances(&devnet, ["999958.00", "1000045.00"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn invalid_requests_are_refused_and_use_no_id() {
+    let devnet = start_devnet();
+    let hub = Hub::open_connection(&devnet, 0).await;
+    let payment = format_payment("T1", "1.00", false);
+    for (body, expected_status, cause) in [
+        (String::new(), 400, "empty"),
+        ("<a>".repeat(100), 400, "nested more than 64"),
+        (
+            payment.replace("<ChrgBr>SLEV</ChrgBr>", ""),
+            400,
+            "ChrgBr is expected",
+        ),
+        (
+            payment.replace("<TxId>T1</TxId>", ""),
+            400,
+            "nothing identifies",
+        ),
+        (
+            payment.replace(BIC_A, "BANKCCCC"),
+            400,
+            "DbtrAgt is not this bank",
+        ),
+        (payment.repeat(2), 400, "second message"),
+        (
+            format_return("R1", "T1", "1.00").replace("InstdAgt", "InstgAgt"),
+            400,
+            "OrgnlTxRef/DbtrAgt",
+        ),
+        (
+            " ".repeat(4 << 20) + &payment,
+            413,
+            "more than 4194304 bytes",
+        ),
+    ] {
+        let (status, text) = hub
+            .client
+            .send_request("/v1/messages", Some(body))
+            .await
+            .unwrap();
+        assert!(
+            status == expected_status && text.contains(cause),
+            "{status} {text}"
+        );
+    }
+    for query in [
+        "cursor=x",
+        "cursor=999999999",
+        "curser=1",
+        "wait_s=61",
+        "partition=2/2",
+    ] {
+        assert_eq!(
+            hub.client
+                .send_request(&format!("/v1/messages?{query}"), None)
+                .await
+                .unwrap()
+                .0,
+            400,
+            "{query}"
+        );
+    }
+    assert_eq!(hub.post_message(&payment).await, "ACSC");
+    assert_eq!(
+        hub.post_message(&format_payment("T2", "1.00", false).replace(BIC_B, "NONEDEFF"))
+            .await,
+        "RJCT CNOR"
+    );
+    assert_eq!(
+        hub.post_message(&format_payment("T3", "1.00", false).replace("EUR", "USD"))
+            .await,
+        "RJCT AM03"
+    );
+    let metrics = hub.client.send_request("/metrics", None).await.unwrap().1;
+    assert!(
+        metrics.contains("vatrena_gateway_reserved_funds{currency=\"EUR\"} 0"),
+        "{metrics}"
+    );
+
+    let other = read_endpoint(&devnet, 1);
+    let endpoint = GatewayEndpoint {
+        certificate_file: other.certificate_file,
+        key_file: other.key_file,
+        ..read_endpoint(&devnet, 0)
+    };
+    let send_request = async {
+        HubClient::open_connection(&endpoint, devnet.get_directory())
+            .await?
+            .send_request("/ready", None)
+            .await
+    };
+    assert!(
+        send_request.await.is_err(),
+        "another bank's certificate is accepted"
+    );
+}

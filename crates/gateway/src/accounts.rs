@@ -1,0 +1,165 @@
+//! Reads the directory and the bank's settlement accounts in the background, so that a payment needs no read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use foldhash::HashMap;
+use futures_util::future::try_join_all;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
+use vatrena_keys::SigningKey;
+use vatrena_payments::{Agent, Payer};
+use vatrena_types::{
+    Account, AccountId, CurrencyCode, Directory, MessageSigner, PublicKey, Signature, SigningError,
+};
+
+use crate::Gateway;
+use crate::error::HttpError;
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct AccountSnapshot {
+    pub directory: Directory,
+    /// The bank's settlement accounts that exist.
+    pub payers: HashMap<AccountId, Payer>,
+    /// Never empty.
+    keys: BTreeMap<AccountId, Signer>,
+    pub read_at: Instant,
+}
+
+/// A call of a token blocks, so the runtime's other tasks move to another thread meanwhile.
+#[derive(Debug, Clone)]
+pub struct Signer(SigningKey);
+
+impl MessageSigner for Signer {
+    fn get_public_key(&self) -> PublicKey {
+        self.0.get_public_key()
+    }
+
+    fn try_sign_message(&self, domain: &str, message: &[u8]) -> Result<Signature, SigningError> {
+        match self.0.is_in_token() {
+            true => block_in_place(|| self.0.try_sign_message(domain, message)),
+            false => self.0.try_sign_message(domain, message),
+        }
+    }
+}
+
+impl AccountSnapshot {
+    pub fn get_key(&self, account: AccountId) -> Result<&Signer, HttpError> {
+        self.keys.get(&account).ok_or_else(|| {
+            let cause = self
+                .payers
+                .get(&account)
+                .and_then(|payer| payer.key_error.as_deref());
+            HttpError::create_unavailable(format_args!(
+                "cannot sign for {account}: {}",
+                cause.unwrap_or("it does not exist")
+            ))
+        })
+    }
+
+    /// Returns the account that claims the ids of invalid transactions.
+    pub fn get_void_signer(&self) -> AccountId {
+        *self.keys.keys().next().expect("a snapshot has a key")
+    }
+
+    /// Returns the settlement account in `currency` or, without one, the only settlement account.
+    pub fn find_account(&self, currency: Option<CurrencyCode>) -> Option<AccountId> {
+        let mut payers = self
+            .payers
+            .iter()
+            .filter(|(_, payer)| currency.is_none_or(|code| code == payer.currency.code));
+        payers
+            .next()
+            .filter(|_| payers.next().is_none())
+            .map(|(&name, _)| name)
+    }
+}
+
+impl Gateway {
+    pub(crate) fn get_snapshot(&self) -> Result<Arc<AccountSnapshot>, HttpError> {
+        let snapshot = self.accounts.borrow().clone();
+        snapshot.ok_or_else(|| {
+            HttpError::create_unavailable("the gateway has not read its accounts yet; see its log")
+        })
+    }
+
+    pub(crate) fn create_agent<'a>(&'a self, snapshot: &'a AccountSnapshot) -> Agent<'a> {
+        Agent {
+            genesis: self.get_genesis(),
+            directory: &snapshot.directory,
+            member: self.member,
+        }
+    }
+
+    pub(crate) async fn refresh_accounts(self: Arc<Self>) {
+        loop {
+            match self.read_snapshot().await {
+                Ok(snapshot) => _ = self.accounts.send_replace(Some(snapshot.into())),
+                Err(error) => tracing::warn!("cannot read the bank's accounts: {error:#}"),
+            }
+            sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
+    async fn read_snapshot(&self) -> Result<AccountSnapshot> {
+        let client = &self.bank.client;
+        let directory = client.get_directory().await?;
+        let directory = directory
+            .context("the network has no directory of routing ids; see `vatrena member approve`")?;
+        let genesis = self.get_genesis();
+        let name = genesis.validators[self.member].name;
+        let names = genesis
+            .currencies
+            .iter()
+            .filter_map(|currency| genesis.find_settlement_account(name, currency.code));
+        let accounts = try_join_all(names.map(|name| async move {
+            match client.get_account(name).await {
+                // The directory was readable, so the account is absent or another member's.
+                Err(error) if error.is_access_denied() => Ok(None),
+                result => result.map(|proof| Some(proof?.account)),
+            }
+        }));
+        let mut snapshot = AccountSnapshot {
+            directory,
+            payers: HashMap::default(),
+            keys: BTreeMap::new(),
+            read_at: Instant::now(),
+        };
+        for account in accounts.await?.into_iter().flatten() {
+            if let Some(mut payer) = Payer::from_account(genesis, &account)
+                .ok()
+                .filter(|payer| payer.member == self.member)
+            {
+                self.metrics.record_funds(&account, &payer.currency);
+                match self.load_signer(&account) {
+                    Ok(signer) => _ = snapshot.keys.insert(account.id, signer),
+                    Err(error) => payer.key_error = Some(format!("{error:#}")),
+                }
+                snapshot.payers.insert(account.id, payer);
+            }
+        }
+        if snapshot.keys.is_empty() {
+            let cause = snapshot
+                .payers
+                .into_values()
+                .find_map(|payer| payer.key_error);
+            bail!(cause.unwrap_or_else(|| format!("{name} has no settlement account")));
+        }
+        Ok(snapshot)
+    }
+
+    /// Reads the key only after its rotation.
+    fn load_signer(&self, account: &Account) -> Result<Signer> {
+        let known = self
+            .get_snapshot()
+            .ok()
+            .and_then(|snapshot| snapshot.keys.get(&account.id).cloned());
+        match known.filter(|signer| signer.get_public_key() == account.key) {
+            Some(signer) => Ok(signer),
+            None => block_in_place(|| (self.bank.load_key)(account.id, account.key)).map(Signer),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The limits on the rate and on the memory of requests. A request beyond one is refused at once.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_payment_file::MessageType;
+
+use crate::GatewayConfig;
+use crate::error::HttpError;
+
+/// What a transaction in progress holds besides its text: its future, its receipts and its stream.
+const TRANSACTION_OVERHEAD_BYTES: usize = 8 << 10;
+/// The copies of a transaction's text: its attributes, its document, and those in its receipt.
+const TEXT_COPY_COUNT: usize = 4;
+
+pub struct Admission {
+    /// The bytes of the bodies that are not parsed yet.
+    bodies: Semaphore,
+    payments: Class,
+    /// Payments wait for other banks' answers, so they must not crowd out this bank's own.
+    other_messages: Class,
+    created_at: Instant,
+}
+
+struct Class {
+    bytes: Semaphore,
+    rate: Mutex<RateLimiter>,
+}
+
+impl Admission {
+    pub fn new(config: &GatewayConfig) -> Self {
+        let buffer_bytes = config.buffer_mib << 20;
+        let limit = RateLimit::with_burst_duration(
+            config.max_transactions_per_s as u64,
+            Duration::from_secs(1),
+        );
+        let create_class = |size_bytes| Class {
+            bytes: Semaphore::new(size_bytes),
+            rate: RateLimiter::new(limit).into(),
+        };
+        Self {
+            bodies: Semaphore::new(buffer_bytes / 4),
+            payments: create_class(buffer_bytes / 2),
+            other_messages: create_class(buffer_bytes / 4),
+            created_at: Instant::now(),
+        }
+    }
+
+    pub fn admit_body(&self, size_bytes: usize) -> Result<SemaphorePermit<'_>, HttpError> {
+        reserve_bytes(&self.bodies, size_bytes)
+    }
+
+    pub fn admit_message(
+        &self,
+        message_type: MessageType,
+        transaction_count: usize,
+        size_bytes: usize,
+    ) -> Result<SemaphorePermit<'_>, HttpError> {
+        let class = match message_type {
+            MessageType::CreditTransfer => &self.payments,
+            _ => &self.other_messages,
+        };
+        let permit = reserve_bytes(
+            &class.bytes,
+            TEXT_COPY_COUNT * size_bytes + TRANSACTION_OVERHEAD_BYTES * transaction_count,
+        )?;
+        let mut rate = class.rate.lock();
+        match rate.try_consume_tokens(self.created_at.elapsed(), transaction_count as u64) {
+            true => Ok(permit),
+            false => Err(HttpError::create_overloaded(
+                "the rate exceeds max_transactions_per_s",
+            )),
+        }
+    }
+}
+
+fn reserve_bytes(pool: &Semaphore, size_bytes: usize) -> Result<SemaphorePermit<'_>, HttpError> {
+    let permit = pool.try_acquire_many(size_bytes.try_into().unwrap_or(u32::MAX));
+    permit.map_err(|_| HttpError::create_overloaded("the requests in progress fill buffer_mib"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payments_that_exhaust_a_limit_do_not_block_answers() {
+        for (max_transactions_per_s, buffer_mib, cause) in [
+            (1_000, 1_024, "max_transactions_per_s"),
+            (1_000_000, 128, "buffer_mib"),
+        ] {
+            let admission = Admission::new(&GatewayConfig {
+                max_transactions_per_s,
+                buffer_mib,
+                ..GatewayConfig::default()
+            });
+            let admit_message =
+                |message_type| admission.admit_message(message_type, 1_000, 1 << 20);
+            let permits = Vec::from_iter(std::iter::from_fn(|| {
+                admit_message(MessageType::CreditTransfer).ok()
+            }));
+            assert!((1..=5).contains(&permits.len()));
+            assert!(
+                admit_message(MessageType::CreditTransfer)
+                    .unwrap_err()
+                    .message
+                    .contains(cause)
+            );
+            assert!(admit_message(MessageType::StatusReport).is_ok());
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! `gateway.toml`.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use vatrena_payment_file::MAX_MESSAGE_TRANSACTIONS;
+
+const DEFAULT_PORT: u16 = 8443;
+/// The largest message must fit into each share of the buffer.
+const MIN_BUFFER_MIB: usize = 128;
+const MAX_BUFFER_MIB: usize = 1 << 20;
+const MAX_COUNT: usize = 10_000_000;
+
+/// Relative paths are resolved against the directory of the file. Unknown keys are errors.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct GatewayConfig {
+    /// The `client.toml` with the genesis file, the credential and the keys of the settlement accounts.
+    pub client_config: PathBuf,
+    pub listen: SocketAddr,
+    /// If set, `/ready` and `/metrics` are also served here, without TLS.
+    pub operator_listen: Option<SocketAddr>,
+    /// The server's certificate chain and its private key, in PEM.
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// Any holder of a certificate of one of these authorities can pay from the bank's settlement accounts.
+    pub client_ca_file: PathBuf,
+    /// Whether a client needs no certificate, as behind a proxy that authenticates it.
+    pub anonymous_access: bool,
+    /// Applies to payments, and separately to all other transactions, in bursts of one second.
+    pub max_transactions_per_s: usize,
+    /// Bounds the memory of the requests in progress.
+    pub buffer_mib: usize,
+    pub max_connections: usize,
+    /// Whether no release before 0.6.0 has made any payment that the hub sends.
+    pub unpaid_before_upgrade: bool,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            client_config: "client.toml".into(),
+            listen: (Ipv4Addr::LOCALHOST, DEFAULT_PORT).into(),
+            operator_listen: None,
+            certificate_file: "server.pem".into(),
+            key_file: "server.key".into(),
+            client_ca_file: "client-ca.pem".into(),
+            anonymous_access: false,
+            max_transactions_per_s: 50_000,
+            buffer_mib: 1_024,
+            max_connections: 16_384,
+            unpaid_before_upgrade: false,
+        }
+    }
+}
+
+impl GatewayConfig {
+    /// Parses the text of a file in `directory`.
+    pub fn parse(text: &str, directory: &Path) -> Result<Self> {
+        let mut config: Self = vatrena_types::parse_toml(text)?;
+        for (name, value, range) in [
+            (
+                "max_transactions_per_s",
+                config.max_transactions_per_s,
+                MAX_MESSAGE_TRANSACTIONS..=MAX_COUNT,
+            ),
+            (
+                "buffer_mib",
+                config.buffer_mib,
+                MIN_BUFFER_MIB..=MAX_BUFFER_MIB,
+            ),
+            ("max_connections", config.max_connections, 1..=MAX_COUNT),
+        ] {
+            ensure!(
+                range.contains(&value),
+                "{name} is {value}, expected {} to {}",
+                range.start(),
+                range.end()
+            );
+        }
+        for path in [
+            &mut config.client_config,
+            &mut config.certificate_file,
+            &mut config.key_file,
+            &mut config.client_ca_file,
+        ] {
+            *path = directory.join(&path);
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,308 @@
+//! `GET /v1/messages`: what other banks have sent, from the cache or else from the log.
+
+use std::collections::VecDeque;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::task::consume_budget;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use vatrena_client::FeedReader;
+use vatrena_payment_file::quote_cell;
+use vatrena_types::{FeedCursor, FeedSubject, Height, SettlementReceipt, Transaction};
+
+use crate::Gateway;
+use crate::error::HttpError;
+use crate::recent_messages::{Entry, Page};
+
+const MAX_WAIT_S: u64 = 60;
+const MAX_PARTITION_COUNT: u64 = 64;
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// The readers of the log, each of which holds pages.
+const MAX_READER_COUNT: usize = 16;
+const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the wait for one page of the log, and the search for a message in consecutive pages.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// The follower gets a page each second, even from an idle network.
+const MAX_CACHE_AGE: Duration = Duration::from_secs(2);
+
+/// One of `count` disjoint parts of the messages. All messages about one payment are in the same part.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Partition {
+    index: u64,
+    count: u64,
+}
+
+impl Default for Partition {
+    fn default() -> Self {
+        Self { index: 0, count: 1 }
+    }
+}
+
+impl Partition {
+    pub fn compute_key(transaction: &Transaction) -> u64 {
+        let payment = transaction
+            .get_original()
+            .map_or(transaction, |original| &original.transaction);
+        u64::from_le_bytes(std::array::from_fn(|index| payment.get_id().0[index]))
+    }
+
+    pub fn has_key(self, key: u64) -> bool {
+        key % self.count == self.index
+    }
+}
+
+impl FromStr for Partition {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_fields = || {
+            let (index, count) = text.split_once('/')?;
+            let (index, count) = (index.parse().ok()?, count.parse().ok()?);
+            (index < count && count <= MAX_PARTITION_COUNT).then_some(Self { index, count })
+        };
+        parse_fields()
+            .with_context(|| format!("expected I/K with 0 <= I < K <= {MAX_PARTITION_COUNT}"))
+    }
+}
+
+/// The parameters of a request.
+#[derive(Debug, PartialEq, Eq)]
+pub struct InboxQuery {
+    /// `None` stands for `latest`.
+    cursor: Option<FeedCursor>,
+    wait_s: u64,
+    partition: Partition,
+}
+
+impl InboxQuery {
+    /// Parses the query of a URL. A misspelled parameter is an error, since the default cursor repeats every message.
+    pub fn parse(text: &str) -> Result<Self> {
+        let mut query = Self {
+            cursor: Some(FeedCursor::default()),
+            wait_s: 0,
+            partition: Partition::default(),
+        };
+        let mut names = Vec::new();
+        for (name, value) in url::form_urlencoded::parse(text.as_bytes()) {
+            ensure!(!names.contains(&name), "{name} is given more than once");
+            query.set_parameter(&name, &value).with_context(|| {
+                format!("parameter {} is {}", quote_cell(&name), quote_cell(&value))
+            })?;
+            names.push(name);
+        }
+        Ok(query)
+    }
+
+    fn set_parameter(&mut self, name: &str, value: &str) -> Result<()> {
+        match name {
+            "cursor" if value == "latest" => self.cursor = None,
+            "cursor" => {
+                self.cursor = Some(
+                    value
+                        .parse()
+                        .ok()
+                        .context("expected a next_cursor, or latest")?,
+                )
+            }
+            "partition" => self.partition = value.parse()?,
+            "wait_s" => {
+                let wait_s = value.parse().ok().filter(|&wait_s| wait_s <= MAX_WAIT_S);
+                self.wait_s = wait_s.with_context(|| format!("expected 0 to {MAX_WAIT_S}"))?;
+            }
+            _ => bail!("expected only cursor, wait_s and partition"),
+        }
+        Ok(())
+    }
+}
+
+/// Reads the log for a client whose cursor is not in the cache.
+struct LogReader {
+    feed: FeedReader,
+    partition: Partition,
+    /// The entries from `cursor` up to the cursor of `feed`.
+    receipts: VecDeque<SettlementReceipt>,
+    cursor: FeedCursor,
+    used_at: Instant,
+}
+
+pub struct ReaderPool {
+    requests: Semaphore,
+    active_readers: Semaphore,
+    /// The least recently used one is first.
+    idle_readers: Mutex<VecDeque<LogReader>>,
+}
+
+impl Default for ReaderPool {
+    fn default() -> Self {
+        Self {
+            requests: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            active_readers: Semaphore::new(MAX_READER_COUNT),
+            idle_readers: Mutex::default(),
+        }
+    }
+}
+
+impl ReaderPool {
+    fn take_reader(&self, cursor: FeedCursor, partition: Partition) -> Option<LogReader> {
+        let mut readers = self.idle_readers.lock();
+        let index = readers
+            .iter()
+            .position(|reader| (reader.cursor, reader.partition) == (cursor, partition))?;
+        readers.remove(index)
+    }
+
+    fn store_reader(&self, reader: LogReader) {
+        let mut readers = self.idle_readers.lock();
+        if readers.len() == MAX_READER_COUNT {
+            readers.pop_front();
+        }
+        readers.push_back(LogReader {
+            used_at: Instant::now(),
+            ..reader
+        });
+    }
+}
+
+impl Gateway {
+    pub(crate) async fn close_idle_readers(self: Arc<Self>) {
+        loop {
+            sleep(READER_IDLE_TIMEOUT).await;
+            self.readers
+                .idle_readers
+                .lock()
+                .retain(|reader| reader.used_at.elapsed() < READER_IDLE_TIMEOUT);
+        }
+    }
+
+    /// Returns the JSON object of the next page.
+    pub(crate) async fn read_messages(&self, query: InboxQuery) -> Result<Vec<u8>, HttpError> {
+        let _permit = self.readers.requests.try_acquire().map_err(|_| {
+            HttpError::create_overloaded(format_args!(
+                "{MAX_CONCURRENT_REQUESTS} reads are in progress"
+            ))
+        })?;
+        let started_at = Instant::now();
+        let deadline = started_at + Duration::from_secs(query.wait_s);
+        let mut page = Page::new(self.resolve_cursor(query.cursor).await?);
+        let (mut changes, mut is_stopping) = (
+            self.recent_messages.subscribe_changes(),
+            self.is_stopping.subscribe(),
+        );
+        loop {
+            changes.mark_unchanged();
+            let is_cached = self.recent_messages.extend_page(&mut page, query.partition);
+            let must_answer = Instant::now() >= deadline || *is_stopping.borrow_and_update();
+            let is_cache_current = || {
+                self.recent_messages
+                    .get_current_time()
+                    .is_some_and(|time| time.elapsed() < MAX_CACHE_AGE)
+            };
+            // The cache may lack what has just settled, which a request that does not wait must include.
+            let needs_log = !is_cached || must_answer && (query.wait_s == 0 || !is_cache_current());
+            let has_more = match needs_log && page.is_empty() {
+                true => !self.extend_from_log(&mut page, query.partition).await?,
+                false => page.is_full(),
+            };
+            if !page.is_empty()
+                || must_answer && (!has_more || started_at.elapsed() >= READ_TIMEOUT)
+            {
+                return Ok(page.format_json(has_more));
+            }
+            if !has_more {
+                tokio::select! {
+                    _ = changes.changed() => {}
+                    _ = is_stopping.changed() => {}
+                    () = sleep_until(deadline) => {}
+                }
+            }
+        }
+    }
+
+    async fn resolve_cursor(&self, cursor: Option<FeedCursor>) -> Result<FeedCursor, HttpError> {
+        if let Some(cursor) =
+            cursor.filter(|&cursor| cursor <= self.recent_messages.get_end().unwrap_or_default())
+        {
+            return Ok(cursor);
+        }
+        let height = limit_duration(self.bank.client.get_head_height()).await??;
+        let latest = FeedCursor::from_height(Height(height + 1));
+        match cursor {
+            Some(cursor) if cursor > latest => Err(HttpError::create_invalid(format_args!(
+                "cursor {cursor} is after the end of the log, {latest}, so it belongs to another network"
+            ))),
+            _ => Ok(cursor.unwrap_or(latest)),
+        }
+    }
+
+    /// Continues `page` by at most one page of the log. Returns whether it has reached the head.
+    async fn extend_from_log(
+        &self,
+        page: &mut Page,
+        partition: Partition,
+    ) -> Result<bool, HttpError> {
+        let snapshot = self.get_snapshot()?;
+        let _permit = limit_duration(self.readers.active_readers.acquire()).await?;
+        let cursor = page.next_cursor;
+        let mut reader = self
+            .readers
+            .take_reader(cursor, partition)
+            .unwrap_or_else(|| LogReader {
+                feed: self
+                    .bank
+                    .client
+                    .read_feed(FeedSubject::Member(self.member), cursor),
+                partition,
+                receipts: VecDeque::new(),
+                cursor,
+                used_at: Instant::now(),
+            });
+        let mut is_at_head = false;
+        if reader.receipts.is_empty() {
+            let feed_page = limit_duration(reader.feed.read_page()).await??;
+            self.check_decryption_key()
+                .map_err(HttpError::create_unavailable)?;
+            is_at_head = feed_page.is_at_head();
+            reader.receipts = feed_page.entries.into();
+        }
+        while !page.is_full()
+            && let Some(receipt) = reader.receipts.pop_front()
+        {
+            if partition.has_key(Partition::compute_key(&receipt.transaction))
+                && let Some(entry) = Entry::new(
+                    &receipt,
+                    &self
+                        .create_agent(&snapshot)
+                        .deliver_entry(&receipt)
+                        .messages,
+                )
+            {
+                page.add_entry(entry);
+            }
+            consume_budget().await;
+        }
+        if reader.receipts.is_empty() {
+            page.next_cursor = reader.feed.get_cursor().max(page.next_cursor);
+        }
+        is_at_head &= reader.receipts.is_empty();
+        if !is_at_head {
+            self.readers.store_reader(LogReader {
+                cursor: page.next_cursor,
+                ..reader
+            });
+        }
+        Ok(is_at_head)
+    }
+}
+
+async fn limit_duration<T>(future: impl Future<Output = T>) -> Result<T, HttpError> {
+    let result = timeout(READ_TIMEOUT, Box::pin(future)).await;
+    result.map_err(|_| {
+        HttpError::create_unavailable(format_args!(
+            "no verified page of the log within {READ_TIMEOUT:?}"
+        ))
+    })
+}

@@ -1,0 +1,139 @@
+//! An HTTP service that connects a bank's ISO 20022 payment hub to a network. `docs/gateway.md` is the manual.
+//!
+//! `vatrena-payment-file` reads and writes the messages, `vatrena-payments` makes the decisions, and
+//! `vatrena-sender` sends the transactions. Whatever this crate holds in memory, it can read again from the ledger.
+
+mod accounts;
+mod admission;
+mod config;
+mod error;
+mod follower;
+pub mod hub_client;
+mod inbox;
+mod metrics;
+mod recent_messages;
+mod routes;
+mod server;
+mod submission;
+mod tls;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
+use jiff::tz::TimeZone;
+use tokio::sync::watch;
+use vatrena_client::{Client, Scope};
+use vatrena_keys::SigningKey;
+use vatrena_payment_file::ReadOptions;
+use vatrena_sender::Sender;
+use vatrena_types::{AccountId, Genesis, IdField, PublicKey, ValidatorIndex};
+
+pub use config::GatewayConfig;
+pub use inbox::InboxQuery;
+
+/// Returns the key of an account, given its public key in the ledger.
+pub type KeyLoader = Box<dyn Fn(AccountId, PublicKey) -> Result<SigningKey> + Send + Sync>;
+
+/// What the gateway takes from the bank's client configuration.
+pub struct Bank {
+    /// The member of its credential is the bank.
+    pub client: Client,
+    pub load_key: KeyLoader,
+    pub id_fields: Option<Vec<IdField>>,
+    pub time_zone: TimeZone,
+}
+
+/// The state that all requests share.
+struct Gateway {
+    bank: Bank,
+    config: GatewayConfig,
+    member: ValidatorIndex,
+    sender: Sender,
+    accounts: watch::Sender<Option<Arc<accounts::AccountSnapshot>>>,
+    admission: admission::Admission,
+    recent_messages: recent_messages::RecentMessages,
+    readers: inbox::ReaderPool,
+    metrics: metrics::Metrics,
+    is_stopping: watch::Sender<bool>,
+}
+
+impl Gateway {
+    fn get_genesis(&self) -> &Genesis {
+        self.bank.client.get_group().get_genesis()
+    }
+
+    /// Fails if payloads are encrypted to a key that the gateway lacks. It would reject or truncate every message.
+    fn check_decryption_key(&self) -> Result<()> {
+        let validator = &self.get_genesis().validators[self.member];
+        let mut keys = self
+            .bank
+            .client
+            .get_group()
+            .get_keyring()
+            .iter_encryption_keys();
+        ensure!(
+            validator
+                .encryption_key
+                .is_none_or(|expected| keys.any(|key| key == expected)),
+            "neither the credential nor the key directory has the current decryption key of {}; issue a new credential",
+            validator.name
+        );
+        Ok(())
+    }
+}
+
+/// Serves until `stop_signal` completes, and then until the requests in progress have ended. It needs a
+/// multi-threaded Tokio runtime.
+pub async fn run_gateway(
+    config: GatewayConfig,
+    bank: Bank,
+    stop_signal: impl Future<Output = ()>,
+) -> Result<()> {
+    let member = find_member(&bank.client).await?;
+    let options = ReadOptions {
+        id_fields: bank.id_fields.clone(),
+        settles_between_agents: true,
+        ..ReadOptions::default()
+    };
+    options.check_id_fields()?;
+    let listeners = server::Listeners::bind_ports(&config).await?;
+    let gateway = Arc::new(Gateway {
+        member,
+        sender: Sender::new(bank.client.clone()),
+        accounts: watch::Sender::default(),
+        admission: admission::Admission::new(&config),
+        recent_messages: recent_messages::RecentMessages::default(),
+        readers: inbox::ReaderPool::default(),
+        metrics: metrics::Metrics::new(),
+        is_stopping: watch::Sender::default(),
+        bank,
+        config,
+    });
+    let mut tasks = tokio::task::JoinSet::new();
+    gateway.check_decryption_key()?;
+    tasks.spawn(gateway.clone().refresh_accounts().map(Ok));
+    tasks.spawn(gateway.clone().follow_feed());
+    tasks.spawn(gateway.clone().close_idle_readers().map(Ok));
+    tokio::select! {
+        () = listeners.serve_connections(&gateway, stop_signal) => Ok(()),
+        Some(result) = tasks.join_next() => result.context("a task of the gateway has failed")?,
+    }
+}
+
+async fn find_member(client: &Client) -> Result<ValidatorIndex> {
+    let group = client.get_group();
+    let grant = group
+        .get_grant()
+        .context("the client configuration has no credential, which names the bank")?;
+    ensure!(
+        grant.has_scope(Scope::Submit) && grant.has_scope(Scope::ReadOwn),
+        "the credential needs the scopes submit and read-own"
+    );
+    // A change may have added the member.
+    if group.get_genesis().find_member(&grant.member).is_none() {
+        client.get_head_height().await?;
+    }
+    let member = group.get_genesis().find_member(&grant.member);
+    member.with_context(|| format!("{} is not a member of the network", grant.member))
+}

@@ -1,0 +1,185 @@
+//! The HTTP interface, which `openapi.json` describes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use encoding_rs::Encoding;
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
+use hyper::header::{ALLOW, CONTENT_ENCODING, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER};
+use hyper::{Method, Request, Response, StatusCode};
+use mime::Mime;
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, timeout};
+
+use crate::error::HttpError;
+use crate::{Gateway, InboxQuery};
+
+const MESSAGES_PATH: &str = "/v1/messages";
+const MAX_BODY_BYTES: usize = 4 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The gateway is not ready if its accounts or its feed are older.
+const MAX_STATE_AGE: Duration = Duration::from_secs(10);
+
+const JSON_TYPE: &str = "application/json";
+const XML_TYPE: &str = "application/xml";
+const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub type HttpResponse = Response<Full<Bytes>>;
+
+/// Which paths a listener serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    Hub,
+    Operator,
+}
+
+impl Gateway {
+    pub(crate) async fn handle_request(
+        &self,
+        request: Request<Incoming>,
+        audience: Audience,
+    ) -> HttpResponse {
+        let has_messages = audience == Audience::Hub && request.uri().path() == MESSAGES_PATH;
+        let result = match (request.method(), request.uri().path()) {
+            (&Method::POST, _) if has_messages => self.post_message(request).await,
+            (&Method::GET, _) if has_messages => {
+                Box::pin(self.get_messages(request.uri().query().unwrap_or_default())).await
+            }
+            _ if has_messages => Err(HttpError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "expected GET or POST",
+            )),
+            (&Method::GET | &Method::HEAD, "/ready") => self
+                .check_readiness()
+                .map(|()| create_response(JSON_TYPE, "{\"ready\":true}\n")),
+            (&Method::GET, "/metrics") => Ok(create_response(
+                METRICS_TYPE,
+                self.metrics.format_text(self.check_readiness().is_ok()),
+            )),
+            (&Method::GET, "/openapi.json") => {
+                Ok(create_response(JSON_TYPE, include_str!("../openapi.json")))
+            }
+            _ => Err(HttpError::new(
+                StatusCode::NOT_FOUND,
+                "unknown path or method; see /openapi.json",
+            )),
+        };
+        let response = result.unwrap_or_else(create_error_response);
+        if has_messages {
+            self.metrics.count_response(response.status());
+        }
+        response
+    }
+
+    fn check_readiness(&self) -> Result<(), HttpError> {
+        let is_recent = |time: Instant| time.elapsed() < MAX_STATE_AGE;
+        let cause = if *self.is_stopping.borrow() {
+            "the gateway is stopping"
+        } else if !is_recent(self.get_snapshot()?.read_at) {
+            "the network has not proven the bank's accounts recently"
+        } else if !self
+            .recent_messages
+            .get_current_time()
+            .is_some_and(is_recent)
+        {
+            "the bank's feed is behind"
+        } else {
+            return Ok(());
+        };
+        Err(HttpError::create_unavailable(cause))
+    }
+
+    async fn get_messages(&self, query: &str) -> Result<HttpResponse, HttpError> {
+        let query = InboxQuery::parse(query).map_err(HttpError::create_invalid)?;
+        Ok(create_response(JSON_TYPE, self.read_messages(query).await?))
+    }
+
+    async fn post_message(&self, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
+        let started_at = Instant::now();
+        let encoding = parse_content_type(request.headers())?;
+        let body = timeout(BODY_TIMEOUT, self.read_body(request.into_body()))
+            .await
+            .map_err(|_| {
+                HttpError::create_invalid(format_args!(
+                    "the body is incomplete after {BODY_TIMEOUT:?}"
+                ))
+            })??;
+        let report = self.submit_message(body, encoding).await?;
+        self.metrics.record_submission(started_at.elapsed());
+        Ok(create_response(XML_TYPE, report))
+    }
+
+    async fn read_body(
+        &self,
+        mut body: Incoming,
+    ) -> Result<(Vec<u8>, SemaphorePermit<'_>), HttpError> {
+        let (mut bytes, mut permit) = (Vec::new(), self.admission.admit_body(0)?);
+        loop {
+            if bytes.len() as u64 + body.size_hint().lower() > MAX_BODY_BYTES as u64 {
+                let message = format_args!("the body has more than {MAX_BODY_BYTES} bytes");
+                return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+            }
+            let Some(frame) = body.frame().await else {
+                return Ok((bytes, permit));
+            };
+            if let Some(data) = frame.map_err(HttpError::create_invalid)?.data_ref() {
+                permit.merge(self.admission.admit_body(data.len())?);
+                bytes.extend_from_slice(data);
+            }
+        }
+    }
+}
+
+/// Returns the encoding that the `charset` names.
+fn parse_content_type(headers: &HeaderMap) -> Result<Option<&'static Encoding>, HttpError> {
+    let refuse = |cause: &str| HttpError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, cause);
+    if headers
+        .get(CONTENT_ENCODING)
+        .is_some_and(|value| value != "identity")
+    {
+        return Err(refuse("Content-Encoding is not supported"));
+    }
+    let media_type = headers
+        .get(CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok()?.parse::<Mime>().ok());
+    let media_type = media_type
+        .filter(|media_type| {
+            media_type.subtype() == mime::XML || media_type.suffix() == Some(mime::XML)
+        })
+        .ok_or_else(|| refuse("expected the header Content-Type: application/xml"))?;
+    let find_encoding = |label: mime::Name| {
+        Encoding::for_label_no_replacement(label.as_str().as_bytes())
+            .ok_or_else(|| refuse("the charset of Content-Type is unknown"))
+    };
+    media_type
+        .get_param(mime::CHARSET)
+        .map(find_encoding)
+        .transpose()
+}
+
+fn create_response(content_type: &'static str, body: impl Into<Bytes>) -> HttpResponse {
+    let mut response = Response::new(Full::new(body.into()));
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+fn create_error_response(error: HttpError) -> HttpResponse {
+    let mut response = create_response(
+        JSON_TYPE,
+        format!("{}\n", serde_json::json!({ "error": error.message })),
+    );
+    *response.status_mut() = error.status;
+    if error.is_transient() {
+        response
+            .headers_mut()
+            .insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    } else if error.status == StatusCode::METHOD_NOT_ALLOWED {
+        response
+            .headers_mut()
+            .insert(ALLOW, HeaderValue::from_static("GET, POST"));
+    }
+    response
+}

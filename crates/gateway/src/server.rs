@@ -1,0 +1,186 @@
+//! Accepts connections, and serves HTTP/1.1 and HTTP/2 on them.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::routes::Audience;
+use crate::{Gateway, GatewayConfig, tls};
+
+const LISTEN_BACKLOG: u32 = 4_096;
+const MAX_OPERATOR_CONNECTIONS: usize = 64;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An HTTP/1.1 connection without a request is closed after this time, and an HTTP/2 connection is probed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+const MAX_STREAMS_PER_CONNECTION: u32 = 4_096;
+/// The pause after a failed `accept`, which usually lacks a file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a stop waits for the requests in progress. An instant payment ends sooner by default.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Listeners {
+    hub: TcpListener,
+    acceptor: TlsAcceptor,
+    operator: Option<TcpListener>,
+}
+
+impl Listeners {
+    pub async fn bind_ports(config: &GatewayConfig) -> Result<Self> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        )?;
+        Ok(Self {
+            acceptor: tls::create_acceptor(config)?,
+            hub: bind_port(config.listen)?,
+            operator: config.operator_listen.map(bind_port).transpose()?,
+        })
+    }
+
+    pub async fn serve_connections(
+        self,
+        gateway: &Arc<Gateway>,
+        stop_signal: impl Future<Output = ()>,
+    ) {
+        tracing::info!("listening on {}", gateway.config.listen);
+        let shutdown = GracefulShutdown::new();
+        let serve_hub = accept_connections(&self.hub, gateway.config.max_connections, |stream| {
+            serve_tls(
+                gateway.clone(),
+                self.acceptor.clone(),
+                stream,
+                shutdown.watcher(),
+            )
+        });
+        let serve_operator = async {
+            let Some(listener) = &self.operator else {
+                return std::future::pending().await;
+            };
+            let serve_stream = |stream| {
+                serve_http(
+                    gateway.clone(),
+                    stream,
+                    Audience::Operator,
+                    shutdown.watcher(),
+                )
+            };
+            accept_connections(listener, MAX_OPERATOR_CONNECTIONS, serve_stream).await
+        };
+        tokio::select! {
+            () = stop_signal => {}
+            () = serve_hub => {}
+            () = serve_operator => {}
+        }
+        drop(self);
+        gateway.is_stopping.send_replace(true);
+        _ = timeout(STOP_TIMEOUT, shutdown.shutdown()).await;
+    }
+}
+
+fn bind_port(address: SocketAddr) -> Result<TcpListener> {
+    let create_listener = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    create_listener().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Closes a connection beyond `max_count` at once.
+async fn accept_connections<F>(
+    listener: &TcpListener,
+    max_count: usize,
+    serve_stream: impl Fn(TcpStream) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let permits = Arc::new(Semaphore::new(max_count));
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                if let Ok(permit) = permits.clone().try_acquire_owned() {
+                    let connection = serve_stream(stream);
+                    tokio::spawn(async move { (connection.await, permit) });
+                }
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_tls(
+    gateway: Arc<Gateway>,
+    acceptor: TlsAcceptor,
+    stream: TcpStream,
+    watcher: Watcher,
+) {
+    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))
+        .await
+        .unwrap_or_else(|error| Err(error.into()))
+    {
+        Ok(stream) => serve_http(gateway, stream, Audience::Hub, watcher).await,
+        Err(error) => {
+            gateway.metrics.failed_handshakes.inc();
+            tracing::debug!("a TLS handshake has failed: {error}");
+        }
+    }
+}
+
+async fn serve_http(
+    gateway: Arc<Gateway>,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    audience: Audience,
+    watcher: Watcher,
+) {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(4 * MAX_HEADER_BYTES as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_TIMEOUT)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    let service = service_fn(|request| {
+        let gateway = gateway.clone();
+        async move { Ok::<_, Infallible>(gateway.handle_request(request, audience).await) }
+    });
+    gateway.metrics.connections.inc();
+    if let Err(error) = watcher
+        .watch(builder.serve_connection(TokioIo::new(stream), service))
+        .await
+    {
+        tracing::debug!("a connection has failed: {error}");
+    }
+    gateway.metrics.connections.dec();
+}

@@ -1,0 +1,318 @@
+//! `POST /v1/messages`: sends the transactions of one message, and reports their statuses.
+
+use encoding_rs::Encoding;
+use futures_util::future::join_all;
+use tokio::sync::SemaphorePermit;
+use tokio::task::block_in_place;
+use vatrena_client::Settled;
+use vatrena_payment_file::{
+    Action, FollowUpFields, MessageHeader, MessageType, PaymentFile, PaymentSummary, ReadOptions,
+    ReasonCode, ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
+};
+use vatrena_payments::{Agent, FileOptions, Finding, Inquiry, PlannedRow};
+use vatrena_sender::Answer;
+use vatrena_types::{self as types, AccountId, Outcome};
+
+use crate::Gateway;
+use crate::accounts::AccountSnapshot;
+use crate::error::HttpError;
+
+/// Parsing a larger body would delay the other tasks of its thread.
+const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
+
+type Report = (PaymentSummary, TransferStatus);
+
+/// One request, with the state that it started from.
+#[derive(Clone, Copy)]
+struct Submission<'a> {
+    gateway: &'a Gateway,
+    snapshot: &'a AccountSnapshot,
+    agent: Agent<'a>,
+}
+
+impl Gateway {
+    /// Returns the pacs.002 for the message in `body`. `body_permit` accounts for its memory.
+    pub(crate) async fn submit_message(
+        &self,
+        (body, body_permit): (Vec<u8>, SemaphorePermit<'_>),
+        encoding: Option<&'static Encoding>,
+    ) -> Result<String, HttpError> {
+        let size_bytes = body.len();
+        let options = ReadOptions {
+            encoding,
+            today: self
+                .bank
+                .time_zone
+                .to_datetime(jiff::Timestamp::now())
+                .date(),
+            id_fields: self.bank.id_fields.clone(),
+            settles_between_agents: true,
+            time_zone: Some(self.bank.time_zone.clone()),
+            ..ReadOptions::default()
+        };
+        let request = match size_bytes {
+            ..=MAX_INLINE_BODY_BYTES => Request::parse(body, &options),
+            _ => block_in_place(|| Request::parse(body, &options)),
+        };
+        let request = request.map_err(HttpError::create_invalid)?;
+        let (message_type, transaction_count) = match &request {
+            Request::Transfers(file) => (MessageType::CreditTransfer, file.rows.len()),
+            Request::References(message) => (message.message_type, message.references.len()),
+        };
+        let _permit = self
+            .admission
+            .admit_message(message_type, transaction_count, size_bytes)?;
+        drop(body_permit);
+        let snapshot = &*self.get_snapshot()?;
+        let submission = Submission {
+            gateway: self,
+            snapshot,
+            agent: self.create_agent(snapshot),
+        };
+        let (message, reports) = match request {
+            Request::Transfers(file) => submission.send_transfers(file).await?,
+            Request::References(message) => submission.send_references(message).await?,
+        };
+        for (_, status) in &reports {
+            self.metrics.count_transaction(message_type, status);
+        }
+        let header = MessageHeader {
+            id: format!("{:032x}", rand::random::<u128>()),
+            created_at_ms: self.bank.client.get_ledger_time_ms(),
+        };
+        let message = message
+            .as_ref()
+            .map(|(id, definition)| (id.as_str(), definition.as_str()));
+        Ok(format_status_report(&header, message, &reports))
+    }
+}
+
+/// The id and the definition of the message that a report is about, and the statuses of its transactions.
+type MessageReport = (Option<(String, String)>, Vec<Report>);
+
+impl Submission<'_> {
+    async fn send_transfers(self, file: PaymentFile) -> Result<MessageReport, HttpError> {
+        let options = FileOptions {
+            is_unpaid_before_upgrade: self.gateway.config.unpaid_before_upgrade,
+            ..FileOptions::default()
+        };
+        let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer());
+        let plan = self.agent.plan_transfers(
+            file,
+            accounts,
+            options,
+            self.gateway.bank.client.get_ledger_time_ms(),
+        );
+        let mut plan = plan.map_err(HttpError::create_invalid)?;
+        let message = plan.messages.remove(0);
+        let results = join_all(plan.rows.iter_mut().map(|row| self.send_row(row))).await;
+        let summaries = message.transfers.into_iter().map(|ids| PaymentSummary {
+            ids,
+            ..PaymentSummary::default()
+        });
+        Ok((
+            Some((message.id, message.name)),
+            merge_results(summaries.zip(results))?,
+        ))
+    }
+
+    async fn send_row(self, row: &mut PlannedRow) -> Result<TransferStatus, HttpError> {
+        let signer = row
+            .signer
+            .or(row.payment.transfer.map(|transfer| transfer.payer));
+        let signer = signer.ok_or_else(|| {
+            HttpError::create_unavailable("the key of the settlement account is missing")
+        })?;
+        self.gateway
+            .sender
+            .send_row(row, signer, self.snapshot.get_key(signer)?)
+            .await?;
+        Ok(row.get_iso_status())
+    }
+
+    async fn send_references(self, message: ReferringMessage) -> Result<MessageReport, HttpError> {
+        let message_type = message.message_type;
+        let now_ms = self.gateway.bank.client.get_ledger_time_ms();
+        let inquiries = self
+            .agent
+            .create_inquiries(message_type, message.references, now_ms)
+            .map_err(HttpError::create_invalid)?;
+        let results = join_all(Vec::from_iter(
+            inquiries
+                .iter()
+                .map(|inquiry| self.send_inquiry(message_type, inquiry)),
+        ))
+        .await;
+        // The statuses for an answer and for a status request are those of the original payments.
+        let is_own_status = !matches!(
+            message_type,
+            MessageType::StatusReport | MessageType::StatusRequest
+        );
+        Ok((
+            is_own_status.then_some((message.id, message.definition)),
+            merge_results(results)?,
+        ))
+    }
+
+    async fn send_inquiry(
+        self,
+        message_type: MessageType,
+        inquiry: &Inquiry,
+    ) -> (PaymentSummary, Result<TransferStatus, HttpError>) {
+        let result = match &inquiry.reference.action {
+            Action::Accept => self.send_answer(inquiry, None).await,
+            &Action::Reject(reason) => self.send_answer(inquiry, Some(reason)).await,
+            Action::RequestStatus => Box::pin(self.report_status(inquiry)).await,
+            Action::FollowUp(fields) => {
+                let ids = TransferIds {
+                    transaction_id: Some(fields.id.as_str().into()),
+                    ..TransferIds::default()
+                };
+                let result = Box::pin(self.send_follow_up(message_type, inquiry, fields)).await;
+                return (
+                    PaymentSummary {
+                        ids,
+                        ..PaymentSummary::default()
+                    },
+                    result,
+                );
+            }
+        };
+        match result {
+            Ok((summary, status)) => (summary, Ok(status)),
+            Err(error) => (inquiry.summarize_reference(), Err(error)),
+        }
+    }
+
+    async fn send_answer(
+        self,
+        inquiry: &Inquiry,
+        rejection: Option<types::ReasonCode>,
+    ) -> Result<Report, HttpError> {
+        let currency = inquiry.reference.amount.map(|(_, currency)| currency);
+        let mut payee = self.snapshot.find_account(currency);
+        let mut is_looked_up = false;
+        loop {
+            if let Some(payee) = payee
+                && self.submit_answer(inquiry, payee, rejection).await?
+            {
+                return Ok((
+                    inquiry.summarize_reference(),
+                    Inquiry::get_answered_status(rejection),
+                ));
+            }
+            let finding = Box::pin(self.find_payment(inquiry)).await?;
+            match &finding {
+                // The answer has named no currency or the wrong one, or it was ordered before its payment.
+                Finding::Found(Settled { receipt, .. })
+                    if receipt.proof.outcome == Outcome::Reserved && !is_looked_up =>
+                {
+                    payee = receipt
+                        .transaction
+                        .get_body()
+                        .operation
+                        .get_target()
+                        .copied();
+                }
+                _ => return Ok(self.report_finding(inquiry, finding)),
+            }
+            is_looked_up = true;
+        }
+    }
+
+    async fn submit_answer(
+        self,
+        inquiry: &Inquiry,
+        payee: AccountId,
+        rejection: Option<types::ReasonCode>,
+    ) -> Result<bool, HttpError> {
+        let answer = Answer {
+            member: self.agent.member,
+            payee,
+            payment: inquiry.get_reservation_key(),
+            rejection,
+        };
+        Ok(self
+            .gateway
+            .sender
+            .send_answer(answer, self.snapshot.get_key(payee)?)
+            .await?)
+    }
+
+    async fn report_status(self, inquiry: &Inquiry) -> Result<Report, HttpError> {
+        Ok(self.report_finding(inquiry, self.find_payment(inquiry).await?))
+    }
+
+    fn report_finding(self, inquiry: &Inquiry, finding: Finding<Settled>) -> Report {
+        let decide_payment = |settled: Settled| {
+            let decision = self.gateway.sender.decide_stored_transaction(&settled);
+            (settled.receipt.transaction, decision)
+        };
+        self.agent
+            .report_finding(inquiry, finding.map_found(decide_payment))
+    }
+
+    async fn send_follow_up(
+        self,
+        message_type: MessageType,
+        inquiry: &Inquiry,
+        fields: &FollowUpFields,
+    ) -> Result<TransferStatus, HttpError> {
+        // A duplicate that has settled under other ids stands for that payment.
+        let original = self.find_payment(inquiry).await?.map_found(|settled| {
+            let decision = self.gateway.sender.decide_stored_transaction(&settled);
+            decision
+                .receipt
+                .filter(|receipt| inquiry.is_about(&receipt.transaction))
+                .unwrap_or(settled.receipt)
+        });
+        let mut row = self.agent.plan_follow_up(
+            message_type,
+            (inquiry, fields),
+            &original,
+            self.snapshot.get_void_signer(),
+        );
+        self.send_row(&mut row).await
+    }
+
+    async fn find_payment(self, inquiry: &Inquiry) -> Result<Finding<Settled>, HttpError> {
+        let client = &self.gateway.bank.client;
+        for claim in Vec::from_iter(inquiry.iter_claims()) {
+            match self.gateway.sender.look_up_current_claim(claim).await {
+                Ok(None) => return Ok(Finding::Absent),
+                Ok(Some(settled))
+                    if inquiry.is_about(&settled.receipt.transaction)
+                        && self.agent.is_concerned(inquiry, &settled.receipt) =>
+                {
+                    return Ok(Finding::Found(settled));
+                }
+                Ok(Some(_)) => {}
+                // The denial concerns the payment only if the credential itself is valid.
+                Err(error) if error.is_access_denied() => _ = client.get_head_height().await?,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Finding::Foreign)
+    }
+}
+
+/// Fails if a resending can decide more, or if no transaction has a status.
+fn merge_results(
+    results: impl IntoIterator<Item = (PaymentSummary, Result<TransferStatus, HttpError>)>,
+) -> Result<Vec<Report>, HttpError> {
+    let results = Vec::from_iter(results);
+    let is_transient = results
+        .iter()
+        .any(|(_, result)| result.as_ref().is_err_and(HttpError::is_transient));
+    let has_status = results.iter().any(|(_, result)| result.is_ok());
+    let convert_result = |(summary, result): (_, Result<_, HttpError>)| match result {
+        Ok(status) => Ok((summary, status)),
+        Err(error) if error.is_transient() || !is_transient && !has_status => Err(error),
+        Err(error) => {
+            let reason =
+                ReasonCode::Narrative.with_message(format_args!("not sent: {}", error.message));
+            Ok((summary, TransferStatus::Pending(Some(reason))))
+        }
+    };
+    results.into_iter().map(convert_result).collect()
+}

@@ -1,0 +1,143 @@
+//! Turns a return, a recall or the refusal of a recall into a row that is sent like a payment.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, bail, ensure};
+use vatrena_payment_file::{Action, FollowUpFields, MessageType, ReasonCode, Refusal};
+use vatrena_types::{
+    AccountId, BusinessDateError, Original, Outcome, PaymentDetails, PaymentId, SettlementReceipt,
+};
+
+use super::{Agent, Finding, Inquiry};
+use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer};
+
+impl Agent<'_> {
+    /// Fails if the follow-ups among `inquiries` cannot be sent at the Unix time `now_ms`, whatever their originals.
+    pub(super) fn check_follow_ups(self, inquiries: &[Inquiry], now_ms: u64) -> Result<()> {
+        let mut ids = HashSet::new();
+        for inquiry in inquiries {
+            let Action::FollowUp(fields) = &inquiry.reference.action else {
+                continue;
+            };
+            let id = PaymentId::Reference(fields.id.clone());
+            ensure!(
+                ids.insert(id.to_canonical()),
+                "two transactions have the {id}"
+            );
+            match self
+                .genesis
+                .get_rules()
+                .check_date(Some(fields.business_date), now_ms)
+            {
+                Ok(()) | Err(BusinessDateError::TooOld { .. }) => {}
+                Err(error) => bail!(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the row for `fields`, the action of `inquiry`. If it is invalid, `void_signer` claims its id, so
+    /// that its rejection is final.
+    pub fn plan_follow_up(
+        self,
+        message_type: MessageType,
+        (inquiry, fields): (&Inquiry, &FollowUpFields),
+        original: &Finding<SettlementReceipt>,
+        void_signer: AccountId,
+    ) -> PlannedRow {
+        let kind = match message_type {
+            MessageType::Return => PaymentKind::Return(fields.reason),
+            MessageType::Recall => PaymentKind::Recall(fields.reason),
+            _ => PaymentKind::RecallRefusal(fields.reason),
+        };
+        let details = PaymentDetails {
+            member: self.member,
+            namespace: kind.get_namespace(),
+            reference: Some(fields.id.clone()),
+            business_date: Some(fields.business_date),
+            attributes: fields.attributes.clone(),
+            ..PaymentDetails::default()
+        };
+        let mut row = PlannedRow {
+            line: 0,
+            payment: Payment {
+                kind,
+                details: details.into(),
+                document: fields.document.as_str().into(),
+                ..Payment::default()
+            },
+            refusals: Vec::new(),
+            has_member: true,
+            signer: Some(void_signer),
+            status: RowStatus::NotSent,
+        };
+        match self.derive_transfer(kind, (inquiry, fields), original) {
+            Ok((transfer, receipt)) => {
+                let payment = &mut row.payment;
+                payment.transfer = Some(transfer);
+                payment.details.original = Some(Original::from_receipt(receipt));
+                payment.payee_member = match kind {
+                    PaymentKind::Recall(_) => self.genesis.find_settling_member(transfer.payee),
+                    _ => receipt
+                        .transaction
+                        .get_payment_header()
+                        .map(|header| header.member),
+                };
+                row.signer = Some(transfer.payer);
+            }
+            Err(refusal) => row.refusals.push(refusal),
+        }
+        row
+    }
+
+    fn derive_transfer<'a>(
+        self,
+        kind: PaymentKind,
+        (inquiry, fields): (&Inquiry, &FollowUpFields),
+        original: &'a Finding<SettlementReceipt>,
+    ) -> Result<(Transfer, &'a SettlementReceipt), Refusal> {
+        let refuse_original = |cause: &str| ReasonCode::NoOriginal.with_message(cause);
+        let Finding::Found(receipt) = original else {
+            return Err(refuse_original(
+                "this bank has no payment with these ids within the id window",
+            ));
+        };
+        let original = Transfer::from_transaction(&receipt.transaction)
+            .filter(|_| receipt.proof.outcome == Outcome::Settled)
+            .ok_or_else(|| refuse_original("the original payment has not settled"))?;
+        let (payer, payee) = match kind {
+            PaymentKind::Recall(_) => (original.payer, original.payee),
+            _ => (original.payee, original.payer),
+        };
+        let currency = self
+            .genesis
+            .find_currency(original.currency)
+            .filter(|currency| self.is_own_account(payer, currency.code));
+        let currency = currency.ok_or_else(|| {
+            refuse_original("the original payment did not use this bank's settlement account")
+        })?;
+        self.check_quoted_amount(&inquiry.reference, &receipt.transaction)?;
+        let amount = match fields.amount {
+            None => 0,
+            Some((_, code)) if code != currency.code => {
+                let message = format_args!(
+                    "the return is in {code}, but its original is in {}",
+                    currency.code
+                );
+                return Err(ReasonCode::NotAllowedCurrency.with_message(message));
+            }
+            Some((amount, _)) => amount.to_minor_units(currency.decimals).map_err(|error| {
+                ReasonCode::InvalidAmount.with_message(format_args!("amount {amount} {error}"))
+            })?,
+        };
+        Ok((
+            Transfer {
+                payer,
+                payee,
+                currency: currency.code,
+                amount,
+            },
+            receipt,
+        ))
+    }
+}

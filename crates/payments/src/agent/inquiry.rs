@@ -1,0 +1,228 @@
+//! Which payment a message refers to, and the status that it gets.
+
+use anyhow::{Context, Result, ensure};
+use vatrena_payment_file::{
+    Action, MessageType, PaymentSummary, ReasonCode, Reference, Refusal, TransferStatus,
+};
+use vatrena_types::{
+    Claim, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt, Transaction,
+    ValidatorIndex,
+};
+
+use super::Agent;
+use crate::{Decision, PaymentKind};
+
+/// A [`Reference`] whose agents are resolved.
+#[derive(Debug)]
+pub struct Inquiry {
+    pub reference: Reference,
+    /// The member that owns the ids.
+    member: ValidatorIndex,
+    namespace: IdNamespace,
+    /// Never empty.
+    ids: Vec<PaymentId>,
+}
+
+/// What the lookups of an inquiry have shown.
+#[derive(Debug)]
+pub enum Finding<T> {
+    /// A transaction has all of its ids.
+    Found(T),
+    /// One of its ids is proven to be unused.
+    Absent,
+    /// Its ids are another payment's, or the bank may not read them.
+    Foreign,
+}
+
+impl<T> Finding<T> {
+    pub fn map_found<U>(self, convert: impl FnOnce(T) -> U) -> Finding<U> {
+        match self {
+            Self::Found(value) => Finding::Found(convert(value)),
+            Self::Absent => Finding::Absent,
+            Self::Foreign => Finding::Foreign,
+        }
+    }
+}
+
+impl Inquiry {
+    pub fn iter_claims(&self) -> impl Iterator<Item = Claim> {
+        self.ids
+            .iter()
+            .map(|id| Claim::from_id(self.namespace, self.member, id.clone()))
+    }
+
+    pub fn is_about(&self, transaction: &Transaction) -> bool {
+        self.iter_claims()
+            .all(|claim| transaction.has_claim(&claim))
+    }
+
+    pub fn get_reservation_key(&self) -> ReservationKey {
+        ReservationKey::new(self.member, &self.ids[0])
+    }
+
+    /// Returns the status of a payment whose answer, with or without a `rejection`, has taken effect.
+    pub fn get_answered_status(rejection: Option<vatrena_types::ReasonCode>) -> TransferStatus {
+        rejection.map_or(TransferStatus::Settled { remark: None }, |reason| {
+            TransferStatus::Rejected(ReasonCode::from(reason).with_message(Outcome::Declined))
+        })
+    }
+
+    /// Returns the message and the ids as the inquiry states them.
+    pub fn summarize_reference(&self) -> PaymentSummary {
+        PaymentSummary {
+            message: self.reference.message.clone(),
+            ids: self.reference.ids.clone(),
+            ..PaymentSummary::default()
+        }
+    }
+}
+
+impl Agent<'_> {
+    /// Resolves the agents of `references`, the transactions of a message from this member. An error refuses the
+    /// whole message. `now_ms` is the Unix time.
+    pub fn create_inquiries(
+        self,
+        message_type: MessageType,
+        references: Vec<Reference>,
+        now_ms: u64,
+    ) -> Result<Vec<Inquiry>> {
+        let create_inquiry = |(index, reference)| {
+            self.create_inquiry(message_type, reference)
+                .with_context(|| format!("transaction {}", index + 1))
+        };
+        let inquiries = references
+            .into_iter()
+            .enumerate()
+            .map(create_inquiry)
+            .collect::<Result<Vec<_>>>()?;
+        self.check_follow_ups(&inquiries, now_ms)?;
+        Ok(inquiries)
+    }
+
+    fn create_inquiry(self, message_type: MessageType, reference: Reference) -> Result<Inquiry> {
+        let mut refusals = Vec::new();
+        let agents = reference
+            .agents
+            .resolve_members(self.directory, &mut refusals);
+        // A status request may quote the unknown agent for which its payment was rejected.
+        if let Some(refusal) = refusals
+            .pop()
+            .filter(|_| message_type != MessageType::StatusRequest)
+        {
+            return Err(refusal.into());
+        }
+        let [debtor, creditor] =
+            [agents.debtor, agents.creditor].map(|agent| self.genesis.find_member(&agent?.0));
+        let check_own = |member: Option<ValidatorIndex>, role| {
+            ensure!(
+                member.is_none_or(|member| member == self.member),
+                "only the {role} agent of a payment sends its {}, and that is not {}",
+                message_type.get_name(),
+                self.get_name()
+            );
+            Ok(())
+        };
+        let (member, namespace) = match message_type {
+            MessageType::StatusRequest => match parse_namespace(&reference) {
+                IdNamespace::Payment => (debtor.unwrap_or(self.member), IdNamespace::Payment),
+                namespace => (self.member, namespace),
+            },
+            MessageType::Recall => {
+                check_own(debtor, "debtor").map(|()| (self.member, IdNamespace::Payment))?
+            }
+            _ => {
+                check_own(creditor, "creditor")?;
+                let cause = "the debtor agent of the original payment is missing; state it in OrgnlTxRef/DbtrAgt";
+                (debtor.context(cause)?, IdNamespace::Payment)
+            }
+        };
+        let mut ids = reference.ids.list_lookup_ids()?;
+        // The ledger finds a reservation by one id, and a repeated answer must find the same payment.
+        if matches!(reference.action, Action::Accept | Action::Reject(_)) {
+            ids.truncate(1);
+        }
+        Ok(Inquiry {
+            reference,
+            member,
+            namespace,
+            ids,
+        })
+    }
+
+    /// Fails if the amount that `reference` quotes is not that of `transaction`.
+    pub(super) fn check_quoted_amount(
+        self,
+        reference: &Reference,
+        transaction: &Transaction,
+    ) -> Result<(), Refusal> {
+        let payment =
+            PaymentKind::from_transaction(transaction).filter(|(kind, _)| kind.moves_money());
+        match reference.amount.zip(payment) {
+            Some((amount, (_, transfer))) if !self.is_same_amount(amount, transfer) => {
+                Err(ReasonCode::WrongAmount.with_message(format_args!(
+                    "the payment with these ids has another amount than {} {}",
+                    amount.0, amount.1
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the sender of `inquiry` is the bank that may send it about the transaction of `receipt`.
+    pub fn is_concerned(self, inquiry: &Inquiry, receipt: &SettlementReceipt) -> bool {
+        let transfer =
+            PaymentKind::from_transaction(&receipt.transaction).map(|(_, transfer)| transfer);
+        match inquiry.reference.action {
+            Action::Accept | Action::Reject(_) => transfer
+                .is_some_and(|transfer| self.is_own_account(transfer.payee, transfer.currency)),
+            _ => {
+                inquiry.member == self.member
+                    || transfer.is_some_and(|transfer| self.is_party(transfer))
+            }
+        }
+    }
+
+    /// Returns the status for a status request, or for an answer that had no effect. A found payment has its
+    /// transaction and its decision.
+    pub fn report_finding(
+        self,
+        inquiry: &Inquiry,
+        finding: Finding<(Transaction, Decision)>,
+    ) -> (PaymentSummary, TransferStatus) {
+        let stated = inquiry.summarize_reference();
+        let refusal = match finding {
+            Finding::Found((transaction, decision)) => match self.check_quoted_amount(&inquiry.reference, &transaction) {
+                Err(refusal) if matches!(inquiry.reference.action, Action::RequestStatus) => refusal,
+                _ => {
+                    let mut summary = self.summarize_payment(&transaction);
+                    summary.message = stated.message.or(summary.message);
+                    return (summary, decision.get_iso_status(self.genesis));
+                }
+            },
+            Finding::Absent => ReasonCode::NoOriginal.with_message(
+                "not received: no payment has these ids so far; that is no rejection, since an attempt may still arrive",
+            ),
+            Finding::Foreign => ReasonCode::Narrative.with_message(format_args!(
+                "unknown: {} can read no payment of its own that has all of these ids",
+                self.get_name()
+            )),
+        };
+        (stated, TransferStatus::Pending(Some(refusal)))
+    }
+}
+
+/// A status request names a return, a recall or a refusal by `OrgnlMsgNmId`.
+fn parse_namespace(reference: &Reference) -> IdNamespace {
+    let definition = reference
+        .message
+        .as_ref()
+        .map_or("", |(_, definition)| definition);
+    [
+        (MessageType::Return, IdNamespace::Return),
+        (MessageType::Recall, IdNamespace::Recall),
+        (MessageType::RecallRefusal, IdNamespace::RecallRefusal),
+    ]
+    .into_iter()
+    .find(|(message_type, _)| definition.starts_with(message_type.get_name()))
+    .map_or(IdNamespace::Payment, |(_, namespace)| namespace)
+}
