@@ -1,4 +1,5 @@
-//! The one PKCS#11 session that a process has with each token, which is reopened when the token drops it.
+//! The PKCS#11 sessions that a process has with each token. A session serves one call at a time, so concurrent
+//! calls open further ones. A session that the token has dropped is reopened.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,12 +11,14 @@ use cryptoki::{
     session::{Session, UserType},
     types::AuthPin,
 };
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{Token, file::read_private_file};
 
 /// How long an exit waits for a call that a token has not answered.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+const MAX_SESSION_COUNT: usize = 32;
 
 static SESSIONS: Mutex<BTreeMap<Token, Arc<TokenSession>>> = Mutex::new(BTreeMap::new());
 
@@ -23,7 +26,12 @@ static SESSIONS: Mutex<BTreeMap<Token, Arc<TokenSession>>> = Mutex::new(BTreeMap
 pub fn close_token_sessions() {
     for session in SESSIONS.lock().values() {
         if let Some(mut state) = session.state.try_lock_for(CLOSE_TIMEOUT) {
-            state.login = None;
+            session.released.wait_while_for(
+                &mut state,
+                |state| state.busy_count > 0,
+                CLOSE_TIMEOUT,
+            );
+            state.idle_logins.clear();
         }
     }
 }
@@ -32,11 +40,16 @@ pub fn close_token_sessions() {
 pub(crate) struct TokenSession {
     token: Token,
     state: Mutex<State>,
+    released: Condvar,
 }
 
 #[derive(Debug, Default)]
 struct State {
-    login: Option<Login>,
+    idle_logins: Vec<Login>,
+    /// The calls in progress, each of which has a session or opens one.
+    busy_count: usize,
+    /// The number of sessions beyond which the token has refused one.
+    session_limit: Option<usize>,
     /// The PIN from the terminal, so that a new login needs no second prompt.
     typed_pin: Option<AuthPin>,
     /// Why the token has refused the PIN. Another attempt could lock the token.
@@ -57,6 +70,7 @@ impl TokenSession {
             Arc::new(Self {
                 token: token.clone(),
                 state: Mutex::default(),
+                released: Condvar::new(),
             })
         };
         SESSIONS
@@ -69,15 +83,41 @@ impl TokenSession {
     /// Runs `operation`, and once more in a new session if it fails in an existing one. Tokens report a
     /// restart, a logout or an idle timeout with many different errors, or just hide their private keys.
     pub fn run_operation<T>(&self, operation: impl Fn(&mut Login) -> Result<T>) -> Result<T> {
-        let mut state = self.state.lock();
-        if let Some(Ok(value)) = state.login.as_mut().map(&operation) {
-            return Ok(value);
+        let (mut state, mut may_reuse_session) = (self.state.lock(), true);
+        loop {
+            self.released.wait_while(&mut state, |state| {
+                state.busy_count >= state.session_limit.unwrap_or(MAX_SESSION_COUNT)
+            });
+            if !may_reuse_session {
+                // The other sessions are probably lost too, and their handles may be reused.
+                state.idle_logins.clear();
+            }
+            let existing = state.idle_logins.pop();
+            let is_new = existing.is_none();
+            let mut login = match existing.map_or_else(|| self.log_in(&mut state), Ok) {
+                Ok(login) => login,
+                Err(_) if state.busy_count > 0 => {
+                    state.session_limit = Some(state.busy_count);
+                    continue;
+                }
+                Err(error) => {
+                    // No release will wake the other callers.
+                    self.released.notify_all();
+                    return Err(
+                        error.context(format!("cannot log in to token {:?}", self.token.label))
+                    );
+                }
+            };
+            state.busy_count += 1;
+            let result = MutexGuard::unlocked(&mut state, || operation(&mut login));
+            state.busy_count -= 1;
+            self.released.notify_one();
+            if is_new || result.is_ok() {
+                state.idle_logins.push(login);
+                return result;
+            }
+            (may_reuse_session, state.session_limit) = (false, None);
         }
-        state.login = None;
-        let login = self
-            .log_in(&mut state)
-            .with_context(|| format!("cannot log in to token {:?}", self.token.label))?;
-        operation(state.login.insert(login))
     }
 
     fn log_in(&self, state: &mut State) -> Result<Login> {

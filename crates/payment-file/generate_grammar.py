@@ -1,4 +1,4 @@
-"""Prints crates/payment-file/src/xml/grammar.txt, given the XSD files of its messages as arguments."""
+"""Prints src/xml/grammar.txt, given the XSD files of its messages as arguments."""
 
 import sys
 from pathlib import Path
@@ -7,13 +7,18 @@ from xml.etree.ElementTree import Element
 
 XS = "{http://www.w3.org/2001/XMLSchema}"
 HEADER = """\
-# The types of the ISO 20022 messages that Vatrena writes. tools/iso20022-grammar generates this file.
+# The types of the ISO 20022 messages that Vatrena writes. generate_grammar.py generates this file.
 # Each line is NAME KIND ARGUMENTS. A field of a sequence or a choice is ELEMENT:TYPE[:MIN:MAX]."""
 
 
 def describe_field(element: Element) -> str:
-    counts = [element.get("minOccurs", "1"), element.get("maxOccurs", "1").replace("unbounded", "n")]
-    return ":".join([element.attrib["name"], element.attrib["type"], *([] if counts == ["1", "1"] else counts)])
+    counts = [
+        element.get("minOccurs", "1"),
+        element.get("maxOccurs", "1").replace("unbounded", "n"),
+    ]
+    return ":".join(
+        [element.attrib["name"], element.attrib["type"], *([] if counts == ["1", "1"] else counts)]
+    )
 
 
 def describe_complex_type(definition: Element) -> list[str]:
@@ -53,7 +58,11 @@ def main() -> None:
                 continue
             name = definition.attrib["name"]
             is_complex = definition.tag == f"{XS}complexType"
-            words = describe_complex_type(definition) if is_complex else describe_simple_type(definition)
+            words = (
+                describe_complex_type(definition)
+                if is_complex
+                else describe_simple_type(definition)
+            )
             if types.setdefault(path.stem if name == "Document" else name, words) != words:
                 raise ValueError(f"{path} has another definition of type {name}")
     print(HEADER)
