@@ -3,6 +3,7 @@
 //! A client keeps no state, and sends one transaction per payment. So concurrent runs are permutations of
 //! transactions, and a crash drops a transaction or its answer.
 
+mod agent;
 mod cases;
 mod files;
 mod instant;

@@ -1,0 +1,302 @@
+//! What the creditor's bank gets of a pacs.008, from an honest and from a lying debtor's bank.
+
+use vatrena_payment_file::{MessageType, ReadOptions, Request, validate_message};
+use vatrena_payments::{
+    Agent, Attempt, Delivery, FileOptions, Payer, Payment, Rejection, Status, StatusContext,
+};
+use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
+use vatrena_types::{
+    Day, Digest, Directory, Height, IdField, MemberProfile, Outcome, PaymentDetails,
+    SettlementReceipt, ValidatorIndex,
+};
+
+use crate::network::create_receipt;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+const HEADER: &str = "<GrpHdr><MsgId>M 1</MsgId><CreDtTm>2027-01-08T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><CtrlSum>12.5</CtrlSum>\
+    <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>";
+const TRANSACTION: &str = "<CdtTrfTxInf><PmtId><EndToEndId>E1</EndToEndId><TxId>T1</TxId></PmtId>\
+    <PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt Ccy=\"EUR\">12.5</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>\
+    <Dbtr><Nm>Müller &amp; Söhne</Nm><PstlAdr><TwnNm>Köln</TwnNm></PstlAdr></Dbtr>\
+    <DbtrAgt><FinInstnId><BICFI>BANKAAAAXXX</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>BANKBBBB</BICFI></FinInstnId></CdtrAgt>\
+    <Cdtr></Cdtr><CdtrAcct><Id><Othr><Id>7</Id></Othr></Id></CdtrAcct><RmtInf><Ustrd> a </Ustrd><Ustrd>b</Ustrd></RmtInf></CdtTrfTxInf>";
+
+struct Banks {
+    network: TestNetwork,
+    directory: Directory,
+}
+
+impl Banks {
+    fn new() -> Self {
+        let network = TestNetwork::with_payment_ids(3, None);
+        let profiles = network
+            .genesis
+            .list_member_names()
+            .into_iter()
+            .zip(["BANKAAAA", "BANKBBBB", "BANKCCCC"]);
+        let members = profiles.map(|(name, bic)| MemberProfile {
+            routing_ids: vec![bic.parse().unwrap()],
+            ..MemberProfile::new(name)
+        });
+        Self {
+            directory: Directory {
+                members: members.collect(),
+            },
+            network,
+        }
+    }
+
+    fn create_agent(&self, index: u16) -> Agent<'_> {
+        Agent {
+            genesis: &self.network.genesis,
+            directory: &self.directory,
+            member: ValidatorIndex(index),
+        }
+    }
+
+    fn plan_payments(&self, version: &str, content: &str) -> anyhow::Result<Vec<Payment>> {
+        let xml = format!(
+            "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.{version}\"><FIToFICstmrCdtTrf>{content}</FIToFICstmrCdtTrf></Document>"
+        );
+        let options = ReadOptions {
+            settles_between_agents: true,
+            id_fields: Some(IdField::ALL.to_vec()),
+            ..ReadOptions::default()
+        };
+        let Request::Transfers(file) = Request::parse(xml.into(), &options)? else {
+            unreachable!("the message is a pacs.008");
+        };
+        let payer = Payer {
+            member: ValidatorIndex(0),
+            currency: self
+                .network
+                .genesis
+                .find_currency(get_euro())
+                .unwrap()
+                .clone(),
+            used_sequences: Default::default(),
+            key_error: None,
+        };
+        let account = parse_account("member-0.EUR");
+        let payers = [(account, payer)].into_iter().collect();
+        let plan = self.create_agent(0).plan_transfers(
+            file,
+            (&payers, account),
+            FileOptions::default(),
+            NOW_MS,
+        )?;
+        Ok(plan
+            .rows
+            .into_iter()
+            .inspect(|row| assert_eq!(row.refusals, []))
+            .map(|row| row.payment)
+            .collect())
+    }
+
+    fn create_payment(&self) -> Payment {
+        self.plan_payments("08", &[HEADER, TRANSACTION].concat())
+            .unwrap()
+            .remove(0)
+    }
+
+    fn deliver_receipt(&self, receipt: &SettlementReceipt) -> Delivery {
+        let delivery = self.create_agent(1).deliver_entry(receipt);
+        for message in &delivery.messages {
+            validate_message(message.message_type, &message.xml).unwrap();
+        }
+        assert_eq!(self.create_agent(2).deliver_entry(receipt).messages, []);
+        delivery
+    }
+
+    fn deliver_payment(&self, payment: &Payment) -> String {
+        let receipt = execute_payment(payment, Outcome::Reserved, true);
+        self.deliver_receipt(&receipt).messages.remove(0).xml
+    }
+}
+
+/// Stands in for the encryption, the ledger and the decryption.
+fn execute_payment(payment: &Payment, outcome: Outcome, is_readable: bool) -> SettlementReceipt {
+    let details = PaymentDetails {
+        end_to_end_id: String::new(),
+        debtor_name: String::new(),
+        attributes: Vec::new(),
+        sealed_payload: vec![1],
+        ..*payment.details.clone()
+    };
+    let attempt = Attempt {
+        chain_id: Digest::ZERO,
+        expires_at_ms: NOW_MS,
+        nonce: [1; 16],
+    };
+    let transaction = payment
+        .replace_payload(details)
+        .sign_payment(attempt, &derive_key("payer"))
+        .unwrap();
+    if is_readable {
+        transaction.attach_plaintext(payment.get_payload().to_plaintext());
+    }
+    create_receipt(transaction, outcome, Height(1), NOW_MS)
+}
+
+#[test]
+fn each_transaction_is_forwarded_whole_with_its_own_totals() {
+    let banks = Banks::new();
+    let supplement = "<SplmtryData><Envlp><Note xmlns=\"urn:example\" kind=\"a&lt;b\"><Line>x</Line></Note></Envlp></SplmtryData>";
+    let second = TRANSACTION.replace("T1", "T2");
+    let header = HEADER.replace(">1<", ">2<").replace("12.5", "25");
+    let payments = banks
+        .plan_payments(
+            "08",
+            &[&header, TRANSACTION, "\n  ", &second, supplement].concat(),
+        )
+        .unwrap();
+    assert_eq!(payments.len(), 2);
+    for (payment, transaction) in payments.iter().zip([TRANSACTION, &second]) {
+        let expected =
+            format!("<FIToFICstmrCdtTrf>{HEADER}{transaction}{supplement}</FIToFICstmrCdtTrf>");
+        assert!(banks.deliver_payment(payment).contains(&expected));
+    }
+}
+
+#[test]
+fn other_versions_are_converted_without_a_loss() {
+    let banks = Banks::new();
+    let older = TRANSACTION
+        .replace("BICFI", "BIC")
+        .replace("<TwnNm>", "<AdrTp>HOME</AdrTp><TwnNm>");
+    let xml = banks.deliver_payment(
+        &banks
+            .plan_payments("02", &[HEADER, &older].concat())
+            .unwrap()[0],
+    );
+    assert!(
+        xml.contains(&TRANSACTION.replace("<TwnNm>", "<AdrTp><Cd>HOME</Cd></AdrTp><TwnNm>")),
+        "{xml}"
+    );
+
+    let town = "K".repeat(36);
+    let newer = TRANSACTION.replace(
+        "<TwnNm>Köln",
+        &format!("<CareOf>Anna</CareOf><TwnNm>{town}"),
+    );
+    let xml = banks.deliver_payment(
+        &banks
+            .plan_payments("13", &[HEADER, &newer].concat())
+            .unwrap()[0],
+    );
+    for (name, text) in [("CareOf", "Anna"), ("TwnNm", &town)] {
+        assert!(
+            xml.contains(&format!(
+                "Dbtr/PstlAdr/{name}</PlcAndNm><Envlp><{name}>{text}<"
+            )),
+            "{xml}"
+        );
+    }
+    for (version, transaction) in [
+        ("08", newer),
+        ("13", TRANSACTION.replace("T1", &town)),
+        ("08", TRANSACTION.replace("Köln", "&#1;")),
+    ] {
+        assert!(
+            banks
+                .plan_payments(version, &[HEADER, &transaction].concat())
+                .is_err(),
+            "{transaction}"
+        );
+    }
+}
+
+#[test]
+fn a_payload_that_contradicts_the_ledger_is_never_forwarded() {
+    let banks = Banks::new();
+    let payment = banks.create_payment();
+    let forgeries = [
+        ("12.5</Intr", "1250</Intr"),
+        ("EUR", "USD"),
+        ("T1", "T2"),
+        ("<TxId>T1</TxId>", ""),
+        (
+            "</TxId>",
+            "</TxId><UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR>",
+        ),
+        ("INST", "CORE"),
+        ("BANKAAAAXXX", "BANKCCCC"),
+        ("BANKBBBB", "NONEDEFF"),
+        (
+            "XXX</BICFI>",
+            "XXX</BICFI><ClrSysMmbId><MmbId>BANKCCCC</MmbId></ClrSysMmbId>",
+        ),
+        ("<ChrgBr>SLEV</ChrgBr>", ""),
+        (TRANSACTION, &TRANSACTION.repeat(2)),
+        (
+            "</CdtTrfTxInf>",
+            "</CdtTrfTxInf></FIToFICstmrCdtTrf><FIToFICstmrCdtTrf>",
+        ),
+    ];
+    let forged = forgeries.map(|(text, forgery)| {
+        (
+            Payment {
+                document: payment.document.replace(text, forgery).into(),
+                ..payment.clone()
+            },
+            true,
+        )
+    });
+    for (payment, is_readable) in forged.into_iter().chain([(payment, false)]) {
+        let delivery =
+            banks.deliver_receipt(&execute_payment(&payment, Outcome::Reserved, is_readable));
+        assert!(
+            delivery.messages.is_empty() && delivery.unreadable_reservation.is_some(),
+            "{}",
+            payment.document
+        );
+
+        let messages = banks
+            .deliver_receipt(&execute_payment(&payment, Outcome::Settled, is_readable))
+            .messages;
+        let message_types = Vec::from_iter(messages.iter().map(|message| message.message_type));
+        assert_eq!(
+            message_types,
+            [MessageType::CreditTransfer, MessageType::StatusReport]
+        );
+        let xml = &messages[0].xml;
+        assert!(
+            ["\"EUR\">12.50<", "<TxId>T1<", "BANKAAAA"]
+                .iter()
+                .all(|text| xml.contains(text))
+                && !xml.contains("Köln"),
+            "{xml}"
+        );
+    }
+}
+
+#[test]
+fn an_instant_payment_is_pending_until_its_resolution() {
+    let payment = Banks::new().create_payment();
+    let context = StatusContext {
+        horizon: Day::MIN,
+        genesis_version: 5,
+    };
+    let reservation = execute_payment(&payment, Outcome::Reserved, true);
+    let compute_status = |holders: &[SettlementReceipt]| {
+        payment
+            .compute_status(&reservation, holders, context)
+            .unwrap()
+            .status
+    };
+    assert_eq!(compute_status(&[]), Status::Reserved);
+    assert_eq!(
+        compute_status(&[execute_payment(&payment, Outcome::Settled, true)]),
+        Status::Settled
+    );
+    assert_eq!(
+        compute_status(&[execute_payment(&payment, Outcome::TimedOut, true)]),
+        Status::Rejected(Rejection::Ledger(Outcome::TimedOut))
+    );
+    let mut other = payment.clone();
+    other.details.reference = Some("T2".parse().unwrap());
+    assert_eq!(
+        compute_status(&[execute_payment(&other, Outcome::TimedOut, true)]),
+        Status::Reserved
+    );
+}
