@@ -17,7 +17,9 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use vatrena_client::{Client, ClientGroup, ClientOptions};
-use vatrena_gateway::hub_client::{ExamplePayment, GatewayEndpoint, HubClient, find_element_text, format_answer};
+use vatrena_gateway::hub_client::{
+    ExamplePayment, GatewayEndpoint, HubClient, find_element_text, format_answer,
+};
 use vatrena_keys::SigningKey;
 use vatrena_sender::{Payment, Sender, Status, Transfer};
 use vatrena_types::{Genesis, PaymentDetails, Uetr};
@@ -77,14 +79,21 @@ struct Bank {
 }
 
 impl Bank {
-    async fn open_connections(options: &GatewayOptions, endpoints: &[GatewayEndpoint], index: usize) -> Result<Arc<Self>> {
-        let connections = (0..options.connections).map(|_| HubClient::open_connection(&endpoints[index], &options.dir));
+    async fn open_connections(
+        options: &GatewayOptions,
+        endpoints: &[GatewayEndpoint],
+        index: usize,
+    ) -> Result<Arc<Self>> {
+        let connections = (0..options.connections)
+            .map(|_| HubClient::open_connection(&endpoints[index], &options.dir));
         Ok(Arc::new(Self {
             index,
             bic: endpoints[index].bic.clone(),
             other_bic: endpoints[1 - index].bic.clone(),
             connections: try_join_all(connections).await?,
-            pid: read_to_string(options.dir.join(format!("gateway-{index}/gateway.pid")))?.trim().parse()?,
+            pid: read_to_string(options.dir.join(format!("gateway-{index}/gateway.pid")))?
+                .trim()
+                .parse()?,
         }))
     }
 
@@ -96,7 +105,10 @@ impl Bank {
     fn read_usage(&self) -> Result<(f64, u64)> {
         let process = procfs::process::Process::new(self.pid)?;
         let stat = process.stat()?;
-        Ok(((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64, process.status()?.vmhwm.unwrap_or(0)))
+        Ok((
+            (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
+            process.status()?.vmhwm.unwrap_or(0),
+        ))
     }
 }
 
@@ -107,7 +119,8 @@ impl Run {
 
     fn record_latency(&self, statistics: &mut Statistics, index: usize, scheduled_at: Instant) {
         if scheduled_at >= self.started_at + Duration::from_secs(self.options.warmup_s) {
-            statistics.latencies[index].saturating_record(scheduled_at.elapsed().as_micros() as u64);
+            statistics.latencies[index]
+                .saturating_record(scheduled_at.elapsed().as_micros() as u64);
         }
     }
 
@@ -115,15 +128,26 @@ impl Run {
     fn check_report(&self, result: Result<String>) -> bool {
         let cause = match result {
             Ok(report) if find_element_text(&report, "TxSts") == Some("ACSC") => return true,
-            Ok(report) => ["TxSts", "Cd"].map(|name| find_element_text(&report, name).unwrap_or_default()).join(" "),
+            Ok(report) => ["TxSts", "Cd"]
+                .map(|name| find_element_text(&report, name).unwrap_or_default())
+                .join(" "),
             Err(error) => format!("{error:.80}"),
         };
-        *self.statistics.lock().failure_counts.entry(cause).or_default() += 1;
+        *self
+            .statistics
+            .lock()
+            .failure_counts
+            .entry(cause)
+            .or_default() += 1;
         false
     }
 
     /// Starts `rate` tasks per second, and waits for all of them.
-    async fn run_schedule<F: Future<Output = ()> + Send + 'static>(&self, rate: u64, create_task: impl Fn(u64, Instant) -> F) {
+    async fn run_schedule<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        rate: u64,
+        create_task: impl Fn(u64, Instant) -> F,
+    ) {
         let mut tasks = JoinSet::new();
         for serial in 0..rate * (self.options.warmup_s + self.options.duration_s) {
             let scheduled_at = self.compute_time(serial, rate);
@@ -144,39 +168,89 @@ impl Run {
             amount: "0.01",
             is_instant: self.options.instant,
         };
-        if self.check_report(bank.select_connection(serial).post_message(payment.format_message()).await) {
+        if self.check_report(
+            bank.select_connection(serial)
+                .post_message(payment.format_message())
+                .await,
+        ) {
             let mut statistics = self.statistics.lock();
             statistics.payments[bank.index][serial as usize].0 = true;
             self.record_latency(&mut statistics, 0, scheduled_at);
         }
     }
 
-    async fn read_messages(self: Arc<Self>, bank: Arc<Bank>, partition: u8, mut cursor: String) -> Result<()> {
+    async fn read_messages(
+        self: Arc<Self>,
+        bank: Arc<Bank>,
+        partition: u8,
+        mut cursor: String,
+    ) -> Result<()> {
         let connection = bank.select_connection(partition.into());
         loop {
-            let page = connection.get_messages(&format!("cursor={cursor}&wait_s=10&partition={partition}/{}", self.options.partitions)).await?;
+            let page = connection
+                .get_messages(&format!(
+                    "cursor={cursor}&wait_s=10&partition={partition}/{}",
+                    self.options.partitions
+                ))
+                .await?;
             cursor = page.next_cursor;
-            for message in page.messages.iter().filter(|message| message.message_type == "pacs.008") {
+            for message in page
+                .messages
+                .iter()
+                .filter(|message| message.message_type == "pacs.008")
+            {
                 let id = find_element_text(&message.xml, "TxId").unwrap_or_default();
-                let Some(serial) = id.strip_prefix(&self.id_prefix).and_then(|text| text.parse::<u64>().ok()) else {
+                let Some(serial) = id
+                    .strip_prefix(&self.id_prefix)
+                    .and_then(|text| text.parse::<u64>().ok())
+                else {
                     continue;
                 };
                 if self.options.instant {
-                    let (run, bank, answer) = (self.clone(), bank.clone(), format_answer(id, &bank.other_bic, None));
-                    tokio::spawn(async move { run.check_report(bank.select_connection(serial).post_message(answer).await) });
+                    let (run, bank, answer) = (
+                        self.clone(),
+                        bank.clone(),
+                        format_answer(id, &bank.other_bic, None),
+                    );
+                    tokio::spawn(async move {
+                        run.check_report(bank.select_connection(serial).post_message(answer).await)
+                    });
                 }
                 let mut statistics = self.statistics.lock();
                 statistics.payments[1 - bank.index][serial as usize].1 += 1;
-                self.record_latency(&mut statistics, 1, self.compute_time(serial, self.options.rate));
+                self.record_latency(
+                    &mut statistics,
+                    1,
+                    self.compute_time(serial, self.options.rate),
+                );
             }
         }
     }
 
-    async fn send_probe(self: Arc<Self>, sender: Sender, key: SigningKey, transfer: Transfer, scheduled_at: Instant) {
-        let details = PaymentDetails { uetr: Some(Uetr::from_random_bytes(rand::random())), ..PaymentDetails::default() };
-        match sender.send_payment(&Payment::new(transfer, details, ""), &key).await {
-            Ok(decision) if decision.status == Status::Settled => self.record_latency(&mut self.statistics.lock(), 2, scheduled_at),
-            result => _ = self.check_report(Err(anyhow::anyhow!("probe: {:?}", result.map(|decision| decision.status)))),
+    async fn send_probe(
+        self: Arc<Self>,
+        sender: Sender,
+        key: SigningKey,
+        transfer: Transfer,
+        scheduled_at: Instant,
+    ) {
+        let details = PaymentDetails {
+            uetr: Some(Uetr::from_random_bytes(rand::random())),
+            ..PaymentDetails::default()
+        };
+        match sender
+            .send_payment(&Payment::new(transfer, details, ""), &key)
+            .await
+        {
+            Ok(decision) if decision.status == Status::Settled => {
+                self.record_latency(&mut self.statistics.lock(), 2, scheduled_at)
+            }
+            result => {
+                _ = self.check_report(Err(anyhow::anyhow!(
+                    "probe: {:?}",
+                    result.map(|decision| decision.status)
+                )))
+            }
         }
     }
 
@@ -184,7 +258,11 @@ impl Run {
     fn count_violations(&self) -> usize {
         let statistics = self.statistics.lock();
         let payments = statistics.payments.iter().flatten();
-        payments.filter(|&&(is_settled, delivery_count)| delivery_count > 1 || is_settled && delivery_count == 0).count()
+        payments
+            .filter(|&&(is_settled, delivery_count)| {
+                delivery_count > 1 || is_settled && delivery_count == 0
+            })
+            .count()
     }
 }
 
@@ -194,7 +272,8 @@ fn create_client(directory: &Path) -> Result<Client> {
 }
 
 fn summarize_latencies(histogram: &Histogram<u64>) -> Value {
-    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
+    let [p50, p99, max] =
+        [0.5, 0.99, 1.0].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
     json!({ "count": histogram.len(), "p50_ms": p50, "p99_ms": p99, "max_ms": max })
 }
 
@@ -203,18 +282,40 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
     let path = options.dir.join("gateways.json");
     let text = read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let endpoints: Vec<GatewayEndpoint> = serde_json::from_str(&text)?;
-    ensure!(endpoints.len() >= 2, "the devnet has {} gateways, expected at least 2", endpoints.len());
-    let banks = try_join_all([0, 1].map(|index| Bank::open_connections(&options, &endpoints, index))).await?;
-    let cursor = banks[0].connections[0].get_messages("cursor=latest").await?.next_cursor;
-    let (sender, key) = (Sender::new(create_client(&options.dir)?), SigningKey::read_file(&options.dir.join("keys/alice.key"))?);
-    let transfer = Transfer { payer: "alice".parse()?, payee: "bob".parse()?, currency: "EUR".parse()?, amount: 1 };
-    let (rate, warmup, duration) = (options.rate, Duration::from_secs(options.warmup_s), Duration::from_secs(options.duration_s));
+    ensure!(
+        endpoints.len() >= 2,
+        "the devnet has {} gateways, expected at least 2",
+        endpoints.len()
+    );
+    let banks =
+        try_join_all([0, 1].map(|index| Bank::open_connections(&options, &endpoints, index)))
+            .await?;
+    let cursor = banks[0].connections[0]
+        .get_messages("cursor=latest")
+        .await?
+        .next_cursor;
+    let (sender, key) = (
+        Sender::new(create_client(&options.dir)?),
+        SigningKey::read_file(&options.dir.join("keys/alice.key"))?,
+    );
+    let transfer = Transfer {
+        payer: "alice".parse()?,
+        payee: "bob".parse()?,
+        currency: "EUR".parse()?,
+        amount: 1,
+    };
+    let (rate, warmup, duration) = (
+        options.rate,
+        Duration::from_secs(options.warmup_s),
+        Duration::from_secs(options.duration_s),
+    );
     let histogram = Histogram::new_with_max(600_000_000, 3)?;
     let run = Arc::new(Run {
         id_prefix: format!("{:08x}-", rand::random::<u32>()),
         statistics: Mutex::new(Statistics {
             latencies: [(); 3].map(|()| histogram.clone()),
-            payments: [(); 2].map(|()| vec![(false, 0); (rate * (warmup + duration).as_secs()) as usize]),
+            payments: [(); 2]
+                .map(|()| vec![(false, 0); (rate * (warmup + duration).as_secs()) as usize]),
             failure_counts: HashMap::default(),
         }),
         started_at: Instant::now(),
@@ -223,12 +324,23 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
     let (mut readers, mut senders) = (JoinSet::new(), JoinSet::new());
     for bank in &banks {
         for partition in 0..run.options.partitions {
-            readers.spawn(run.clone().read_messages(bank.clone(), partition, cursor.clone()));
+            readers.spawn(
+                run.clone()
+                    .read_messages(bank.clone(), partition, cursor.clone()),
+            );
         }
         let (run, bank) = (run.clone(), bank.clone());
-        senders.spawn(async move { run.run_schedule(rate, |serial, time| run.clone().send_payment(bank.clone(), serial, time)).await });
+        senders.spawn(async move {
+            run.run_schedule(rate, |serial, time| {
+                run.clone().send_payment(bank.clone(), serial, time)
+            })
+            .await
+        });
     }
-    let probes = run.run_schedule(PROBES_PER_S, |_, time| run.clone().send_probe(sender.clone(), key.clone(), transfer, time));
+    let probes = run.run_schedule(PROBES_PER_S, |_, time| {
+        run.clone()
+            .send_probe(sender.clone(), key.clone(), transfer, time)
+    });
     let measure_cpu = async {
         sleep(warmup).await;
         let (start_s, _) = banks[0].read_usage()?;

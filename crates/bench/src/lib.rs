@@ -7,6 +7,7 @@
 
 mod clock;
 pub mod counters;
+pub mod gateway;
 pub mod generate;
 mod histogram;
 mod history;

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
+use vatrena_bench::gateway::{GatewayOptions, run_load};
 use vatrena_bench::generate::generate_network;
 use vatrena_bench::host::{HostOptions, run_host};
 use vatrena_bench::plan::{HostEntry, Plan, RunDirectory, parse_host_list};
@@ -35,6 +36,8 @@ enum Command {
     Host(HostArguments),
     /// Checks the hosts' result files and writes the report
     Merge(MergeArguments),
+    /// Sends payments through two gateways of a running devnet, and prints a JSON report
+    Gateway(GatewayOptions),
     /// Draws an SVG chart from reports
     Plot(PlotArguments),
     #[command(flatten)]
@@ -165,6 +168,15 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 .iter()
                 .map(|path| HostResult::read_file(path));
             return publish_report(&results.collect::<Result<Vec<_>>>()?, &arguments.report);
+        }
+        Command::Gateway(options) => {
+            let report = tokio::runtime::Runtime::new()?.block_on(run_load(options))?;
+            println!("{report}");
+            return Ok(ExitCode::from(if report["violation_count"] == 0 {
+                0
+            } else {
+                3
+            }));
         }
         Command::Plot(arguments) => {
             let reports = arguments.reports.iter().map(|path| Report::read_file(path));

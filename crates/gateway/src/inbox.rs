@@ -1,7 +1,6 @@
 //! `GET /v1/messages`: what other banks have sent, from the cache or else from the log.
 
 use std::collections::VecDeque;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,14 +11,13 @@ use tokio::task::consume_budget;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vatrena_client::FeedReader;
 use vatrena_payment_file::quote_cell;
-use vatrena_types::{FeedCursor, FeedSubject, Height, SettlementReceipt, Transaction};
+use vatrena_types::{FeedCursor, FeedPartition, FeedSubject, SettlementReceipt};
 
 use crate::Gateway;
 use crate::error::HttpError;
 use crate::recent_messages::{Entry, Page};
 
 const MAX_WAIT_S: u64 = 60;
-const MAX_PARTITION_COUNT: u64 = 64;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// The readers of the log, each of which holds pages.
 const MAX_READER_COUNT: usize = 16;
@@ -29,53 +27,13 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The follower gets a page each second, even from an idle network.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(2);
 
-/// One of `count` disjoint parts of the messages. All messages about one payment are in the same part.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Partition {
-    index: u64,
-    count: u64,
-}
-
-impl Default for Partition {
-    fn default() -> Self {
-        Self { index: 0, count: 1 }
-    }
-}
-
-impl Partition {
-    pub fn compute_key(transaction: &Transaction) -> u64 {
-        let payment = transaction
-            .get_original()
-            .map_or(transaction, |original| &original.transaction);
-        u64::from_le_bytes(std::array::from_fn(|index| payment.get_id().0[index]))
-    }
-
-    pub fn has_key(self, key: u64) -> bool {
-        key % self.count == self.index
-    }
-}
-
-impl FromStr for Partition {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let parse_fields = || {
-            let (index, count) = text.split_once('/')?;
-            let (index, count) = (index.parse().ok()?, count.parse().ok()?);
-            (index < count && count <= MAX_PARTITION_COUNT).then_some(Self { index, count })
-        };
-        parse_fields()
-            .with_context(|| format!("expected I/K with 0 <= I < K <= {MAX_PARTITION_COUNT}"))
-    }
-}
-
 /// The parameters of a request.
 #[derive(Debug, PartialEq, Eq)]
 pub struct InboxQuery {
     /// `None` stands for `latest`.
     cursor: Option<FeedCursor>,
     wait_s: u64,
-    partition: Partition,
+    partition: FeedPartition,
 }
 
 impl InboxQuery {
@@ -84,7 +42,7 @@ impl InboxQuery {
         let mut query = Self {
             cursor: Some(FeedCursor::default()),
             wait_s: 0,
-            partition: Partition::default(),
+            partition: FeedPartition::default(),
         };
         let mut names = Vec::new();
         for (name, value) in url::form_urlencoded::parse(text.as_bytes()) {
@@ -122,7 +80,7 @@ impl InboxQuery {
 /// Reads the log for a client whose cursor is not in the cache.
 struct LogReader {
     feed: FeedReader,
-    partition: Partition,
+    partition: FeedPartition,
     /// The entries from `cursor` up to the cursor of `feed`.
     receipts: VecDeque<SettlementReceipt>,
     cursor: FeedCursor,
@@ -147,7 +105,7 @@ impl Default for ReaderPool {
 }
 
 impl ReaderPool {
-    fn take_reader(&self, cursor: FeedCursor, partition: Partition) -> Option<LogReader> {
+    fn take_reader(&self, cursor: FeedCursor, partition: FeedPartition) -> Option<LogReader> {
         let mut readers = self.idle_readers.lock();
         let index = readers
             .iter()
@@ -228,8 +186,7 @@ impl Gateway {
         {
             return Ok(cursor);
         }
-        let height = limit_duration(self.bank.client.get_head_height()).await??;
-        let latest = FeedCursor::from_height(Height(height + 1));
+        let latest = limit_duration(self.bank.client.get_latest_cursor()).await??;
         match cursor {
             Some(cursor) if cursor > latest => Err(HttpError::create_invalid(format_args!(
                 "cursor {cursor} is after the end of the log, {latest}, so it belongs to another network"
@@ -242,7 +199,7 @@ impl Gateway {
     async fn extend_from_log(
         &self,
         page: &mut Page,
-        partition: Partition,
+        partition: FeedPartition,
     ) -> Result<bool, HttpError> {
         let snapshot = self.get_snapshot()?;
         let _permit = limit_duration(self.readers.active_readers.acquire()).await?;
@@ -254,7 +211,7 @@ impl Gateway {
                 feed: self
                     .bank
                     .client
-                    .read_feed(FeedSubject::Member(self.member), cursor),
+                    .read_feed(FeedSubject::from_partition(self.member, partition), cursor),
                 partition,
                 receipts: VecDeque::new(),
                 cursor,
@@ -271,15 +228,13 @@ impl Gateway {
         while !page.is_full()
             && let Some(receipt) = reader.receipts.pop_front()
         {
-            if partition.has_key(Partition::compute_key(&receipt.transaction))
-                && let Some(entry) = Entry::new(
-                    &receipt,
-                    &self
-                        .create_agent(&snapshot)
-                        .deliver_entry(&receipt)
-                        .messages,
-                )
-            {
+            if let Some(entry) = Entry::new(
+                &receipt,
+                &self
+                    .create_agent(&snapshot)
+                    .deliver_entry(&receipt)
+                    .messages,
+            ) {
                 page.add_entry(entry);
             }
             consume_budget().await;

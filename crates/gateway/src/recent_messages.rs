@@ -6,9 +6,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use vatrena_payments::OutgoingMessage;
-use vatrena_types::{FeedCursor, SettlementReceipt};
-
-use crate::inbox::Partition;
+use vatrena_types::{FeedCursor, FeedPartition, PartitionKey, SettlementReceipt};
 
 const MAX_CACHED_BYTES: usize = 64 << 20;
 const MAX_PAGE_ENTRIES: usize = 2_000;
@@ -18,7 +16,7 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 #[derive(Clone)]
 pub struct Entry {
     position: FeedCursor,
-    partition_key: u64,
+    partition_key: PartitionKey,
     /// JSON objects, separated by commas.
     json: Bytes,
 }
@@ -43,7 +41,8 @@ impl Entry {
         }
         (!json.is_empty()).then(|| Self {
             position: receipt.get_position(),
-            partition_key: Partition::compute_key(&receipt.transaction),
+            partition_key: PartitionKey::from_transaction(&receipt.transaction)
+                .unwrap_or_else(|| PartitionKey::from_position(receipt.get_position())),
             json: json.into(),
         })
     }
@@ -151,7 +150,7 @@ impl RecentMessages {
     }
 
     /// Continues `page` as far as possible. Returns `false` if its next entries are not cached.
-    pub fn extend_page(&self, page: &mut Page, partition: Partition) -> bool {
+    pub fn extend_page(&self, page: &mut Page, partition: FeedPartition) -> bool {
         let range = self.0.borrow();
         let Some(range) = range
             .as_ref()
@@ -165,7 +164,7 @@ impl RecentMessages {
         for entry in range
             .entries
             .range(first_index..)
-            .filter(|entry| partition.has_key(entry.partition_key))
+            .filter(|entry| partition.contains_key(entry.partition_key))
         {
             page.add_entry(entry.clone());
             if page.is_full() {
@@ -189,7 +188,7 @@ mod tests {
         let json = Bytes::from(vec![b'0'; 1 << 20]);
         let create_entry = |height| Entry {
             position: create_cursor(height),
-            partition_key: height,
+            partition_key: PartitionKey(height as u16),
             json: json.clone(),
         };
         let messages = RecentMessages::default();
@@ -199,7 +198,7 @@ mod tests {
             create_cursor(80),
             true,
         );
-        assert!(!messages.extend_page(&mut Page::new(create_cursor(6)), Partition::default()));
+        assert!(!messages.extend_page(&mut Page::new(create_cursor(6)), FeedPartition::default()));
         let (mut cursor, mut entry_count) = (create_cursor(7), 0);
         while cursor < create_cursor(80) {
             let mut page = Page::new(cursor);
