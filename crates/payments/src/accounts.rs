@@ -103,30 +103,18 @@ impl NamedRows {
             .collect()
     }
 
-    /// Fails if the rows name debtors' accounts, and none is an account of the ledger. Such a file is meant for
-    /// settlement between agents, and a rejection of its rows would use up their ids.
-    pub fn check_debtors(&self, accounts: &Accounts) -> Result<()> {
-        let mut payers = self
-            .0
-            .iter()
-            .filter_map(|named| {
-                let payer = named.row.transfer.as_ref()?.payer?;
-                Some(
-                    named.is_payer_derived
-                        || !matches!(
-                            accounts.payers[&payer],
-                            Err(PayerError::Absent | PayerError::Unreadable)
-                        ),
-                )
-            })
-            .peekable();
-        if payers.peek().is_some() && !payers.any(|is_known| is_known) {
-            bail!(
-                "no DbtrAcct of the file is an account of this member on the ledger; to pay from the settlement \
-                 account of DbtrAgt, pass --settle-between agents; nothing was sent"
-            );
-        }
-        Ok(())
+    /// Returns whether the rows name debtors' accounts, and none is a readable account of the ledger. Such a
+    /// file is probably meant for settlement between agents.
+    pub fn has_only_unknown_debtors(&self, accounts: &Accounts) -> bool {
+        let is_unknown = |named: &NamedRow| {
+            let payer = &accounts.payers[&named.row.transfer.as_ref()?.payer?];
+            Some(
+                !named.is_payer_derived
+                    && matches!(payer, Err(PayerError::Absent | PayerError::Unreadable)),
+            )
+        };
+        let mut results = self.0.iter().filter_map(is_unknown).peekable();
+        results.peek().is_some() && results.all(|is_unknown| is_unknown)
     }
 
     pub fn has_sequences(&self) -> bool {

@@ -48,9 +48,8 @@ impl Sender {
         reader.read_payers(&rows).await?;
         if file.messages.is_empty() {
             reader.read_payees(&rows).await?;
-        } else {
-            rows.check_debtors(&reader.accounts)?;
         }
+        let has_only_unknown_debtors = rows.has_only_unknown_debtors(&reader.accounts);
         let genesis = self.get_genesis();
         let rows = rows.resolve_rows(genesis, &reader.accounts, reader.find_own_member());
         let mut plan = Plan::new(
@@ -70,6 +69,12 @@ impl Sender {
                     plan.assign_void_signer(member, signer);
                 }
             }
+            // The rejection of such rows would use up their ids.
+            ensure!(
+                !has_only_unknown_debtors || !plan.rows.iter().any(PlannedRow::is_sendable),
+                "no DbtrAcct of the file is an account of this member on the ledger; to pay from the settlement \
+                 account of DbtrAgt, pass --settle-between agents; nothing was sent"
+            );
         }
         // A client with the key may have paid a row that this one cannot sign.
         self.look_up_rows(&mut plan, &reader.keys, |row| {

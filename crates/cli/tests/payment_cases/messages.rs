@@ -32,14 +32,15 @@ impl Network {
 #[test]
 fn a_rejection_before_sending_is_final() {
     let mut network = Network::start();
-    let message = create_message(&[(&format_ids("T-1", 1), 1)]).replace(">acme<", ">carol<");
+    let message = create_message(&[(&format_ids("T-1", 1), 1), (&format_ids("T-2", 2), 2)])
+        .replacen(">acme<", ">carol<", 1);
     let assert_rejected = || {
         network.pay_text(&message, "").assert_exit(3);
-        network.assert_statuses(&["RJCT"], &["AC02"]);
+        network.assert_statuses(&["RJCT", "ACSC"], &["AC02"]);
     };
     // A dry run claims no id, so it must not report a rejection.
     network.pay_text(&message, "--dry-run").assert_exit(3);
-    network.assert_statuses(&["PDNG"], &["AC02"]);
+    network.assert_statuses(&["PDNG", "PDNG"], &["AC02"]);
     assert_rejected();
     for arguments in ["account open carol", "issue carol --amount 100"] {
         network.devnet.run_command(arguments).assert_exit(0);
@@ -49,7 +50,7 @@ fn a_rejection_before_sending_is_final() {
         .devnet
         .run_command("lookup --reference T-1")
         .assert_exit(3);
-    network.assert_credits(&[]);
+    network.assert_credits(&[("emma", 2)]);
 }
 
 #[test]

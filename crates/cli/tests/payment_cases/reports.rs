@@ -62,8 +62,10 @@ fn a_transaction_of_another_bank_is_never_reported_as_rejected() {
     }
     // The debtor's own bank knows that it has no such account.
     let unknown_payer = read_message("dropped-1.xml", 2).replace(">acme<", ">nobody<");
-    network.pay_text(&unknown_payer, "--config bank-0.toml");
-    network.assert_statuses(&["RJCT"], &["AC02"]);
+    network
+        .pay_text(&unknown_payer, "--config bank-0.toml")
+        .assert_exit(1)
+        .assert_contains("--settle-between agents");
     network.assert_credits(&[("emma", 100)]);
 }
 
