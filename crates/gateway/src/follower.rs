@@ -19,6 +19,7 @@ use crate::accounts::AccountSnapshot;
 use crate::recent_messages::Entry;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_ENTRY_AGE_MS: u64 = 2_000;
 const MAX_QUEUED_PAGES: usize = 4;
 /// One task writes the messages of this many entries.
 const TASK_ENTRY_COUNT: usize = 32;
@@ -57,7 +58,15 @@ impl Gateway {
 
     async fn cache_pages(self: Arc<Self>, mut pages: mpsc::Receiver<FeedPage>) {
         while let Some(page) = pages.recv().await {
-            let (end, is_at_head) = (page.next_cursor, page.is_at_head());
+            // Under load, the client has always verified a later block by the time that a page arrives.
+            let now_ms = self.bank.client.get_ledger_time_ms();
+            let is_recent = |entry: &SettlementReceipt| {
+                now_ms.saturating_sub(entry.proof.header.timestamp_ms) < MAX_ENTRY_AGE_MS
+            };
+            let (end, is_current) = (
+                page.next_cursor,
+                page.is_at_head() || page.entries.last().is_some_and(is_recent),
+            );
             let snapshot = self
                 .get_snapshot()
                 .expect("the follower starts after the first snapshot");
@@ -77,7 +86,7 @@ impl Gateway {
             let groups = join_all(tasks).await.into_iter();
             let entries = groups.flat_map(|group| group.expect("the task is not cancelled"));
             self.recent_messages
-                .append_entries(entries.collect(), end, is_at_head);
+                .append_entries(entries.collect(), end, is_current);
         }
     }
 

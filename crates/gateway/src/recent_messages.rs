@@ -105,7 +105,7 @@ pub struct Range {
     end: FeedCursor,
     entries: VecDeque<Entry>,
     size_bytes: usize,
-    /// When `end` was last at the head of the log.
+    /// When `end` was last near the head of the log.
     current_at: Option<Instant>,
 }
 
@@ -121,13 +121,13 @@ impl RecentMessages {
     }
 
     /// Appends all `entries` up to `end`.
-    pub fn append_entries(&self, entries: Vec<Entry>, end: FeedCursor, is_at_head: bool) {
+    pub fn append_entries(&self, entries: Vec<Entry>, end: FeedCursor, is_current: bool) {
         self.0.send_modify(|range| {
             let range = range.as_mut().expect("the range has a start");
             range.size_bytes += entries.iter().map(|entry| entry.json.len()).sum::<usize>();
             range.entries.extend(entries);
             range.end = end;
-            range.current_at = is_at_head.then(Instant::now).or(range.current_at);
+            range.current_at = is_current.then(Instant::now).or(range.current_at);
             while range.size_bytes > MAX_CACHED_BYTES
                 && let Some(entry) = range.entries.pop_front()
             {

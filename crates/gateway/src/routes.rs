@@ -18,6 +18,7 @@ use crate::{Gateway, InboxQuery};
 const MESSAGES_PATH: &str = "/v1/messages";
 const MAX_BODY_BYTES: usize = 4 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The gateway is not ready if its accounts or its feed are older.
 const MAX_STATE_AGE: Duration = Duration::from_secs(10);
 
@@ -97,14 +98,22 @@ impl Gateway {
 
     async fn post_message(&self, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
         let started_at = Instant::now();
-        let encoding = parse_content_type(request.headers())?;
-        let body = timeout(BODY_TIMEOUT, self.read_body(request.into_body()))
+        let (head, mut body) = request.into_parts();
+        let read_request = async {
+            Ok((
+                parse_content_type(&head.headers)?,
+                self.read_body(&mut body).await?,
+            ))
+        };
+        let result = timeout(BODY_TIMEOUT, read_request)
             .await
-            .map_err(|_| {
-                HttpError::create_invalid(format_args!(
+            .unwrap_or_else(|_| {
+                Err(HttpError::create_invalid(format_args!(
                     "the body is incomplete after {BODY_TIMEOUT:?}"
-                ))
-            })??;
+                )))
+            });
+        drop(head);
+        let (encoding, body) = result.inspect_err(|_| discard_body(body))?;
         let report = self.submit_message(body, encoding).await?;
         self.metrics.record_submission(started_at.elapsed());
         Ok(create_response(XML_TYPE, report))
@@ -112,7 +121,7 @@ impl Gateway {
 
     async fn read_body(
         &self,
-        mut body: Incoming,
+        body: &mut Incoming,
     ) -> Result<(Vec<u8>, SemaphorePermit<'_>), HttpError> {
         let (mut bytes, mut permit) = (Vec::new(), self.admission.admit_body(0)?);
         loop {
@@ -129,6 +138,13 @@ impl Gateway {
             }
         }
     }
+}
+
+/// Many clients read no answer until they have sent the whole body, and would only see a reset.
+fn discard_body(mut body: Incoming) {
+    tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+        while let Some(Ok(_)) = body.frame().await {}
+    }));
 }
 
 /// Returns the encoding that the `charset` names.

@@ -160,6 +160,10 @@ async fn serve_http(
     watcher: Watcher,
 ) {
     let mut builder = Builder::new(TokioExecutor::new());
+    // The wait for the first bytes, which select the version, has no timeout.
+    if audience == Audience::Operator {
+        builder = builder.http1_only();
+    }
     builder
         .http1()
         .timer(TokioTimer::new())

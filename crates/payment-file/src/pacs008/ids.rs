@@ -76,25 +76,26 @@ impl TransferIds {
         (ids, details)
     }
 
-    /// Parses the UETR, the `TxId` and the `InstrId`, in the order of [`IdField::ALL`].
-    pub fn parse_ids(&self) -> Result<[Option<PaymentId>; 3]> {
-        let [uetr, transaction_id, instruction_id] = IdField::ALL.map(|field| {
-            let id = self.get_text(field).map(|text| match field {
-                IdField::Uetr => parse_uetr(text).map(PaymentId::Uetr),
-                _ => parse_reference(get_element_name(field), text).map(PaymentId::Reference),
-            });
-            id.transpose().map_err(Error::msg)
+    pub fn parse_id(&self, field: IdField) -> Result<Option<PaymentId>> {
+        let id = self.get_text(field).map(|text| match field {
+            IdField::Uetr => parse_uetr(text).map(PaymentId::Uetr),
+            _ => parse_reference(get_element_name(field), text).map(PaymentId::Reference),
         });
-        Ok([uetr?, transaction_id?, instruction_id?])
+        id.transpose().map_err(Error::msg)
     }
 
     /// Lists the ids under which the ledger may know the payment, the most specific one first. Many banks
     /// repeat an `InstrId`, so it counts only alone.
     pub fn list_lookup_ids(&self) -> Result<Vec<PaymentId>> {
-        Ok(match self.parse_ids()? {
-            [None, None, instruction_id] => Vec::from_iter(instruction_id),
-            [uetr, transaction_id, _] => uetr.into_iter().chain(transaction_id).collect(),
-        })
+        Ok(
+            match [
+                self.parse_id(IdField::Uetr)?,
+                self.parse_id(IdField::Reference)?,
+            ] {
+                [None, None] => Vec::from_iter(self.parse_id(IdField::InstructionId)?),
+                ids => ids.into_iter().flatten().collect(),
+            },
+        )
     }
 
     fn get_text(&self, field: IdField) -> Option<&str> {

@@ -14,7 +14,8 @@ const RENAMED_ELEMENTS: [(&str, &str); 4] = [
 ];
 
 /// An invalid child of one of these refuses the message, since the receiver acts on it.
-const ESSENTIAL_PARENTS: [&str; 9] = [
+const ESSENTIAL_PARENTS: [&str; 10] = [
+    "GrpHdr",
     "CdtTrfTxInf",
     "TxInf",
     "TxInfAndSts",

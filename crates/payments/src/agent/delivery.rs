@@ -9,7 +9,7 @@ use vatrena_payment_file::{
     format_status_report,
 };
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Digest, Outcome, PaymentId, ReservationKey, RoutingId,
+    AccountId, Claim, CurrencyCode, Digest, IdField, Outcome, PaymentId, ReservationKey, RoutingId,
     SettlementReceipt, Transaction, ValidatorIndex,
 };
 
@@ -226,13 +226,13 @@ impl Agent<'_> {
             stated.is_instant == transaction.is_instant_payment(),
             "LclInstrm contradicts the ledger's operation"
         );
-        let [uetr, transaction_id, instruction_id] = stated.ids.parse_ids()?;
-        let has_same_ids = uetr == header.uetr.map(PaymentId::Uetr)
-            && transaction_id == header.reference.clone().map(PaymentId::Reference)
-            && header
-                .instruction_id
-                .clone()
-                .is_none_or(|id| instruction_id == Some(PaymentId::Reference(id)));
+        let ids = &stated.ids;
+        let instruction_id = header.instruction_id.clone().map(PaymentId::Reference);
+        let has_same_ids = ids.parse_id(IdField::Uetr)? == header.uetr.map(PaymentId::Uetr)
+            && ids.parse_id(IdField::Reference)?
+                == header.reference.clone().map(PaymentId::Reference)
+            && (instruction_id.is_none()
+                || ids.parse_id(IdField::InstructionId)? == instruction_id);
         ensure!(
             has_same_ids && transaction.has_ids(),
             "the ids are not the ledger's"
