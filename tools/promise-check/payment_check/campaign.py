@@ -102,6 +102,8 @@ class Campaign:
                         retention_days = next_days
                         network.make_change(f"--set=id_retention_days={next_days or 'unlimited'}")
                         self._findings.counts["changes of the window"] += 1
+                    elif phase % 3 == 1:
+                        self._rotate_encryption_key()
                     inject_fault(
                         network, self._random, self._scenario.phase_duration_s, self._findings
                     )
@@ -123,6 +125,14 @@ class Campaign:
             for name, scopes in _SCOPES.items():
                 network.create_client(member, name, scopes, settings)
             network.redirect_to_lying_node(f"{member}-{_LYING_CLIENT}")
+
+    def _rotate_encryption_key(self) -> None:
+        """Rotate a member's key. Only one of its clients gets a credential with the new key."""
+        member = self._random.choice(MEMBERS[:2])
+        option = self._network.generate_encryption_key(member)
+        self._network.issue_credential(member, "own", _SCOPES["own"])
+        self._network.make_change(option)
+        self._findings.counts["rotations of encryption keys"] += 1
 
     def _advance_clock(self) -> None:
         """Move to a later day, or to just before its end, so that the phase spans midnight."""
@@ -196,7 +206,8 @@ class Campaign:
         wallet = Wallet(Genesis.parse_toml(genesis_toml), {}, credential_path, 0, 0)
         end_ms = int(self._network.get_time().timestamp() * 1000)
         reads = read_whole_log(wallet, 0, end_ms, timeout_s=120)
-        arguments = record.Network(genesis_toml, b""), reads, record.Expectations()
+        keyring_pem = "".join(path.read_text() for path in directory.glob("*/keys/*.keyring"))
+        arguments = record.Network(genesis_toml, b"", keyring_pem), reads, record.Expectations()
         with (directory / "record.pickle").open("wb") as file:
             pickle.dump((arguments, self._sendings, self._lookups), file)
         history = History(*arguments)

@@ -149,13 +149,24 @@ class Network:
     def create_client(self, member: str, name: str, scopes: str, settings: str = "") -> str:
         """Set up a client with a credential and the customers' keys, and return its directory."""
         directory = self.directory / f"{member}-{name}"
-        ignored = shutil.ignore_patterns(f"{member}.key", "issuer-*")
+        ignored = shutil.ignore_patterns(f"{member}.key", "*.keyring", "issuer-*")
         shutil.copytree(self.directory / member / "keys", directory / "keys", ignore=ignored)
         shutil.copy(self.directory / "genesis.toml", directory)
-        options = ("--scope", scopes, "--out", directory / "client.pem")
-        self.require_success("credential", "issue", name, *options, client=member)
+        self.issue_credential(member, name, scopes)
         (directory / "client.toml").write_text(f'credential = "client.pem"\n{settings}')
         return directory.name
+
+    def issue_credential(self, member: str, name: str, scopes: str) -> None:
+        """Give a client of `create_client` a new credential, also while it runs."""
+        path = self.directory / f"{member}-{name}" / "new.pem"
+        options = ("--scope", scopes, "--out", path)
+        self.require_success("credential", "issue", name, *options, client=member)
+        path.replace(path.with_name("client.pem"))
+
+    def generate_encryption_key(self, member: str) -> str:
+        """Return the option of `change propose` that sets the new key."""
+        output = self.require_success("member", "new-encryption-key", client=member)
+        return f"--encryption-key={output.strip()}"
 
     def redirect_to_lying_node(self, client: str) -> None:
         """Make `client` ask the API of `run_lying_node` first. The CLI uses its TLS proxy."""

@@ -161,7 +161,10 @@ class Oracle:
         if status is Status.SETTLED:
             check_status(
                 any(
-                    _is_own_payment(sending, item) and self._get_time(item) <= sending.end_time
+                    _is_own_payment(sending, item)
+                    and self.history.keyring.read_remittance(item.transaction)
+                    == sending.row.remittance.encode()
+                    and self._get_time(item) <= sending.end_time
                     for item in payments
                 ),
                 "true ACSC",
@@ -266,12 +269,10 @@ def _may_equal(sending: Sending, payment: Execution) -> bool:
 
 
 def _is_own_payment(sending: Sending, payment: Execution) -> bool:
-    """Return whether `payment` is the row's. Under another date, a text id may be a reused one."""
+    """Return whether `payment` may be the row's. Under another date, a text id may be reused."""
     shares_uuid = any(
         isinstance(value, bytes) for _, value in sending.get_ids() & _get_ids(payment)
     )
-    return (
-        (sending.get_transfer(), sending.row.currency) == (_get_transfer(payment), "EUR")
-        and sending.row.remittance.encode() == payment.transaction.remittance
-        and (shares_uuid or sending.get_date() == _get_date(payment))
+    return (sending.get_transfer(), sending.row.currency) == (_get_transfer(payment), "EUR") and (
+        shares_uuid or sending.get_date() == _get_date(payment)
     )

@@ -180,7 +180,8 @@ class UpgradeCheck:
             date_options = [f"--last-legacy-date={last_date}"] * scenario.states_last_date
             self._install_program(scenario.new_program, scenario.idle_days)
             self._send_instructions("before the activation", self._instructions)
-            network.make_change(*_ACTIVATION_OPTIONS, *date_options)
+            key_options = map(network.generate_encryption_key, MEMBERS)
+            network.make_change(*_ACTIVATION_OPTIONS, *date_options, *key_options)
             self._send_instructions("without id_fields", self._instructions)
             network.set_option(f"{MEMBERS[0]}/client.toml", "id_fields", _ID_FIELDS)
             self._rerun_instructions()

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Self
 
-from .encoding import Reader, decode_value, hash_message, require_condition
+from .encoding import Reader, hash_message, require_condition
 
 _SET_PARAMETER_ACTION, _VERSIONED_ACTION = 6, 10
 _SET_ID_WINDOW_PAYLOAD = 2
@@ -24,7 +24,7 @@ class Change:
         for _ in range(reader.read_integer(4)):
             tag = reader.read_integer(1)
             if tag == _VERSIONED_ACTION:
-                retention_days.append(decode_value(reader.read_prefixed_bytes(), _read_id_window))
+                retention_days += _read_id_windows(Reader(reader.read_prefixed_bytes()))
             else:
                 require_condition(tag == _SET_PARAMETER_ACTION, f"unsupported action tag {tag}")
                 reader.read_integer(1), reader.read_integer()
@@ -32,7 +32,10 @@ class Change:
         return cls(chain_id, epoch, retention_days, digest)
 
 
-def _read_id_window(reader: Reader) -> int | None:
+def _read_id_windows(reader: Reader) -> list[int | None]:
+    """The payloads with later tags change nothing that the replay models."""
     tag = reader.read_integer(1)
-    require_condition(tag == _SET_ID_WINDOW_PAYLOAD, f"unsupported payload tag {tag}")
-    return reader.read_option(lambda r: r.read_integer(2))
+    require_condition(tag >= _SET_ID_WINDOW_PAYLOAD, f"unsupported payload tag {tag}")
+    if tag > _SET_ID_WINDOW_PAYLOAD:
+        return []
+    return [reader.read_option(lambda r: r.read_integer(2))]

@@ -1,6 +1,7 @@
 """Checks what the Python library and the CLI reported, even with Byzantine validators."""
 
 import collections
+import functools
 
 from .encoding import InvalidDataError
 from .history import History, describe_source
@@ -28,6 +29,7 @@ _EXIT_ALL_SETTLED, _EXIT_SOME_REJECTED = 0, 3
 class ShippedChecker:
     def __init__(self, history: History) -> None:
         self._history, self._findings = history, history.findings
+        self._read_remittance = functools.cache(history.keyring.read_remittance)
         self._seen_heights: dict[str, int] = collections.defaultdict(int)
         """By client, the greatest height that one of its calls has reported."""
         self._statuses: dict[Instruction, set[str]] = collections.defaultdict(set)
@@ -56,7 +58,7 @@ class ShippedChecker:
     def finish_check(self) -> None:
         for instruction, statuses in self._statuses.items():
             consumer = self._history.ledger.find_consumer(instruction.payer, instruction.sequence)
-            took_effect = consumer is not None and _is_instruction(
+            took_effect = consumer is not None and self._is_instruction(
                 consumer.transaction, instruction
             )
             self._findings.check_condition(
@@ -83,7 +85,7 @@ class ShippedChecker:
             return 0
         key = (instruction.payer, instruction.sequence)
         settlement = self._verify_receipt(call.receipt_file, key, call)
-        is_own = _is_instruction(settlement.transaction, instruction)
+        is_own = self._is_instruction(settlement.transaction, instruction)
         outcome = format_outcome(settlement.outcome if is_own else Outcome.SEQUENCE_USED)
         actual, expected = (call.outcome, call.height), (outcome, settlement.header.height)
         message = f"{instruction} is reported as {actual}, expected {expected}"
@@ -96,11 +98,11 @@ class ShippedChecker:
             execution
             for execution in self._history.ledger.log
             if execution.transaction.payer == call.payer
-            and execution.transaction.remittance in remittances
+            and self._read_remittance(execution.transaction) in remittances
             and execution.outcome < FIRST_NON_CONSUMING_OUTCOME
             and not is_duplicate(execution.outcome)
         ]
-        distinct_count = len({row.transaction.remittance for row in rows})
+        distinct_count = len({self._read_remittance(row.transaction) for row in rows})
         message = f"{len(rows)} transactions executed for {distinct_count} rows of a payment file"
         self._check_condition(len(rows) == distinct_count, "P6", call, message)
         if call.exit_code not in (_EXIT_ALL_SETTLED, _EXIT_SOME_REJECTED):
@@ -159,8 +161,7 @@ class ShippedChecker:
         )
         return last_height if call.blocks else 0
 
-
-def _is_instruction(transaction: Transaction, instruction: Instruction) -> bool:
-    operation = transaction.operation
-    actual = (operation.account, operation.value, transaction.remittance)
-    return actual == (instruction.payee, instruction.amount, instruction.remittance.encode())
+    def _is_instruction(self, transaction: Transaction, instruction: Instruction) -> bool:
+        operation = transaction.operation
+        actual = (operation.account, operation.value, self._read_remittance(transaction))
+        return actual == (instruction.payee, instruction.amount, instruction.remittance.encode())

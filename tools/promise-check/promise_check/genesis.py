@@ -84,6 +84,9 @@ class Genesis:
             fields += [bytes([bool(row.transport_key)]) + row.transport_key for row in validators]
         if "id_retention_days" in parameters:
             fields.append(encode_integer(parameters["id_retention_days"], 2))
+        keys = [bytes.fromhex(row.get("encryption_key", "")) for row in table["validator"]]
+        if any(keys):
+            fields += [encode_integer(len(keys), 4), *(bytes([bool(key)]) + key for key in keys)]
         chain_id = hash_message("vatrena/1/genesis", b"".join(fields))
         skew_ms, retention_days = (
             parameters["max_clock_skew_ms"],

@@ -12,6 +12,7 @@ from .encoding import InvalidDataError, decode_value
 from .genesis import Genesis
 from .ledger import Ledger
 from .log import Block, compute_result_header, verify_stream
+from .payload import Keyring
 from .payment_ids import IdWindow
 from .proofs import Settlement
 from .record import Event, Expectations, LogRead, Network
@@ -65,6 +66,7 @@ class History:
 
     def __init__(self, network: Network, final_reads: list[LogRead], expectations: Expectations):
         self.genesis = Genesis.parse_toml(network.genesis_toml)
+        self.keyring = Keyring(network.keyring_pem)
         self.byzantine = set(expectations.byzantine)
         self.findings = Findings()
         self.ledger = Ledger(self.genesis, network.accounts_file)

@@ -31,6 +31,8 @@ class Event:
 class Network(Event):
     genesis_toml: str
     accounts_file: bytes
+    keyring_pem: str
+    """The decryption keys of the members whose customers pay."""
     format_version: int = FORMAT_VERSION
 
 

@@ -64,13 +64,14 @@ def record_clients(options: RecorderOptions) -> None:
         credential_path = _issue_credential(
             options, member, keys[member], Path(temporary_directory)
         )
+        keyring_pem = (directory / "keys" / f"{member}.keyring").read_text()
         run_id = random.getrandbits(_RUN_ID_BITS)
         wallet = Wallet(genesis, keys, credential_path, run_id, _ACCOUNT_COUNT)
         with (
             contextlib.closing(RecordWriter(options.output_path, COLLECTOR)) as writer,
             contextlib.closing(RawClient(genesis, credential_path, writer)) as client,
         ):
-            writer.write_event(Network(genesis_toml, accounts_file))
+            writer.write_event(Network(genesis_toml, accounts_file, keyring_pem))
             _open_accounts(client, wallet)
             with _create_process_pool(len(client_kinds)) as executor:
                 futures = [
@@ -95,6 +96,7 @@ def _issue_credential(options: RecorderOptions, member: str, key: bytes, directo
     key_path.parent.mkdir()
     key_path.touch(0o600)
     key_path.write_text(KEY_FILE_PREFIX + key.hex() + "\n")
+    shutil.copy(options.network_directory / "keys" / f"{member}.keyring", key_path.parent)
     shutil.copy(options.network_directory / "genesis.toml", directory)
     (directory / "client.toml").touch()
     for name, scopes in [("check", "submit,read-all"), ("submitter", "submit")]:

@@ -135,6 +135,7 @@ class Details:
     business_date: int | None = None
     debtor_agent: str | None = None
     creditor_agent: str | None = None
+    sealed_payload: bytes = b""
 
     @classmethod
     def read_from(cls, reader: Reader) -> Self:
@@ -150,7 +151,7 @@ class Details:
     def read_header(cls, reader: Reader) -> Self:
         """Read a `Header` and its `Payload`."""
         namespace, member, flags = map(reader.read_integer, (1, 2, 1))
-        require_condition(namespace == 0 and flags < 64, f"namespace {namespace}, flags {flags}")
+        require_condition(namespace == 0 and flags < 128, f"namespace {namespace}, flags {flags}")
         details = cls(
             member,
             uetr=reader.read_bytes(16) if flags & 1 else None,
@@ -159,6 +160,7 @@ class Details:
             business_date=reader.read_integer(2) if flags & 8 else None,
             debtor_agent=reader.read_string(1) if flags & 16 else None,
             creditor_agent=reader.read_string(1) if flags & 32 else None,
+            sealed_payload=reader.read_bytes(reader.read_integer(2)) if flags & 64 else b"",
         )
         _skip_payload(reader, 2)
         return details
