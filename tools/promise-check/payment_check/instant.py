@@ -1,10 +1,11 @@
-"""Reserves, answers, recalls and returns payments with the CLI, while validators fail."""
+"""Reserves, answers, recalls and returns payments with the CLI and Python, while nodes fail."""
 
 import contextlib
 import csv
 import itertools
 import json
 import random
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -147,7 +148,16 @@ class InstantCampaign:
         network, start_s = self._network, time.monotonic()
         arguments = *command.split(), "--json", "--timeout=10"
         client = _get_client(account, self._random.choice(_CLIENTS))
-        result = network.run_command(*arguments, client=client)
+        if self._random.randrange(4) > 0:
+            result = network.run_command(*arguments, client=client)
+        else:
+            module = f"{__package__}.instant_library"
+            result = network.run_command("-m", module, client, *arguments, program=sys.executable)
+            self._findings.counts["Python calls"] += 1
+            if result.returncode != 0:
+                raise RuntimeError(
+                    f"{result.args} exited with {result.returncode}: {result.stderr}"
+                )
         with (network.directory / "commands.log").open("a") as log:
             log.write(f"{start_s:.3f} {client} {result}\n")
         fields = json.loads(result.stdout or '{"status": "failed"}')

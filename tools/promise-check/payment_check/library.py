@@ -41,26 +41,31 @@ def look_up_with_library(network: Network, member: str, payment_id: str, client:
     return result
 
 
-def _open_client(directory: Path, request: dict[str, str]) -> vatrena.Client:
+def patch_sleep() -> contextlib.AbstractContextManager[object]:
+    """libfaketime shifts the monotonic deadline of `time.sleep`, which then fails with EINVAL."""
+    return mock.patch("time.sleep", lambda duration_s: select.select([], [], [], duration_s))
+
+
+def open_client(directory: Path, timeout_s: float) -> vatrena.Client:
     settings = tomllib.loads((directory / "client.toml").read_text())
-    open_client = functools.partial(
+    create_client = functools.partial(
         vatrena.Client,
         credential=directory / "client.pem",
-        timeout_s=float(request["timeout"]),
+        timeout_s=timeout_s,
         preferred_validator=settings.get("preferred_validator"),
     )
-    client = open_client(directory / "genesis.toml")
+    client = create_client(directory / "genesis.toml")
     if "preferred_validator" not in settings:
         return client
     # A client that learns of a change moves on to another validator, and would see no lie.
     with client, contextlib.suppress(vatrena.UnavailableError):
         client.get_directory()
-    return open_client(client.genesis)
+    return create_client(client.genesis)
 
 
 def _print_lookup(directory: Path, request: dict[str, str]) -> None:
     try:
-        with _open_client(directory, request) as client:
+        with open_client(directory, float(request["timeout"])) as client:
             receipt = client.find_payment(request["member"], request["payment_id"])
     except vatrena.WithheldError:
         print(json.dumps({"status": "unknown", "reason": "withheld"}))
@@ -77,7 +82,7 @@ def _print_lookup(directory: Path, request: dict[str, str]) -> None:
 
 def _send_payment(directory: Path, request: dict[str, str]) -> vatrena.Settlement:
     date, deadline = request["date"], request.get("deadline")
-    with _open_client(directory, request) as client:
+    with open_client(directory, float(request["timeout"])) as client:
         return client.send_payment(
             vatrena.SecretKey.load_file(directory / "keys" / f"{request['payer']}.key"),
             payer=request["payer"],
@@ -112,8 +117,7 @@ def _get_status(directory: Path, request: dict[str, str]) -> tuple[Status, str]:
 
 
 if __name__ == "__main__":
-    # libfaketime shifts the monotonic deadline of `time.sleep`, which then fails with EINVAL.
-    with mock.patch("time.sleep", lambda duration_s: select.select([], [], [], duration_s)):
+    with patch_sleep():
         parsed_arguments = Path(sys.argv[1]), json.loads(sys.argv[2])
         if "payment_id" in parsed_arguments[1]:
             _print_lookup(*parsed_arguments)

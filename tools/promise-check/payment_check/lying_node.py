@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import grpc
+import vatrena
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -24,11 +25,11 @@ from google.protobuf.message import Message
 from vatrena._connection import Connection
 from vatrena.v1 import ledger_pb2
 
-from promise_check.encoding import InvalidDataError, sign_message
+from promise_check.encoding import Reader, sign_message
 from promise_check.genesis import Genesis, Validator
 from promise_check.keys import read_key_file
 from promise_check.raw_client import connect_validator
-from promise_check.transaction import CanonicalId, Transaction, is_duplicate
+from promise_check.transaction import is_duplicate
 
 _MAX_CONCURRENT_CALLS = 256
 _MAX_HOLDER_COUNT = 5
@@ -62,9 +63,7 @@ class ReceiptStore:
     """The receipts of the log, by payment id and proof."""
 
     def __init__(self) -> None:
-        self._receipts = collections.defaultdict[CanonicalId, dict[bytes, ledger_pb2.Settlement]](
-            dict
-        )
+        self._receipts = collections.defaultdict[object, dict[bytes, ledger_pb2.Settlement]](dict)
         self._all_receipts: list[ledger_pb2.Settlement] = []
         self._lock = threading.Lock()
 
@@ -98,12 +97,16 @@ class ReceiptStore:
             settlement.holders.extend(holders[:_MAX_HOLDER_COUNT])
 
 
-def _list_ids(transaction: bytes) -> list[CanonicalId]:
-    """A transaction that the replay cannot decode is related to its own other receipts."""
-    try:
-        return list(Transaction.decode_bytes(transaction).get_canonical_ids().values())
-    except InvalidDataError:
-        return [(0, transaction)]
+def _list_ids(transaction: bytes) -> set[object]:
+    """Return the ids of `transaction` and of its original, without their member or namespace."""
+    decoded = vatrena.Transaction.decode_bytes(transaction)
+    originals = filter(None, [decoded.details and decoded.details.original])
+    details = [decoded.details, *(_decode_original(data).details for data in originals)]
+    return {payment_id for item in details if item for payment_id in item.list_ids()}
+
+
+def _decode_original(data: bytes) -> vatrena.Transaction:
+    return vatrena.Transaction.decode_bytes(Reader(data).read_prefixed_bytes())
 
 
 class LyingNode(grpc.GenericRpcHandler):

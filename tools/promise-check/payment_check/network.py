@@ -160,7 +160,8 @@ class Network:
         """Give a client of `create_client` a new credential, also while it runs."""
         path = self.directory / f"{member}-{name}" / "new.pem"
         options = ("--scope", scopes, "--out", path)
-        self.require_success("credential", "issue", name, *options, client=member)
+        unique_name = f"{name}-{time.monotonic_ns()}"
+        self.require_success("credential", "issue", unique_name, *options, client=member)
         path.replace(path.with_name("client.pem"))
 
     def generate_encryption_key(self, member: str) -> str:
