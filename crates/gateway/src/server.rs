@@ -27,6 +27,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 4_096;
+/// `h2` closes a connection whose unread short frames, at 256 bytes each, exceed half of its window. In a burst,
+/// each stream may have some.
+const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION * 2_048;
 /// The pause after a failed `accept`, which usually lacks a file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a stop waits for the requests in progress. An instant payment ends sooner by default.
@@ -173,6 +176,7 @@ async fn serve_http(
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_TIMEOUT)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let service = service_fn(|request| {
