@@ -96,6 +96,12 @@ class RawChecker:
         response = ledger_pb2.SubmitResponse.FromString(event.response)
         if response.HasField("expected_delay_ms"):
             return
+        if response.HasField("new_epoch"):
+            epoch, last_epoch = response.new_epoch.epoch, len(self._history.boundary_heights)
+            require_condition(
+                1 <= epoch <= last_epoch, f"epoch {epoch} was announced, the last is {last_epoch}"
+            )
+            return
         data = self._submissions.get((event.client, event.stream, response.tag))
         if data is None:
             raise InvalidDataError(f"an answer has unknown tag {response.tag}")

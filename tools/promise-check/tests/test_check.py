@@ -342,3 +342,10 @@ def test_unresolved_payment_is_reported(record: EditedRecord) -> None:
 def test_vacuous_record_is_reported(record: EditedRecord) -> None:
     record.remove_events(SubmitAnswer, lambda _: True)
     record.assert_violation("coverage", "no commit receipts")
+
+
+def test_announcement_of_an_epoch_that_never_began_is_reported(record: EditedRecord) -> None:
+    answer, _ = record.find_answer("commit")
+    response = ledger_pb2.SubmitResponse(new_epoch=ledger_pb2.NewEpoch(epoch=1))
+    record.events.append(replace(answer, response=response.SerializeToString()))
+    record.assert_violation("answers", "epoch 1 was announced, the last is 0")
