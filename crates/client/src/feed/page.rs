@@ -14,8 +14,11 @@ use crate::{
     proto::{FeedRange, GetFeedResponse, Settlement},
 };
 
-/// Other tasks run after this many entries have been verified.
-const VERIFICATION_GROUP_COUNT: usize = 256;
+/// One task verifies and decrypts this many entries, so a large page uses several threads.
+const VERIFICATION_GROUP_COUNT: usize = 128;
+
+/// The bytes of a transaction and its unchecked proof, with the verified certificate of the proof's header.
+type CertifiedEntry = (bytes::Bytes, SettlementProof, Arc<ResultCertificate>);
 /// Exceeds the size of any proof.
 const MAX_SHARED_PROOF_BYTES: usize = 4_096;
 
@@ -120,7 +123,7 @@ impl GetFeedResponse {
 }
 
 pub(super) async fn verify_page(
-    context: &GroupContext,
+    context: &Arc<GroupContext>,
     subject: FeedSubject,
     start: FeedCursor,
     response: GetFeedResponse,
@@ -141,24 +144,68 @@ pub(super) async fn verify_page(
             start.height
         )));
     }
-    let mut proofs = proofs.into_iter();
-    for group in response.entries.chunks(VERIFICATION_GROUP_COUNT) {
-        let group_start = page.entries.len();
-        for (entry, proof) in group.iter().zip(&mut proofs) {
-            let previous_certificate = page.entries.last().map(|last| &last.certificate);
-            let receipt = check_entry(context, entry, proof, previous_certificate)?;
-            page.entries.push(receipt);
-        }
-        // A proof covers only the id, and a receipt with another signature would fail offline.
-        let checks: Vec<_> = (page.entries[group_start..].iter())
-            .map(|entry| entry.transaction.get_signature_check())
-            .collect();
-        if !verify_signatures(&checks) {
-            return Err(TransactionError::InvalidSignature.into());
-        }
-        tokio::task::yield_now().await;
+    let mut entries = verify_certificates(context, response.entries, proofs)?.into_iter();
+    let mut groups = std::iter::from_fn(|| {
+        let group = Vec::from_iter(entries.by_ref().take(VERIFICATION_GROUP_COUNT));
+        (!group.is_empty()).then_some(group)
+    });
+    let first_group = groups.next().unwrap_or_default();
+    let tasks = Vec::from_iter(groups.map(|group| {
+        let context = context.clone();
+        tokio::spawn(async move { verify_entries(&context, group) })
+    }));
+    page.entries.extend(verify_entries(context, first_group)?);
+    for task in tasks {
+        page.entries
+            .extend(task.await.unwrap_or(Err(NodeError::NoAnswer))?);
     }
     Ok(page)
+}
+
+/// Only the first entry of a block needs to have its certificate.
+fn verify_certificates(
+    context: &GroupContext,
+    entries: Vec<Settlement>,
+    proofs: Vec<SettlementProof>,
+) -> Result<Vec<CertifiedEntry>, NodeError> {
+    let mut certified = Vec::<CertifiedEntry>::with_capacity(entries.len());
+    for (entry, proof) in entries.into_iter().zip(proofs) {
+        let certificate = match certified.last() {
+            Some((.., certificate)) if certificate.statement == proof.header => certificate.clone(),
+            _ => context
+                .result_certificates
+                .verify_encoded(&proof.header, &entry.certificate)?,
+        };
+        certified.push((entry.transaction, proof, certificate));
+    }
+    Ok(certified)
+}
+
+fn verify_entries(
+    context: &GroupContext,
+    entries: Vec<CertifiedEntry>,
+) -> Result<Vec<SettlementReceipt>, NodeError> {
+    let mut receipts = Vec::with_capacity(entries.len());
+    for (bytes, proof, certificate) in entries {
+        let transaction = Transaction::decode(bytes)?;
+        proof.check_outcome(&transaction.get_id())?;
+        context.keyring.try_decrypt(&transaction);
+        receipts.push(SettlementReceipt {
+            transaction,
+            proof,
+            certificate,
+        });
+    }
+    // A proof covers only the id, and a receipt with another signature would fail offline.
+    let checks = Vec::from_iter(
+        receipts
+            .iter()
+            .map(|receipt| receipt.transaction.get_signature_check()),
+    );
+    match checks.is_empty() || verify_signatures(&checks) {
+        true => Ok(receipts),
+        false => Err(TransactionError::InvalidSignature.into()),
+    }
 }
 
 /// Checks that `ranges` have exactly the entries of `proofs`. Returns their certificates and their end.
@@ -211,25 +258,4 @@ fn verify_ranges(
         (start, proofs) = (end, &proofs[entry_count..]);
     }
     Ok((certificates, start))
-}
-
-/// Checks everything but the signature of the transaction.
-fn check_entry(
-    context: &GroupContext,
-    entry: &Settlement,
-    proof: SettlementProof,
-    previous_certificate: Option<&Arc<ResultCertificate>>,
-) -> Result<SettlementReceipt, NodeError> {
-    let transaction = Transaction::decode(entry.transaction.clone())?;
-    proof.check_outcome(&transaction.get_id())?;
-    context.keyring.try_decrypt(&transaction);
-    let certificate = match previous_certificate {
-        Some(certificate) if certificate.statement == proof.header => certificate.clone(),
-        _ => (context.result_certificates).verify_encoded(&proof.header, &entry.certificate)?,
-    };
-    Ok(SettlementReceipt {
-        transaction,
-        proof,
-        certificate,
-    })
 }
