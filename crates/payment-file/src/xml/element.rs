@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use quick_xml::escape::{escape, partial_escape};
 
 /// Only the prefix `xml` may be bound to it.
@@ -11,10 +12,10 @@ const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
 pub struct Element {
     /// `None` if it is that of the parent.
     pub namespace: Option<Arc<str>>,
-    pub name: String,
+    pub name: CompactString,
     pub attributes: Vec<Attribute>,
     /// Empty if there are children.
-    pub text: String,
+    pub text: CompactString,
     pub children: Vec<Element>,
 }
 
@@ -29,7 +30,7 @@ pub struct Attribute {
 impl Element {
     pub fn new(name: &str) -> Self {
         Self {
-            name: name.to_owned(),
+            name: name.into(),
             ..Self::default()
         }
     }
@@ -42,7 +43,7 @@ impl Element {
     }
 
     /// Returns nested elements with the slash-separated names in `path`, the innermost of which has `text`.
-    pub fn create_leaf(path: &str, text: impl Into<String>) -> Self {
+    pub fn create_leaf(path: &str, text: impl Into<CompactString>) -> Self {
         match path.split_once('/') {
             Some((name, rest)) => Self::create_group(name, [Self::create_leaf(rest, text)]),
             None => Self {
@@ -129,7 +130,7 @@ impl Element {
             }
         }
         output.push('>');
-        output.push_str(&partial_escape(&self.text));
+        output.push_str(&partial_escape(self.text.as_str()));
         self.write_children(output);
         output.push_str("</");
         output.push_str(&self.name);

@@ -215,7 +215,7 @@ fn check_content(element: &mut Element, element_type: &Type) -> Result<(), Viola
     )?;
     if !matches!(element_type, Type::Text { .. }) && element.text.trim().len() < element.text.len()
     {
-        element.text = element.text.trim().to_owned();
+        element.text = element.text.trim().into();
     }
     match element_type {
         Type::Sequence(_) | Type::Choice(_) | Type::Any if !element.text.is_empty() => {
