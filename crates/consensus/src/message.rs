@@ -192,6 +192,11 @@ pub enum Message {
     AvailabilityRequest(Vec<BatchId>),
     /// C0, to all: a leader signature that keeps the sender from voting, since it is too far ahead.
     FarProposal(SignedProposal),
+    /// C11, to the leader of `view`, behind the status: the sender has voted for no block above `block`.
+    HighestVote {
+        view: u64,
+        block: Option<BlockRef>,
+    },
 }
 
 impl Message {

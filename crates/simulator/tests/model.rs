@@ -142,6 +142,7 @@ fn weakening_a_wait_a_threshold_or_a_lock_rule_forks() {
         LowFastQuorum,
         ShortViewChangeWait,
         NoLockRule,
+        NoSecondLockCheck,
         SelfSelectedSetting,
         FastVoteForNarrowBlock,
         NoTieBreak,

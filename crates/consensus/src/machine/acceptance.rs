@@ -255,7 +255,7 @@ impl Consensus {
     }
 
     /// Returns the next round's header and its parent, if every condition of C1 holds.
-    fn find_acceptable_proposal(&mut self) -> Option<(BlockHeader, BlockHeader)> {
+    pub(super) fn find_acceptable_proposal(&mut self) -> Option<(BlockHeader, BlockHeader)> {
         let round = self.view.get_round_after(self.view.last_accepted);
         let state = self.view.rounds.get(&round)?;
         let (received, echo_count) = (state.received.as_ref()?, state.echoes.len());

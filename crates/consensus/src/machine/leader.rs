@@ -7,7 +7,10 @@ use vatrena_types::{
     VoteSetting,
 };
 
-use super::{Consensus, Verdict, leader_complaints::ComplaintQueue, leader_polls::Polling};
+use super::{
+    Consensus, Verdict, early_start::VoteReports, leader_complaints::ComplaintQueue,
+    leader_polls::Polling,
+};
 use crate::{
     BlameReason, Message, SignedAttestation, Urgency, VoteCertificate,
     availability::AvailabilityCertificate,
@@ -30,6 +33,7 @@ struct LedRound {
 
 #[derive(Debug)]
 pub(super) struct Leadership {
+    pub vote_reports: VoteReports,
     new_view_senders: ValidatorSet,
     /// The highest lock in a `NewView` message. It is frozen when round 0 is proposed.
     highest_lock: Option<VoteCertificate>,
@@ -44,6 +48,7 @@ pub(super) struct Leadership {
 impl Leadership {
     pub fn new(settings: &Settings) -> Self {
         Self {
+            vote_reports: VoteReports::default(),
             new_view_senders: ValidatorSet::default(),
             highest_lock: None,
             tip: None,
@@ -148,20 +153,34 @@ impl Consensus {
         block.timestamp_ms > self.clock.wall_ms + margin_ms
     }
 
-    /// C5: extends the highest lock, once every live peer has reported its own or the wait is over.
+    /// C5: returns whether every live peer has reported its final lock, or the wait is over.
     /// A passive peer counts: it may be honest, and it becomes a participant only with a commit.
-    fn propose_first_block(&mut self) {
+    fn has_final_locks(&mut self) -> bool {
         let (Some(leadership), Some(activated_at)) =
             (&self.view.leadership, self.view.activated_at)
         else {
-            return;
+            return false;
         };
         let senders = leadership.new_view_senders;
         let deadline = activated_at + self.timeouts.get_new_view_timeout();
-        if !senders.contains(self.index)
-            || !(senders.contains_all(&self.peers.get_live()) || self.clock.has_expired(deadline))
-        {
+        senders.contains(self.index)
+            && (senders.contains_all(&self.peers.get_live()) || self.clock.has_expired(deadline))
+    }
+
+    /// Extends the highest lock, once no correct validator can get a higher one.
+    fn propose_first_block(&mut self) {
+        let is_early = self.may_propose_early();
+        if !is_early && !self.has_final_locks() {
             return;
+        }
+        let Some(leadership) = &mut self.view.leadership else {
+            return;
+        };
+        if is_early
+            && let Some(lock) = &self.lock
+            && lock.supersedes(leadership.highest_lock.as_ref())
+        {
+            leadership.highest_lock = Some(lock.clone());
         }
         let committed = self.finality.get_committed_block();
         let lock = (leadership.highest_lock.clone())

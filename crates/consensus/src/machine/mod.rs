@@ -13,6 +13,7 @@ mod commit_voting;
 mod complaint;
 mod delivery;
 mod durability;
+mod early_start;
 mod election;
 pub(crate) mod epoch_entry;
 mod finalization;
@@ -33,7 +34,8 @@ use std::{
 };
 
 use vatrena_types::{
-    BatchId, Certificate, Collection, Committee, Signer, Statement, ValidatorIndex, ValidatorSet,
+    BatchId, BlockRef, Certificate, Collection, Committee, Signer, Statement, ValidatorIndex,
+    ValidatorSet,
 };
 
 use self::{
@@ -100,6 +102,8 @@ pub struct Consensus {
     evidence: BTreeMap<ValidatorIndex, Equivocation>,
     lock: Option<VoteCertificate>,
     lock_token: SyncToken,
+    /// No block with an own vote or fast vote is higher.
+    highest_vote: Option<BlockRef>,
     finality: Finality,
     read_index: read_index::ReadIndexRequests,
     approved_change: Option<ApprovedChange>,
@@ -163,6 +167,7 @@ impl Consensus {
             evidence: BTreeMap::new(),
             lock: None,
             lock_token: SyncToken::default(),
+            highest_vote: None,
             finality: Finality::new(&committee, now.monotonic),
             read_index: read_index::ReadIndexRequests::default(),
             approved_change: None,
@@ -408,6 +413,7 @@ impl Consensus {
                 self.handle_blame_certificate(sender, certificate)?;
             }
             Message::Status { view, lock } => self.handle_status(sender, view, lock)?,
+            Message::HighestVote { view, block } => self.handle_vote_report(sender, view, block),
             Message::NewView { view, lock } => self.handle_new_view(sender, view, lock)?,
             Message::StateRequest { nonce } => self.handle_state_request(sender, nonce),
             Message::StateEnd { nonce, source } => self.handle_state_end(sender, nonce, source),
@@ -430,6 +436,7 @@ impl Consensus {
         self.advance_recovery();
 
         self.advance_view_change();
+        self.echo_early_proposal();
         self.accept_proposals();
         self.publish_lock();
         self.confirm_locks();

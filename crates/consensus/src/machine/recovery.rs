@@ -274,6 +274,7 @@ impl Consensus {
             self.view.first_votable_round = self.view.first_votable_round.max(buffer_end);
         }
         self.record_recovered_block(recovery.responders);
+        self.record_forgotten_votes();
         self.report_event(Event::StartupFinished {
             view: self.view.number,
             first_votable_round: self.view.first_votable_round,

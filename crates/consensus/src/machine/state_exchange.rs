@@ -47,6 +47,7 @@ impl Consensus {
             (self.build_status()).or_else(|| self.lock.clone().map(Message::Lock)),
             Some(self.build_heartbeat()),
             (self.view.equivocation).map(|evidence| Message::Equivocation(Box::new(evidence))),
+            self.build_vote_report().filter(|_| is_to_leader),
             self.build_new_view().filter(|_| is_to_leader),
             (self.holdings.get_latest_batch(peer)).map(Message::Acknowledge),
             (self.view.own_lane.announced)

@@ -29,7 +29,7 @@ pub(super) struct View {
     entry_sync: SyncToken,
     entry_barrier: BarrierToken,
     /// The validators that have durably entered this view, this one included.
-    statuses: ValidatorSet,
+    pub statuses: ValidatorSet,
     /// Set when the wait ends. From then on, no certificate of another view raises the lock, and the
     /// view becomes active with this sync.
     pub activation_sync: Option<SyncToken>,
@@ -283,6 +283,9 @@ impl Consensus {
             };
             self.view.statuses.insert(self.index);
             self.broadcast_message(status);
+            if let Some(report) = self.build_vote_report() {
+                self.send_message(self.view.leader, report);
+            }
         }
         if self.view.activation_sync.is_none()
             && self.recovery.is_none()

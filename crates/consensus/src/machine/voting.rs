@@ -33,6 +33,10 @@ impl RoundVotes {
             own_vote: None,
         }
     }
+
+    pub fn has_echoed(&self) -> bool {
+        self.echo_barrier.is_some()
+    }
 }
 
 impl Consensus {
@@ -98,16 +102,23 @@ impl Consensus {
                     parent.votes.own_fast_vote.is_some() || parent.votes.echo_barrier.is_none()
                 })
         });
-        if let Some(state) = self.view.rounds.get_mut(&round) {
-            state.acceptance = Some(acceptance);
-        }
-        if acceptance.setting == VoteSetting::Narrow || !is_parent_ready {
+        let Some(state) = self.view.rounds.get_mut(&round) else {
+            return;
+        };
+        state.acceptance = Some(acceptance);
+        if !state.votes.has_echoed()
+            && (acceptance.setting == VoteSetting::Narrow || !is_parent_ready)
+        {
             self.publish_echo(round, None);
         }
     }
 
     /// Sends the echo of `round`, which doubles as a heartbeat, and returns the barrier after it.
-    fn publish_echo(&mut self, round: u64, fast_vote: Option<Signature>) -> BarrierToken {
+    pub(super) fn publish_echo(
+        &mut self,
+        round: u64,
+        fast_vote: Option<Signature>,
+    ) -> BarrierToken {
         let barrier = self.clock.request_barrier();
         if let Some(state) = self.view.rounds.get_mut(&round) {
             state.votes.echo_barrier.get_or_insert(barrier);
@@ -158,6 +169,7 @@ impl Consensus {
             let signature = self.signer.sign_statement(&FastVote(block));
             let barrier = self.publish_echo(block.round, Some(signature));
             self.view.last_fast_voted = Some((block, barrier));
+            self.record_own_vote(block);
         }
     }
 
@@ -174,6 +186,7 @@ impl Consensus {
             let signature = self.signer.sign_statement(&Vote(block));
             state.votes.own_vote = Some(signature);
             self.view.last_voted = Some(block);
+            self.record_own_vote(block);
             self.publish_message(Message::Vote { block, signature });
         }
     }

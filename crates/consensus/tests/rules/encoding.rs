@@ -117,6 +117,10 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
         },
         Message::AvailabilityRequest(vec![batch]),
         Message::FarProposal(proposal),
+        Message::HighestVote {
+            view: 2,
+            block: Some(block),
+        },
     ]
 }
 
@@ -176,7 +180,7 @@ fn the_encodings_are_stable() {
         .map(|bytes| format!("{:?}", Digest::hash_value("test", &bytes)));
     assert_eq!(
         digests,
-        ["dad4d29a23cc", "546a2e0e7041"],
+        ["44eb82cfa465", "546a2e0e7041"],
         "a changed encoding needs a new version"
     );
 }

@@ -1,5 +1,6 @@
 //! One validator against scripted peers: each test pins one clause of `docs/protocol.md`.
 
+mod early_start;
 mod election;
 mod encoding;
 mod epochs;

@@ -164,6 +164,7 @@ fn hash_state(
             u8::from(block.selects_narrow && is_open),
             u8::from(block.has_echo_arrived && is_open),
             if is_open { map_set(block.echoed_by) } else { 0 },
+            map_set(block.pending_acceptors & signers),
             map_set(block.echo_written_by & signers),
             map_set(block.echo_barrier_passed_by & signers),
             map_set(block.wait_barrier_passed_by & voters & !block.voted_by),

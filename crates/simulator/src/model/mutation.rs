@@ -13,6 +13,8 @@ pub enum ModelMutation {
     ShortViewChangeWait,
     /// A proposal of round 0 is accepted whatever the rank of its parent.
     NoLockRule,
+    /// A round 0 that is echoed before the activation is not compared with the final lock.
+    NoSecondLockCheck,
     /// Each block selects its own setting, instead of its children's.
     SelfSelectedSetting,
 

@@ -24,6 +24,10 @@ impl State {
                 self.accept_block(config, validator, self.blocks.len() as BlockIndex - 1);
             }
             Step::AcceptBlock { validator, block } => self.accept_block(config, validator, block),
+            Step::AcceptEchoedBlock { validator, block } => {
+                self.get_block_mut(block).pending_acceptors &= !(1 << validator);
+                self.lock_parent(config, validator, block);
+            }
             Step::FinishEcho { validator, block } => self.finish_echo(config, validator, block),
             Step::WriteLock { validator, lock } => {
                 self.write_lock(config, validator, lock);
@@ -106,14 +110,25 @@ impl State {
         self.passes_barrier(validator) || config.has_mutation(ModelMutation::NoVoteBarrier)
     }
 
-    /// C1: begins to write the echo.
-    fn accept_block(&mut self, config: &ModelConfig, validator: u8, index: BlockIndex) {
+    /// C1.2: the certificate of round 0's parent becomes the lock.
+    fn lock_parent(&mut self, config: &ModelConfig, validator: u8, index: BlockIndex) {
         let block = *self.get_block(index);
-        self.get_block_mut(index).echoed_by |= 1 << validator;
         if block.round == 0
             && let Some(lock) = self.find_parent_lock(config, validator, block.parent)
         {
             self.raise_lock(config, validator, lock);
+        }
+    }
+
+    /// C1 and C11: begins to write the echo.
+    fn accept_block(&mut self, config: &ModelConfig, validator: u8, index: BlockIndex) {
+        self.get_block_mut(index).echoed_by |= 1 << validator;
+        if self.get_validator(validator).is_active
+            || config.has_mutation(ModelMutation::NoSecondLockCheck)
+        {
+            self.lock_parent(config, validator, index);
+        } else {
+            self.get_block_mut(index).pending_acceptors |= 1 << validator;
         }
         // Without a fast vote, a partly written echo enables nothing, so it may as well begin later.
         let needs_partial_write = !self.is_narrow(config, index)

@@ -12,7 +12,7 @@ pub(super) type ValidatorSet = u8;
 
 pub(super) const GENESIS: BlockIndex = 0;
 
-/// A block that at least one honest validator has accepted.
+/// A block that at least one honest validator has echoed.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Block {
     pub view: u8,
@@ -22,6 +22,8 @@ pub(super) struct Block {
     pub selects_narrow: bool,
     /// Validators that have begun to write their echo.
     pub echoed_by: ValidatorSet,
+    /// Those of them that echoed before their activation, and have not accepted the block since.
+    pub pending_acceptors: ValidatorSet,
     /// Validators that have written their echo to all peers.
     pub echo_written_by: ValidatorSet,
     /// Whether an echo, and with it the leader's signature, is in every validator's socket.
@@ -86,7 +88,7 @@ pub(super) struct State {
 /// A choice of the adversary.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Step {
-    /// The leader signs a new block, and `validator` accepts it and begins to write its echo.
+    /// The leader signs a new block, and `validator` begins to write its echo. If it is active, it accepts the block.
     AcceptNewBlock {
         validator: u8,
         round: u8,
@@ -94,6 +96,11 @@ pub(super) enum Step {
         selects_narrow: bool,
     },
     AcceptBlock {
+        validator: u8,
+        block: BlockIndex,
+    },
+    /// `validator`, which has echoed `block` before its activation, accepts it.
+    AcceptEchoedBlock {
         validator: u8,
         block: BlockIndex,
     },

@@ -28,9 +28,7 @@ impl State {
             {
                 steps.push(Step::ExceedBudget { validator });
             }
-            if current.is_active {
-                self.list_accept_steps(config, validator, &mut steps);
-            }
+            self.list_accept_steps(config, validator, &mut steps);
             if can_finish_broadcast {
                 self.list_lock_steps(config, validator, &mut steps);
                 let later_views = current.view + 1..config.round_counts.len() as u8;
@@ -105,13 +103,33 @@ impl State {
         if !config.has_stalls && !self.passes_barrier(validator) {
             return;
         }
-        let round_count = config.round_counts[usize::from(view)] as u8;
-        for round in 0..round_count {
+        let Some(round_count) = config
+            .round_counts
+            .get(usize::from(view))
+            .map(|count| *count as u8)
+        else {
+            return;
+        };
+        let is_active = self.get_validator(validator).is_active;
+        let end_round = match is_active {
+            true => round_count,
+            false if config.has_mutation(ModelMutation::PreviousRules) => 0,
+            false => round_count.min(1),
+        };
+        for round in 0..end_round {
             let proposals = (self.list_proposed_blocks())
                 .filter(|&index| self.get_rank(index) == Some((view, round)));
-            let is_accepted =
-                |index| contains_validator(self.get_block(index).echoed_by, validator);
-            if proposals.clone().any(is_accepted) {
+            let is_echoed = |index: &BlockIndex| {
+                contains_validator(self.get_block(*index).echoed_by, validator)
+            };
+            if let Some(block) = proposals.clone().find(is_echoed) {
+                let echoed = self.get_block(block);
+                if is_active
+                    && contains_validator(echoed.pending_acceptors, validator)
+                    && self.is_acceptable_parent(config, validator, round, echoed.parent)
+                {
+                    steps.push(Step::AcceptEchoedBlock { validator, block });
+                }
                 continue;
             }
             let read_block = (proposals.clone())
@@ -156,9 +174,10 @@ impl State {
         let current = self.get_validator(validator);
         let parent_rank = self.get_rank(parent);
         if round > 0 {
+            let acceptors =
+                self.get_block(parent).echoed_by & !self.get_block(parent).pending_acceptors;
             return parent_rank == Some((current.view, round - 1))
-                && (self.is_certified(config, parent)
-                    || contains_validator(self.get_block(parent).echoed_by, validator));
+                && (self.is_certified(config, parent) || contains_validator(acceptors, validator));
         }
         let is_high_enough = parent == current.lock.block
             || (self.is_committed(config, parent)

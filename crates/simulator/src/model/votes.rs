@@ -23,7 +23,7 @@ impl State {
             let signers = self.select_validators(|validator| {
                 validator.is_signing_in(block.view)
                     && self.is_above_lock(config, index, validator.lock)
-            });
+            }) & !block.pending_acceptors;
             let fast_voters = signers & self.select_fast_voters(config, index);
             let voters = signers & self.select_voters(config, index);
             has_changed |= (fast_voters & !block.fast_voted_by) | (voters & !block.voted_by) != 0;
