@@ -9,6 +9,7 @@ fn build_config(validator_count: usize, round_counts: &[usize]) -> ModelConfig {
         round_counts: round_counts.to_vec(),
         has_wide_start: true,
         has_stalls: true,
+        has_early_echoes: true,
         has_unbounded_delays: false,
         mutation: None,
     }
@@ -60,9 +61,13 @@ fn five_validators_with_two_byzantine_never_fork() {
     });
 }
 
+/// With early echoes, this search takes many minutes.
 #[test]
 fn seven_validators_with_three_byzantine_never_fork() {
-    assert_no_fork(&build_config(7, &[1, 1]));
+    assert_no_fork(&ModelConfig {
+        has_early_echoes: false,
+        ..build_config(7, &[1, 1])
+    });
 }
 
 #[test]

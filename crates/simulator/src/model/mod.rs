@@ -86,6 +86,9 @@ pub struct ModelConfig {
     /// Honest validators read every message on arrival, and write every broadcast at once.
     #[arg(long = "no-stalls", action = clap::ArgAction::SetFalse)]
     pub has_stalls: bool,
+    /// No validator echoes before its activation (C11). A search then has far fewer states.
+    #[arg(long = "no-early-echoes", action = clap::ArgAction::SetFalse)]
+    pub has_early_echoes: bool,
     /// Messages between honest validators may take any time.
     #[arg(long = "unbounded-delays")]
     pub has_unbounded_delays: bool,
@@ -205,6 +208,9 @@ impl fmt::Display for ModelConfig {
         }
         if !self.has_stalls {
             write!(formatter, ", no stalls")?;
+        }
+        if !self.has_early_echoes {
+            write!(formatter, ", no early echoes")?;
         }
         if self.has_unbounded_delays {
             write!(formatter, ", unbounded delays")?;

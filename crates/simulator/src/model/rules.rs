@@ -24,10 +24,6 @@ impl State {
                 self.accept_block(config, validator, self.blocks.len() as BlockIndex - 1);
             }
             Step::AcceptBlock { validator, block } => self.accept_block(config, validator, block),
-            Step::AcceptEchoedBlock { validator, block } => {
-                self.get_block_mut(block).pending_acceptors &= !(1 << validator);
-                self.lock_parent(config, validator, block);
-            }
             Step::FinishEcho { validator, block } => self.finish_echo(config, validator, block),
             Step::WriteLock { validator, lock } => {
                 self.write_lock(config, validator, lock);
@@ -55,7 +51,7 @@ impl State {
                 self.expire_deadlines(config, self.get_next_deadlines().len())
             }
         }
-        while self.cast_votes(config) {}
+        while self.accept_echoed_blocks(config) | self.cast_votes(config) {}
         let mut index = 0;
         while let Some(&deadline) = self.deadlines.get(index) {
             if self.can_have_effect(config, deadline)
@@ -118,6 +114,26 @@ impl State {
         {
             self.raise_lock(config, validator, lock);
         }
+    }
+
+    /// C11: accepts each early block that meets C1 in an active view, and returns whether there was one.
+    /// An echo without an acceptance only prevents steps, so the adversary gains nothing by a delay.
+    fn accept_echoed_blocks(&mut self, config: &ModelConfig) -> bool {
+        let mut has_changed = false;
+        for index in self.list_proposed_blocks() {
+            let block = *self.get_block(index);
+            let active = self.select_validators(|validator| validator.is_signing_in(block.view));
+            for validator in self.list_validators() {
+                if contains_validator(block.pending_acceptors & active, validator)
+                    && self.is_acceptable_parent(config, validator, 0, block.parent)
+                {
+                    self.get_block_mut(index).pending_acceptors &= !(1 << validator);
+                    self.lock_parent(config, validator, index);
+                    has_changed = true;
+                }
+            }
+        }
+        has_changed
     }
 
     /// C1 and C11: begins to write the echo.

@@ -99,11 +99,6 @@ pub(super) enum Step {
         validator: u8,
         block: BlockIndex,
     },
-    /// `validator`, which has echoed `block` before its activation, accepts it.
-    AcceptEchoedBlock {
-        validator: u8,
-        block: BlockIndex,
-    },
     /// `validator` writes its echo to the last peer, and runs a barrier.
     FinishEcho {
         validator: u8,

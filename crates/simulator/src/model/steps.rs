@@ -113,23 +113,19 @@ impl State {
         let is_active = self.get_validator(validator).is_active;
         let end_round = match is_active {
             true => round_count,
-            false if config.has_mutation(ModelMutation::PreviousRules) => 0,
+            false
+                if !config.has_early_echoes
+                    || config.has_mutation(ModelMutation::PreviousRules) =>
+            {
+                0
+            }
             false => round_count.min(1),
         };
         for round in 0..end_round {
             let proposals = (self.list_proposed_blocks())
                 .filter(|&index| self.get_rank(index) == Some((view, round)));
-            let is_echoed = |index: &BlockIndex| {
-                contains_validator(self.get_block(*index).echoed_by, validator)
-            };
-            if let Some(block) = proposals.clone().find(is_echoed) {
-                let echoed = self.get_block(block);
-                if is_active
-                    && contains_validator(echoed.pending_acceptors, validator)
-                    && self.is_acceptable_parent(config, validator, round, echoed.parent)
-                {
-                    steps.push(Step::AcceptEchoedBlock { validator, block });
-                }
+            let is_echoed = |index| contains_validator(self.get_block(index).echoed_by, validator);
+            if proposals.clone().any(is_echoed) {
                 continue;
             }
             let read_block = (proposals.clone())
@@ -164,7 +160,7 @@ impl State {
     }
 
     /// C1: the condition on a proposal's parent.
-    fn is_acceptable_parent(
+    pub fn is_acceptable_parent(
         &self,
         config: &ModelConfig,
         validator: u8,
