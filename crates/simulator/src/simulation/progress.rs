@@ -325,16 +325,15 @@ impl World {
         self.coverage.add_blame(reason);
         let leader = self.committee.get_leader(view);
         let term = self.committee.get_term(view);
-        let first_view = self.committee.get_term_start_view(term) + 1;
-        let is_second_leader = self
+        let first_view = self.committee.get_term_start_view(term);
+        let is_second_view = self
             .checker
             .entered_views
             .range(first_view..view)
             .next()
             .is_some();
-        // Such a leader may have blamed the term's first leader, which its peers take for a resignation.
-        if is_second_leader
-            && matches!(reason, BlameReason::SecondLeader | BlameReason::Resignation)
+        // Its leader may have blamed the term's first view, which its peers take for a resignation.
+        if is_second_view && matches!(reason, BlameReason::SecondLeader | BlameReason::Resignation)
         {
             return;
         }
