@@ -20,7 +20,7 @@ In `vatrena-simulator leaders --validators 32 --outages 60`, the first version l
 
 - **It replaced correct leaders on links near Δ,** and its tests hid that by raising h. Two measurements came back, chosen by what Byzantine validators can gain. They cannot raise the round trip to a quorum
   above a correct peer's. The round trip to the leader counts for the two hops that cross that link, not for all six. With those, every earlier test passes at the default h.
-- **The first commit had no lateness budget,** although it is the slowest one: it waits for the last activation. It now has 2Δ. The full 10Δ would have been the price of every leader that delivers round 0 to only some validators.
+- **The first commit had no lateness budget,** although it is the slowest one: it waits for the last activation. With 2Δ, one of nine noisy runs with a censor still blamed the correct successor, so it has 5Δ. The full 10Δ would have been the price of every leader that delivers round 0 to only some validators.
 - **A nomination made any ticket eligible.** Every validator nominates itself if its ticket is the lowest, so validators that never voted won terms, which the election view had prevented. A slow leader was followed by ten more terms,
   and that scenario's p99 rose from 190 to 1,118 ms. Nominations now count only in a split election. Ignoring only self-nominations fails: a correct validator that the others wrongly exclude would then never agree with them.
   An adversary that votes until it is elected still wins its share of the terms.

@@ -11,7 +11,7 @@ const DELIVERY_BUDGET_DELTAS: u32 = 1;
 /// pause of a correct one.
 const COMMIT_BUDGET_DELTAS: u32 = 10;
 /// The same before the view's first commit.
-const FIRST_COMMIT_BUDGET_DELTAS: u32 = 2;
+const FIRST_COMMIT_BUDGET_DELTAS: u32 = 5;
 /// The deadlines of an epoch's first view start this many Δ later, since each validator enters the epoch when it
 /// has executed the boundary block.
 const EPOCH_ENTRY_DELTAS: u32 = 7;

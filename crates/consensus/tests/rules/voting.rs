@@ -341,7 +341,7 @@ fn a_complaint_that_the_parent_of_round_zero_resolves_gets_the_commit_timeout() 
         |subject: &Subject| subject.has_sent(|message| matches!(message, Message::Blame { .. }));
     let commit_timeout_ms = subject.config.parameters.block_interval_ms + 6 * 20 + 102;
     subject.advance_time(commit_timeout_ms);
-    let budget_ms = 2 * subject.config.parameters.delta_ms;
+    let budget_ms = 5 * subject.config.parameters.delta_ms;
     assert_eq!(subject.measure_delay(has_blamed), Some(budget_ms));
 }
 
