@@ -15,7 +15,6 @@ use vatrena_bench::validator::Adversary;
 use vatrena_node::{
     Hooks,
     config::{NodeDirectory, read_genesis},
-    epochs::apply_stored_changes,
     run_node,
 };
 use vatrena_storage::StorageError;
@@ -73,22 +72,15 @@ fn run_byzantine_node(
     member: usize,
     coalition: Coalition,
 ) -> Result<()> {
-    let first_genesis = read_genesis(&directory.get_genesis_path())?;
-    let latest_adversary = parking_lot::Mutex::new(None);
+    let genesis = read_genesis(&directory.get_genesis_path())?;
+    let adversary = Adversary::new(&genesis, KEY_SEED, member, Default::default());
+    adversary.set_behavior(Some((coalition.behavior, coalition.members)));
     let create_hooks = || {
-        let (mut genesis, mut hooks) = (first_genesis.clone(), Hooks::default());
-        apply_stored_changes(directory, &mut genesis)
-            .expect("the disk of a Byzantine node is intact");
-        let adversary = Adversary::new(&genesis, KEY_SEED, member, Default::default());
-        adversary.set_behavior(Some((coalition.behavior, coalition.members)));
+        let mut hooks = Hooks::default();
         adversary.install_hooks(&mut hooks);
-        *latest_adversary.lock() = Some(adversary);
         hooks
     };
     run_node(&directory.0, create_hooks, |node| {
-        latest_adversary
-            .lock()
-            .iter()
-            .for_each(|adversary| adversary.attach_node(node));
+        adversary.attach_node(node)
     })
 }

@@ -74,6 +74,23 @@ fn crash_of_all_hosts_at_each_step_of_a_change_loses_nothing() {
 }
 
 #[test]
+fn liars_and_a_crash_of_all_hosts_during_each_kind_of_change_break_no_promise() {
+    assert_coverage(
+        "--scenario boundary-liars --seeds 8",
+        &[
+            "change: VotingKey",
+            "change: TransportKey",
+            "change: Suspension",
+        ],
+    );
+}
+
+#[test]
+fn change_needs_no_startup_and_no_view_change_even_with_f_validators_down() {
+    run_simulator("--scenario smooth-changes --seeds 6");
+}
+
+#[test]
 fn validator_that_misses_a_change_and_loses_its_disk_votes_again() {
     run_simulator("--scenario missed-change --seeds 8");
 }

@@ -1,11 +1,11 @@
-//! Scripted faults at the boundaries of epochs, among three validators.
+//! Scripted faults at the boundaries of epochs.
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use rand::{random, seq::SliceRandom as _};
 use tracing::info;
-use vatrena_simulated_kernel::{Crash, access_kernel};
+use vatrena_simulated_kernel::{Crash, Host, access_kernel, get_elapsed_time};
 
 use crate::{
     changes::{ChangeKind, PlannedChange, wait_for_change},
@@ -18,6 +18,8 @@ use crate::{
 const CHANGES_PER_SEED: u64 = 8;
 /// Exceeds the disk operations of one node from the approval of a change to the first answer in the next epoch.
 const STEP_COUNT: u64 = 384;
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+const SLOW_SYNC_DELAY: Duration = Duration::from_millis(10);
 const DOWNTIME: Duration = Duration::from_millis(100);
 
 pub fn apply_change(cluster: &mut Cluster, kind: ChangeKind, member: usize) -> Result<()> {
@@ -29,12 +31,19 @@ pub fn apply_change(cluster: &mut Cluster, kind: ChangeKind, member: usize) -> R
 pub fn crash_at_boundaries(cluster: &mut Cluster, seed: u64) -> Result<()> {
     let first_step = seed.wrapping_mul(CHANGES_PER_SEED) % STEP_COUNT;
     for step in first_step..first_step + CHANGES_PER_SEED {
-        let mut victims = [0, 1, 2];
+        let mut victims = Vec::from_iter(0..cluster.nodes.len());
         victims.shuffle(&mut rand::rng());
         arm_crash(&victims, ("", step..=step), DOWNTIME);
-        let kind = choose_value(&[ChangeKind::Parameter, ChangeKind::VotingKey]);
-        apply_change(cluster, kind, choose_value(&victims))
-            .with_context(|| format!("step {step}"))?;
+        let change = match cluster.coalition {
+            Some(coalition) => PlannedChange::generate(cluster, coalition.members.len()),
+            None => {
+                let kind = choose_value(&[ChangeKind::Parameter, ChangeKind::VotingKey]);
+                PlannedChange::new(cluster, kind, choose_value(&victims))
+                    .context("the change is invalid")?
+            }
+        };
+        let approval = change.start_approval(&cluster.genesis)?;
+        wait_for_change(cluster, approval).with_context(|| format!("step {step}"))?;
 
         if access_kernel(|kernel| {
             kernel
@@ -48,6 +57,58 @@ pub fn crash_at_boundaries(cluster: &mut Cluster, seed: u64) -> Result<()> {
         disarm_crashes();
     }
     wait_for_recovery(cluster)
+}
+
+/// With `has_absent_validators`, f of five validators are down. The leader's disk is slow, so it enters last.
+pub fn change_without_pause(cluster: &mut Cluster, has_absent_validators: bool) -> Result<()> {
+    use ChangeKind::{Parameter, Suspension, TransportKey, VotingKey};
+    let (running_count, kinds) = match has_absent_validators {
+        true => (3, &[Parameter, Parameter][..]),
+        false => (5, &[Parameter, VotingKey, TransportKey, Suspension][..]),
+    };
+    (running_count..5).for_each(|member| cluster.stop_node(member));
+    for &kind in kinds {
+        cluster.run_for(Duration::from_secs(3));
+        let leader = read_status(0)?.leader.context("there is no leader")?;
+        let set_delays = |delays| {
+            access_kernel(|kernel| {
+                kernel.get_host(get_node_host(leader.into())).sync_delays = delays
+            })
+        };
+        set_delays(SLOW_SYNC_DELAY..=SLOW_SYNC_DELAY);
+        let change = PlannedChange::new(cluster, kind, 4).context("the change is invalid")?;
+        let approval = change.start_approval(&cluster.genesis)?;
+        let pause = measure_pause(cluster)?;
+        wait_for_change(cluster, approval)?;
+        set_delays(Host::DEFAULT_SYNC_DELAYS);
+        let (status, first_view) = (
+            read_status(0)?,
+            cluster.genesis.build_committee().get_first_view(),
+        );
+        ensure!(
+            pause <= MAX_PAUSE && Some(status.view) == first_view,
+            "{kind:?}: the first commit took {pause:?}, and the view is {}, expected {first_view:?}",
+            status.view
+        );
+    }
+    (running_count..5).for_each(|member| cluster.start_node(member));
+    wait_for_recovery(cluster)
+}
+
+/// Returns the time from the entry of node 0 into the next epoch until it finalizes a block that a leader has proposed there.
+fn measure_pause(cluster: &mut Cluster) -> Result<Duration> {
+    let (deadline, mut entered_at) = (get_elapsed_time() + Duration::from_secs(30), None);
+    while get_elapsed_time() < deadline {
+        let status = read_status(0)?;
+        if status.epoch > cluster.genesis.get_epoch() {
+            let entered_at = *entered_at.get_or_insert_with(get_elapsed_time);
+            if !status.is_entering_epoch {
+                return Ok(get_elapsed_time() - entered_at);
+            }
+        }
+        cluster.run_for(Duration::from_millis(10));
+    }
+    bail!("the next epoch has finalized no block")
 }
 
 pub fn miss_change(cluster: &mut Cluster, earlier_change_count: u64) -> Result<()> {

@@ -14,7 +14,7 @@ use crate::{
     network::{choose_value, generate_genesis},
 };
 
-/// In every scripted scenario.
+/// In a scripted scenario that states no other.
 const VALIDATOR_COUNT: usize = 3;
 /// The last version of the genesis file whose network starts in the first protocol version.
 const OLD_GENESIS_VERSION: u32 = 4;
@@ -27,6 +27,10 @@ pub enum Scenario {
     Random,
     /// All hosts crash during changes. Consecutive seeds from 0 select consecutive disk operations.
     BoundaryCrashes,
+    /// The same for every kind of change, among five validators of which one or two lie.
+    BoundaryLiars,
+    /// Changes need neither a start-up nor a view change. With an odd seed, f validators are down.
+    SmoothChanges,
     /// A validator misses a change, and then loses its disk. In seeds 4 to 7 of every 8, four changes precede that.
     MissedChange,
     /// A quorum restores its data directories from before a change.
@@ -50,9 +54,17 @@ pub enum Scenario {
 impl Scenario {
     pub fn create_cluster(self) -> Result<Cluster> {
         if self != Self::Random {
+            let validator_count = match self {
+                Self::BoundaryLiars | Self::SmoothChanges => 5,
+                _ => VALIDATOR_COUNT,
+            };
+            let mut coalitions =
+                std::iter::repeat_with(|| random::generate_coalition(validator_count)).flatten();
             return Cluster::new(
-                generate_genesis(VALIDATOR_COUNT, GENESIS_VERSION)?,
-                None,
+                generate_genesis(validator_count, GENESIS_VERSION)?,
+                (self == Self::BoundaryLiars)
+                    .then(|| coalitions.next())
+                    .flatten(),
                 choose_value(&[1, 2, 8]),
                 false,
             );
@@ -77,7 +89,10 @@ impl Scenario {
     pub fn run_steps(self, cluster: &mut Cluster, seed: u64) -> Result<()> {
         match self {
             Self::Random => random::run_rounds(cluster),
-            Self::BoundaryCrashes => epochs::crash_at_boundaries(cluster, seed),
+            Self::BoundaryCrashes | Self::BoundaryLiars => {
+                epochs::crash_at_boundaries(cluster, seed)
+            }
+            Self::SmoothChanges => epochs::change_without_pause(cluster, seed % 2 == 1),
             Self::MissedChange => epochs::miss_change(cluster, seed / 4 % 2 * 4),
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
             Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
