@@ -31,7 +31,7 @@ pub(crate) enum Refusal {
     #[error("the control and bulk addresses are swapped")]
     WrongPlane = 3,
     #[error(
-        "the chain ids differ, so the genesis files differ, or one side is in another epoch or has not applied a recovery"
+        "the chain ids differ, so the genesis files differ, or one side has not applied a recovery"
     )]
     WrongChain = 4,
     #[error("the dialer's key is not among the peers that may dial the acceptor")]

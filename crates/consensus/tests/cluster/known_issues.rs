@@ -81,19 +81,6 @@ fn corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down
     assert_subsecond_finality(measure_first_commit_after_clock_correction(5));
 }
 
-/// E5: every validator runs start-up (C7) at a change, and waits `startup_timeout_ms` for an absent one.
-#[test]
-#[should_panic(expected = "finality took")]
-fn first_block_of_an_epoch_takes_under_a_second_while_one_validator_is_down() {
-    let [baseline_latency, latency] = [5, 4].map(|running_count| {
-        let mut cluster = Cluster::new(5);
-        cluster.start_validators(&cluster.list_validators()[..running_count]);
-        cluster.wait_for_new_block(milliseconds(10_000))
-    });
-    assert!(baseline_latency < MAX_FINALITY);
-    assert_subsecond_finality(latency);
-}
-
 #[track_caller]
 fn assert_leader_stays(cluster: &mut Cluster, view: u64) {
     cluster.run_for(milliseconds(3_000));
@@ -211,16 +198,6 @@ fn lock_that_a_recovered_validator_reports_late_replaces_no_leader() {
         keeps_leader_after_delayed_status(true),
         "a correct leader was replaced"
     );
-}
-
-/// E2: only the leader has executed the approval, so no one else accepts its boundary block.
-#[test]
-#[should_panic(expected = "a correct leader was replaced")]
-fn execution_that_lags_at_a_change_replaces_no_leader() {
-    let mut cluster = start_settled_cluster(5);
-    let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
-    cluster.apply_input(leader, Input::ChangeApproved(Digest::ZERO));
-    assert_leader_stays(&mut cluster, view);
 }
 
 #[test]
