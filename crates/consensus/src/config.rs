@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::{Committee, Parameters, ValidatorIndex, VoteSetting};
+use vatrena_types::{BlockRef, Committee, Parameters, ValidatorIndex, VoteSetting};
 
 use crate::get_fast_quorum;
 
@@ -236,10 +236,16 @@ impl Settings {
     }
 }
 
-/// Returns the setting of the round after `parent_choice`'s block. Rival blocks of round 0 can have
-/// different parents, so its setting is fixed.
-pub(crate) fn select_vote_setting(round: u64, parent_choice: VoteSetting) -> VoteSetting {
-    if round == 0 || matches!(parent_choice, VoteSetting::EndOfEpoch { .. }) {
+/// Returns the setting of `block`, whose parent has chosen `parent_choice`. Rival blocks of round 0 can have
+/// different parents, so its setting is fixed. In an epoch's first view they cannot (E9).
+pub(crate) fn select_vote_setting(
+    committee: &Committee,
+    block: BlockRef,
+    parent_choice: VoteSetting,
+) -> VoteSetting {
+    if block.round == 0 && committee.get_first_view() == Some(block.view) {
+        VoteSetting::Wide
+    } else if block.round == 0 || matches!(parent_choice, VoteSetting::EndOfEpoch { .. }) {
         VoteSetting::Narrow
     } else {
         parent_choice

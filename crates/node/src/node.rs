@@ -7,7 +7,7 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
 };
-use vatrena_api::{Drain, SocketBudget};
+use vatrena_api::SocketBudget;
 use vatrena_replica::Membership;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{
@@ -29,7 +29,7 @@ use crate::{
     fork::{ChainForked, ensure_no_fork},
     identity::read_first_membership,
     lost_disk::mark_lost_stores,
-    planned_stop::drain_clients,
+    planned_stop::PlannedStop,
     signals::StopSignals,
     status::Status,
     transfer::mark_empty_log,
@@ -48,8 +48,8 @@ pub struct Node {
     supervisor: Supervisor,
     status: Arc<Status>,
     membership: SharedWatch<Membership>,
-    drain: Arc<Drain>,
-
+    /// `None` until all threads run.
+    planned_stop: Option<PlannedStop>,
     pinned_directories: Arc<PinnedDirectories>,
 }
 
@@ -87,7 +87,7 @@ impl Node {
         let committee = membership.committee.clone();
         let supervisor = Supervisor::default();
         let mut node = Self {
-            drain: Arc::default(),
+            planned_stop: None,
             status: Arc::new(Status::new(MAX_VALIDATORS)),
             pinned_directories: Arc::new(pinned_directories),
             supervisor,
@@ -104,7 +104,7 @@ impl Node {
             socket_budget,
             hooks,
         ) {
-            Ok(drain) => node.drain = drain,
+            Ok(planned_stop) => node.planned_stop = Some(planned_stop),
             Err(error) => return node.stop_threads().and(Err(error)),
         }
         tracing::info!(
@@ -228,7 +228,6 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
 fn start_node(
     directory: &NodeDirectory,
     config: &NodeConfig,
-
     create_hooks: &impl Fn() -> Hooks,
     runtime: &Runtime,
     signals: &mut StopSignals,
@@ -311,10 +310,10 @@ pub fn run_node(
             () = node.supervisor.wait_for_stop() => false,
         }
     });
-    if is_signaled {
+    if is_signaled && let Some(planned_stop) = &node.planned_stop {
         runtime.block_on(async {
             tokio::select! {
-                () = drain_clients(&node.drain) => {}
+                () = planned_stop.drain_node() => {}
                 () = node.supervisor.wait_for_stop() => {}
             }
         });

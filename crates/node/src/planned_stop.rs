@@ -1,10 +1,12 @@
 //! Whether a validator can stop without harm, and what it finishes first; see `docs/upgrades.md`.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 use vatrena_api::Drain;
+use vatrena_replica::routing::ControlInput;
+use vatrena_runtime::QueueSender;
 
 use crate::{
     control::Phase,
@@ -17,19 +19,32 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The time for the API's threads to write the last receipts to their sockets.
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
 
-/// Refuses new transactions, and returns once the admitted ones have their receipts, or after [`DRAIN_TIMEOUT`].
-pub(crate) async fn drain_clients(drain: &Drain) {
-    drain.request_drain();
-    let wait_for_completion = async {
-        while !drain.is_complete() {
-            sleep(POLL_INTERVAL).await;
+/// The parts of a node that act before a planned stop.
+pub(crate) struct PlannedStop {
+    pub drain: Arc<Drain>,
+    pub control: QueueSender<ControlInput>,
+}
+
+impl PlannedStop {
+    /// Hands the leadership over, and refuses new transactions. Returns once the admitted ones have their receipts, or
+    /// after [`DRAIN_TIMEOUT`].
+    pub async fn drain_node(&self) {
+        self.drain.request_drain();
+        let wait_for_completion = async {
+            loop {
+                // It is repeated, since this validator may win an election meanwhile.
+                self.control.push_or_drop(ControlInput::Resign, 0);
+                if self.drain.is_complete() {
+                    break sleep(FLUSH_DELAY).await;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        if timeout(DRAIN_TIMEOUT, wait_for_completion).await.is_err() {
+            tracing::warn!(
+                "transactions are still open after {DRAIN_TIMEOUT:?}; their clients send them again"
+            );
         }
-        sleep(FLUSH_DELAY).await;
-    };
-    if timeout(DRAIN_TIMEOUT, wait_for_completion).await.is_err() {
-        tracing::warn!(
-            "transactions are still open after {DRAIN_TIMEOUT:?}; their clients send them again"
-        );
     }
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use vatrena_api::{
-    ApiConfig, ApiContext, Drain, Freshness, FreshnessQueues, OfferListener, OwnLane, SocketBudget,
+    ApiConfig, ApiContext, Freshness, FreshnessQueues, OfferListener, OwnLane, SocketBudget,
 };
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::{LinkBudget, UsageMeter};
@@ -23,6 +23,7 @@ use crate::{
     epoch_switch::EpochSwitch,
     finality::FinalityPublisher,
     operator::{self, OperatorContext},
+    planned_stop::PlannedStop,
     protocol::ReadinessDeclarer,
     readiness::ReadinessReader,
     scan::{self, ScanContext},
@@ -76,7 +77,7 @@ pub(crate) fn start_subsystems(
     stores: Stores,
     socket_budget: SocketBudget,
     hooks: Hooks,
-) -> Result<Arc<Drain>> {
+) -> Result<PlannedStop> {
     let first_membership = membership.get_value();
     let Membership {
         genesis, member, ..
@@ -114,6 +115,10 @@ pub(crate) fn start_subsystems(
     )?;
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
+    let planned_stop = PlannedStop {
+        drain: Arc::default(),
+        control: to_control.clone(),
+    };
     let epochs = Arc::new(EpochSwitch {
         supervisor: supervisor.clone(),
         directory: directory.clone(),
@@ -265,9 +270,8 @@ pub(crate) fn start_subsystems(
         membership.clone(),
         status.clone(),
     ));
-    let drain = Arc::<Drain>::default();
     let api_context = Arc::new(ApiContext {
-        drain: drain.clone(),
+        drain: planned_stop.drain.clone(),
         enter_epoch: execution_context.enter_epoch.clone(),
         supervisor: supervisor.clone(),
         config: ApiConfig {
@@ -355,5 +359,5 @@ pub(crate) fn start_subsystems(
         status: status.clone(),
     }))?;
     readiness_reader.set_collector(collector);
-    Ok(drain)
+    Ok(planned_stop)
 }

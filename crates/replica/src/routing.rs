@@ -33,6 +33,8 @@ pub enum ControlInput {
     HoldingsReset { epoch: u64 },
     /// The node durably holds the log up to this boundary block, or has certified results of the next epoch.
     HandoverFinished(Height),
+    /// The node is about to stop, so it hands its leadership over.
+    Resign,
     /// The block store durably holds every header up to `contiguous_height`, and every
     /// [`ChainInput::Finalized`] up to `received_height`.
     LogStored {

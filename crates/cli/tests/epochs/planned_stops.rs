@@ -26,6 +26,29 @@ fn stop_is_safe_only_while_the_network_tolerates_another_fault() {
     wait_for_verdict(&cluster, 0, "can stop now");
 }
 
+#[test]
+fn leader_resigns_before_it_stops() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    cluster.send_payments(1);
+    let report = cluster.wait_for_report("validator-0", "a leader", |report| {
+        report.verdict.is_ready() && report.leader.is_some()
+    });
+    let leader = report.leader.unwrap().0;
+    cluster.stop_node(&format!("validator-{leader}"), Signal::TERM);
+    cluster.wait_for_report(
+        &format!("validator-{}", (leader + 1) % 3),
+        "the resignation",
+        |report| {
+            let blame = report
+                .control
+                .as_ref()
+                .and_then(|control| control.last_blame.as_ref());
+            blame.is_some_and(|blame| blame.leader.0 == leader && blame.reason.contains("blamed itself"))
+        },
+    );
+}
+
 /// The caller has one stream and sends nothing again, so only the stopping node can answer.
 #[tokio::test]
 async fn stopping_validator_settles_what_it_has_admitted_and_refuses_the_rest() {

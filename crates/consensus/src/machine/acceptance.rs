@@ -245,7 +245,11 @@ impl Consensus {
             }
             let acceptance = Acceptance {
                 parent: header.parent,
-                setting: select_vote_setting(header.round, parent.child_setting),
+                setting: select_vote_setting(
+                    &self.committee,
+                    header.get_ref(),
+                    parent.child_setting,
+                ),
                 header_sync: self.log_header(&header),
             };
             self.view.last_accepted = Some(header.get_ref());

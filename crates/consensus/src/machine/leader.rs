@@ -255,7 +255,7 @@ impl Consensus {
         let led_round = LedRound {
             header: header.clone(),
             signature,
-            setting: select_vote_setting(round, parent.child_setting),
+            setting: select_vote_setting(&self.committee, block, parent.child_setting),
             availability: availability.clone(),
             proposed_at: now,
             proposal_uptime: self.clock.uptime,

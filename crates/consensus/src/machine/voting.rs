@@ -96,7 +96,7 @@ impl Consensus {
 
     /// Records the acceptance of `round`, and echoes it unless a fast vote is about to carry the echo.
     pub(super) fn start_voting(&mut self, round: u64, acceptance: Acceptance) {
-        let is_parent_ready = round.checked_sub(1).is_some_and(|parent_round| {
+        let is_parent_ready = round.checked_sub(1).is_none_or(|parent_round| {
             parent_round < self.view.get_uncertified_round()
                 || (self.view.rounds.get(&parent_round)).is_some_and(|parent| {
                     parent.votes.own_fast_vote.is_some() || parent.votes.echo_barrier.is_none()

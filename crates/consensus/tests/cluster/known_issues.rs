@@ -8,7 +8,7 @@ use std::{
 };
 
 use vatrena_consensus::{Blame, Input, Message, VoteCertificate};
-use vatrena_types::{Digest, Vote};
+use vatrena_types::Vote;
 
 use crate::{
     harness::{Cluster, milliseconds},

@@ -106,8 +106,9 @@ fn timely_validator_votes_without_startup_or_view_change() {
     let mut subject = ending.enter_epoch(keep_connections());
     assert_eq!(subject.machine.get_status().leader, leader);
     let block = propose_first_block(&mut subject);
+    assert!(subject.has_fast_voted(&block));
     let delay_ms = subject.measure_delay(|subject| subject.has_voted(&block));
-    assert!(delay_ms.is_some_and(|delay_ms| delay_ms <= DELTA_MS + 2));
+    assert!(delay_ms.is_some_and(|delay_ms| (2 * DELTA_MS..=2 * DELTA_MS + 2).contains(&delay_ms)));
 }
 
 #[test]

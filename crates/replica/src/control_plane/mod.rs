@@ -262,6 +262,7 @@ impl ControlPlane {
                 self.holdings_epoch = epoch;
                 None
             }
+            ControlInput::Resign => Some(Input::Resign),
             ControlInput::HandoverFinished(height) => Some(Input::HandoverFinished(height)),
             ControlInput::ChangeApproved { epoch, digest }
                 if epoch == self.gate.get_epoch() + 1 =>
