@@ -44,7 +44,9 @@ fn leader_resigns_before_it_stops() {
                 .control
                 .as_ref()
                 .and_then(|control| control.last_blame.as_ref());
-            blame.is_some_and(|blame| blame.leader.0 == leader && blame.reason.contains("blamed itself"))
+            blame.is_some_and(|blame| {
+                blame.leader.0 == leader && blame.reason.contains("blamed itself")
+            })
         },
     );
 }

@@ -204,7 +204,11 @@ impl Consensus {
 
     /// Proposes every certified tip. All peers have already received `concluded_poll`.
     fn propose_block(&mut self, parent: &BlockHeader, round: u64, concluded_poll: Option<Digest>) {
-        let fast_voters = (self.peers.get_participants()).subtract(&self.view.abstaining_peers);
+        let fast_voters = match round == 0 && self.is_first_view() {
+            // Most peers are about to enter the epoch, so they are not live yet.
+            true => self.peers.get_connected(),
+            false => (self.peers.get_participants()).subtract(&self.view.abstaining_peers),
+        };
         let has_wide_threshold = fast_voters.len() + 1 >= self.settings.fast_quorum;
         let step_ms = match self.is_dated_ahead(parent) {
             true => self.settings.get_ahead_step_ms(),
