@@ -9,13 +9,15 @@ from pathlib import Path
 from promise_check.check import format_findings
 
 from .campaign import Campaign, CampaignScenario
+from .clearing import ClearingCampaign
 from .instant import InstantCampaign
 from .upgrade import UpgradeCheck, UpgradeScenario
 
 _EXIT_VIOLATION = 3
-_CAMPAIGNS: dict[str, type[Campaign | InstantCampaign]] = {
+_CAMPAIGNS: dict[str, type[Campaign | InstantCampaign | ClearingCampaign]] = {
     "campaign": Campaign,
     "instant": InstantCampaign,
+    "gateway": ClearingCampaign,
 }
 
 
@@ -28,7 +30,10 @@ def _build_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(dest="command", required=True)
     campaign = commands.add_parser("campaign", help="send random versions of payments")
     instant = commands.add_parser("instant", help="reserve, answer, recall and return payments")
-    for command in (campaign, instant):
+    gateway = commands.add_parser("gateway", help="exchange ISO 20022 messages through gateways")
+    gateway.add_argument("--schemas", type=_resolve_path, help="validate with these XSD files")
+    parser.set_defaults(schemas=None)
+    for command in (campaign, instant, gateway):
         command.add_argument(
             "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
         )
@@ -42,7 +47,7 @@ def _build_parser() -> argparse.ArgumentParser:
     upgrade.add_argument(
         "--state-last-date", action="store_true", help="activate with --last-legacy-date"
     )
-    for command in (campaign, upgrade, instant):
+    for command in (campaign, upgrade, instant, gateway):
         command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
         command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
         command.add_argument("--base-port", type=int, default=24_000)
@@ -51,7 +56,7 @@ def _build_parser() -> argparse.ArgumentParser:
 
 def _create_check(
     arguments: argparse.Namespace, directory: Path
-) -> Campaign | InstantCampaign | UpgradeCheck:
+) -> Campaign | InstantCampaign | ClearingCampaign | UpgradeCheck:
     if arguments.command in _CAMPAIGNS:
         campaign = CampaignScenario(
             arguments.program,
@@ -59,6 +64,7 @@ def _create_check(
             arguments.seed,
             arguments.phase_count,
             arguments.phase_duration_s,
+            arguments.schemas,
         )
         return _CAMPAIGNS[arguments.command](campaign, directory, arguments.base_port)
     upgrade = UpgradeScenario(

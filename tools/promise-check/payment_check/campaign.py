@@ -43,6 +43,8 @@ class CampaignScenario:
     seed: int
     phase_count: int
     phase_duration_s: float
+    schema_directory: Path | None = None
+    """Has the schemas of ISO 20022, such as `pacs.008.001.08.xsd`."""
 
 
 def inject_fault(

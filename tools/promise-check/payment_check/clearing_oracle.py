@@ -54,6 +54,8 @@ class ClearingRecord:
     exchanges: list[Exchange] = field(default_factory=list)
     responses: list[str] = field(default_factory=list)
     banks: dict[str, BankRecord] = field(default_factory=dict)
+    leaks: list[str] = field(default_factory=list)
+    """Where a bank that had no part in any payment has a customer's data."""
 
 
 class ClearingOracle:
@@ -80,6 +82,7 @@ class ClearingOracle:
                 self._unexplained_entries[bank][amount] -= 1
         unknown_keys = self._deliveries.keys() - groups.keys()
         self._findings.check_condition(not unknown_keys, "delivery", f"nobody sent {unknown_keys}")
+        self._findings.check_condition(not self._record.leaks, "privacy", str(self._record.leaks))
         for name, bank in self._record.banks.items():
             self._check_bank(name, bank)
         return self._findings

@@ -83,6 +83,11 @@ def list_leaves(element: ElementTree.Element, path: str = "") -> list[tuple[str,
     return leaves if len(element) else [*leaves, (path, element.text or "")]
 
 
+def find_schema_name(xml: str) -> str:
+    """Return a name such as `pacs.008.001.08`."""
+    return ElementTree.fromstring(xml).tag.removeprefix("{" + _NAMESPACE_PREFIX).partition("}")[0]
+
+
 def parse_items(xml: str) -> list[Item]:
     root = ElementTree.fromstring(xml)
     message_type = MessageType(root.tag.removeprefix("{" + _NAMESPACE_PREFIX)[:8])

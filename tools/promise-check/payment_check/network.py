@@ -25,6 +25,7 @@ LYING_MEMBER = MEMBERS[-1]
 LIES_FILE_NAME = "lies.log"
 
 _LYING_PORT_OFFSET = PORTS_PER_NODE * (len(MEMBERS) + 1)
+FIRST_FREE_PORT_OFFSET = _LYING_PORT_OFFSET + PORTS_PER_NODE
 _DELTA_MS = 100
 _SNAPSHOT_INTERVAL_BLOCKS = 32
 """Short enough that a node with an empty disk starts by state transfer."""
@@ -36,7 +37,7 @@ _HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 Result = subprocess.CompletedProcess[str]
 
 
-def _reap_process(process: subprocess.Popen[str] | subprocess.Popen[bytes]) -> None:
+def reap_process(process: subprocess.Popen[str] | subprocess.Popen[bytes]) -> None:
     """Wait for `process`, and delete what libfaketime leaves after `_exit` or a signal."""
     process.wait()
     for prefix in ("faketime_shm", "sem.faketime_sem"):
@@ -99,7 +100,7 @@ class Network:
                 if interruption is None:
                     raise
                 output = process.communicate(timeout=_COMMAND_TIMEOUT_S)
-        _reap_process(process)
+        reap_process(process)
         return Result(command, process.returncode, *output)
 
     def require_success(self, *arguments: object, client: str = MEMBERS[0]) -> str:
@@ -228,7 +229,7 @@ class Network:
     def kill_node(self, node: str) -> None:
         process = self.processes.pop(node)
         process.kill()
-        _reap_process(process)
+        reap_process(process)
 
     def wipe_disk(self, node: str) -> None:
         shutil.rmtree(self.directory / node / "data")
@@ -246,7 +247,7 @@ class Network:
             process.terminate()
             process.send_signal(signal.SIGCONT)
         while self.processes:
-            _reap_process(self.processes.popitem()[1])
+            reap_process(self.processes.popitem()[1])
 
     def restart_nodes(self, instant: datetime.datetime) -> None:
         """Stop all nodes, and start them with their clocks at `instant`."""
