@@ -11,6 +11,8 @@ import pytest
 from planting import EditedRecord
 
 from payment_check.campaign import Campaign, CampaignScenario
+from payment_check.clearing import ClearingCampaign
+from payment_check.clearing_oracle import ClearingRecord
 from payment_check.instant import InstantCampaign
 from payment_check.instant_oracle import InstantRecord
 from payment_check.oracle import Oracle
@@ -69,3 +71,12 @@ def instant_record(tmp_path_factory: pytest.TempPathFactory) -> InstantRecord:
     directory = tmp_path_factory.mktemp("instant-check") / "run"
     with reserve_port_slot() as base_port:
         return InstantCampaign(scenario, directory, base_port).record_run()
+
+
+@pytest.fixture(scope="session")
+def clearing_record(tmp_path_factory: pytest.TempPathFactory) -> ClearingRecord:
+    """What three hubs exchanged with their gateways during two faults, a change and a block."""
+    scenario = CampaignScenario(_BINARY, _TLS_PROXY, seed=1, phase_count=2, phase_duration_s=10)
+    directory = tmp_path_factory.mktemp("gateway-check") / "run"
+    with reserve_port_slot() as base_port:
+        return ClearingCampaign(scenario, directory, base_port).record_run()
