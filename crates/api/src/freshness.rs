@@ -105,15 +105,19 @@ impl Freshness {
 
     fn execute_action(&self, queues: &FreshnessQueues, action: Action<oneshot::Sender<HeadProof>>) {
         match action {
-            Action::SendControl(recipients, payload) => {
+            Action::SendControl(recipients, payload, urgency) => {
                 let heap_bytes = payload.len();
-                queues
-                    .control
-                    .push_or_drop(ControlInput::SendFreshness(recipients, payload), heap_bytes);
+                queues.control.push_or_drop(
+                    ControlInput::SendFreshness(recipients, payload, urgency),
+                    heap_bytes,
+                );
             }
             Action::RequestReadIndex(number) => queues
                 .control
                 .push_or_drop(ControlInput::RequestReadIndex(number), 0),
+            Action::RequestImmediateReadIndex(number) => queues
+                .control
+                .push_or_drop(ControlInput::RequestImmediateReadIndex(number), 0),
             Action::SendBulk(peer, payload) => {
                 let (channel, heap_bytes) = (Channel::Freshness, payload.len());
                 queues.bulk.push_or_drop(

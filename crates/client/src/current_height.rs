@@ -3,14 +3,17 @@
 //! A timestamp cannot show that a state is the latest. So q validators sign, over a nonce of the client,
 //! a height above which no block was committed; see `docs/freshness.md`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until, timeout_at},
+};
 use vatrena_load_control::Stage;
 use vatrena_types::{AbsenceNonce, BlockSummary, CommitCertificate, HeadProof, ProofError, decode};
 
@@ -21,43 +24,73 @@ use crate::{
     transport::RpcClient,
 };
 
+/// The least time between the starts of two rounds of a group, and the most that are in flight. So a read
+/// seldom waits for an earlier round, and many reads still share one.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_ROUNDS_IN_FLIGHT: usize = 12;
+
 /// One proof of the current height. It serves every read of the group that began before it.
 #[derive(Clone)]
 struct Round {
-    number: u64,
     deadline: Instant,
     result: Shared<BoxFuture<'static, Result<u64, ReadError>>>,
 }
 
-/// The latest round of a group, which has at most one in flight.
 #[derive(Default)]
-pub(crate) struct HeightRounds(Mutex<Option<Round>>);
+struct Schedule {
+    /// It has not created its nonce yet.
+    next_round: Option<Round>,
+    last_started_at: Option<Instant>,
+}
+
+pub(crate) struct HeightRounds {
+    schedule: Mutex<Schedule>,
+    permits: Semaphore,
+}
+
+impl Default for HeightRounds {
+    fn default() -> Self {
+        Self {
+            schedule: Mutex::default(),
+            permits: Semaphore::new(MAX_ROUNDS_IN_FLIGHT),
+        }
+    }
+}
 
 impl HeightRounds {
-    fn get_last_number(&self) -> u64 {
-        self.0.lock().as_ref().map_or(0, |round| round.number)
-    }
-
-    /// Returns the latest round, or a new one if that has ended and its number is at most `used_number`.
-    fn join_round(&self, client: &Client, used_number: u64, deadline: Instant) -> Round {
-        let mut latest = self.0.lock();
-        let is_usable = |round: &Round| {
-            round.number > used_number || round.result.clone().now_or_never().is_none()
-        };
-        if let Some(round) = latest.clone().filter(is_usable) {
-            return round;
-        }
-        // In a task of its own, the round survives the cancellation of the read that starts it.
-        let owner = client.clone();
-        let task = tokio::spawn(async move { owner.prove_head(0, deadline).await });
-        let error = client.create_timeout_error();
-        let result = task.map(|result| result.unwrap_or(Err(error)));
-        let round = Round {
-            number: used_number + 1,
-            deadline,
-            result: result.boxed().shared(),
-        };
-        latest.insert(round).clone()
+    /// Returns a round that starts after this call.
+    fn join_round(&self, client: &Client, deadline: Instant) -> Round {
+        let mut schedule = self.schedule.lock();
+        let start_at = schedule
+            .last_started_at
+            .map(|started_at| started_at + MIN_ROUND_INTERVAL);
+        // A round whose runtime has stopped never starts.
+        schedule
+            .next_round
+            .take_if(|round| round.result.clone().now_or_never().is_some());
+        let round = schedule.next_round.get_or_insert_with(|| {
+            // In a task of its own, the round survives the cancellation of the read that starts it.
+            let owner = client.clone();
+            let task = tokio::spawn(async move {
+                let rounds = &owner.get_group().context.height_rounds;
+                if let Some(start_at) = start_at.filter(|&start_at| start_at > Instant::now()) {
+                    sleep_until(start_at).await;
+                }
+                let _permit = rounds.permits.acquire().await;
+                *rounds.schedule.lock() = Schedule {
+                    next_round: None,
+                    last_started_at: Some(Instant::now()),
+                };
+                owner.prove_head(0, deadline).await
+            });
+            let error = client.create_timeout_error();
+            let result = task.map(|result| result.unwrap_or(Err(error)));
+            Round {
+                deadline,
+                result: result.boxed().shared(),
+            }
+        });
+        round.clone()
     }
 }
 
@@ -71,18 +104,16 @@ impl Client {
     /// Like [`Self::get_head_height`], but concurrent calls of the group share their proofs.
     pub(crate) async fn find_current_height(&self, deadline: Instant) -> Result<u64, ReadError> {
         let rounds = &self.get_group().context.height_rounds;
-        let (mut used_number, mut last_error) =
-            (rounds.get_last_number(), self.create_timeout_error());
+        let mut last_error = self.create_timeout_error();
         loop {
-            let round = rounds.join_round(self, used_number, deadline);
+            let round = rounds.join_round(self, deadline);
             let result = match round.deadline <= deadline {
                 true => Ok(round.result.await),
                 false => timeout_at(deadline, round.result).await,
             };
-            let is_new = round.number > used_number;
             match result {
-                Ok(Ok(height)) if is_new => return Ok(height.max(self.get_high_water_mark())),
-                Ok(Err(error)) if is_new && error.is_immediate() => return Err(error),
+                Ok(Ok(height)) => return Ok(height.max(self.get_high_water_mark())),
+                Ok(Err(error)) if error.is_immediate() => return Err(error),
                 // The round had too little time for an answer, so the earlier error says more.
                 Ok(Err(error)) if matches!(error.last_error, NodeError::NoAnswer) => {}
                 Ok(Err(error)) => {
@@ -91,12 +122,11 @@ impl Client {
                         ..error
                     }
                 }
-                Ok(Ok(_)) | Err(_) => {}
+                Err(_) => {}
             }
             if Instant::now() >= deadline {
                 return Err(last_error);
             }
-            used_number = round.number;
         }
     }
 

@@ -50,10 +50,12 @@ pub enum ControlInput {
     BroadcastFaults(Bytes),
     /// The digest of the change that a quorum of members has approved, and the epoch that it begins.
     ChangeApproved { epoch: u64, digest: Digest },
-    /// A message of [`freshness`](crate::freshness), sent lazily.
-    SendFreshness(ValidatorSet, Bytes),
+    /// A message of [`freshness`](crate::freshness).
+    SendFreshness(ValidatorSet, Bytes, vatrena_consensus::Urgency),
     /// The answer goes to [`ControlIo::publish_read_index`](crate::control_plane::ControlIo).
     RequestReadIndex(u64),
+    /// The answer, if there is one, goes to `ControlIo::publish_immediate_read_index`.
+    RequestImmediateReadIndex(u64),
 }
 
 #[derive(Debug)]
@@ -187,7 +189,7 @@ impl HeapSize for BulkInput {
 impl HeapSize for ControlInput {
     fn get_heap_bytes(&self) -> usize {
         match self {
-            Self::BroadcastExecution(payload) | Self::SendFreshness(_, payload) => payload.len(),
+            Self::BroadcastExecution(payload) | Self::SendFreshness(_, payload, _) => payload.len(),
             _ => 0,
         }
     }

@@ -12,6 +12,8 @@ pub struct HeadBound {
     /// A nonce, or the root of a hash tree of nonces.
     pub root: Digest,
     pub height: Height,
+    /// The signer has not waited Δ, so the bound covers only the blocks for which it has commit-voted.
+    pub is_immediate: bool,
 }
 
 impl Statement for HeadBound {
@@ -19,13 +21,15 @@ impl Statement for HeadBound {
 }
 
 /// The signatures of q validators on a [`HeadBound`] each, all with the same root. At least one signer is
-/// correct, so the greatest of their heights bounds the log.
+/// correct, so the greatest of their heights bounds the log. Immediate bounds need the signatures of all voters,
+/// which include the correct signer of each commit certificate.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeadProof {
     /// The siblings on the path from the nonce to the root.
     pub path: Vec<Digest>,
     /// In ascending order of signer.
     pub signatures: Vec<(ValidatorIndex, Height, Signature)>,
+    pub is_immediate: bool,
 }
 
 impl HeadProof {
@@ -54,7 +58,12 @@ impl HeadProof {
         nonce: Digest,
         committee: &Committee,
     ) -> Result<Height, CertificateError> {
-        let (actual, expected) = (self.signatures.len(), committee.get_quorum());
+        let (actual, is_immediate) = (self.signatures.len(), self.is_immediate);
+        let expected = if is_immediate {
+            committee.get_voter_count()
+        } else {
+            committee.get_quorum()
+        };
         if actual != expected {
             return Err(CertificateError::SignatureCount { actual, expected });
         }
@@ -64,7 +73,15 @@ impl HeadProof {
         let root = self.path.iter().copied().fold(nonce, Self::hash_siblings);
         let statements =
             Vec::from_iter(self.signatures.iter().map(|&(signer, height, signature)| {
-                (signer, HeadBound { root, height }, signature)
+                (
+                    signer,
+                    HeadBound {
+                        root,
+                        height,
+                        is_immediate,
+                    },
+                    signature,
+                )
             }));
         match committee.verify_statements(&statements) {
             true => Ok(self.get_height()),

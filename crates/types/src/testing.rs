@@ -194,11 +194,16 @@ impl TestNetwork {
             (
                 index,
                 height,
-                signer.sign_statement(&HeadBound { root, height }),
+                signer.sign_statement(&HeadBound {
+                    root,
+                    height,
+                    is_immediate: false,
+                }),
             )
         });
         HeadProof {
             path: vec![sibling],
+            is_immediate: false,
             signatures: signatures.collect(),
         }
     }

@@ -135,10 +135,10 @@ def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
 
 
 def verify_quorum(
-    domain: str, signatures: Sequence[ValidatorSignature], statements: list[bytes], genesis: Genesis
+    domain: str, signatures: Sequence[ValidatorSignature], statements: list[bytes], genesis: Genesis, *, is_unanimous: bool = False
 ) -> None:
-    """Check that exactly a quorum of distinct validators has signed one statement each."""
-    quorum = genesis.get_quorum()
+    """Check that exactly a quorum of distinct validators, or all, have signed a statement each."""
+    quorum = len(genesis.list_active_members()) if is_unanimous else genesis.get_quorum()
     if len(signatures) != quorum:
         raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
     if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):

@@ -19,6 +19,8 @@ class HeadSignature:
 class HeadProof:
     path: tuple[Bytes32, ...]
     signatures: tuple[HeadSignature, ...]
+    is_immediate: bool
+    """Whether the signers have not waited for delta, so that all voters must have signed."""
 
     def verify_height(self, nonce: bytes, genesis: Genesis) -> int:
         """Verify the proof in the epoch of `genesis`, and return the least current height."""
@@ -28,7 +30,8 @@ class HeadProof:
         verify_quorum(
             "vatrena/6/head-bound",
             [ValidatorSignature(entry.signer, entry.signature) for entry in self.signatures],
-            [root + encode_value(entry.height, U64) for entry in self.signatures],
+            [root + encode_value(entry.height, U64) + bytes([self.is_immediate]) for entry in self.signatures],
             genesis,
+            is_unanimous=self.is_immediate,
         )
         return max(entry.height for entry in self.signatures)

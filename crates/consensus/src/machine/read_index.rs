@@ -36,9 +36,7 @@ impl Consensus {
                 .pending
                 .pop_front_if(|(_, barrier)| self.clock.has_waited(*barrier, wait))
         {
-            let locked_height = self.get_locked_block().map(|block| block.height);
-            let committed_height = self.finality.get_committed_block().height;
-            let height = committed_height.max(locked_height.unwrap_or_default());
+            let height = self.get_lock_height();
             let block = self.get_highest_certified_block();
             let unchecked = &mut self.read_index.unchecked;
             unchecked.truncate(MAX_PENDING_REQUESTS - 1);
@@ -56,6 +54,20 @@ impl Consensus {
         {
             self.read_index.answer = Some((number, height));
         }
+    }
+
+    /// Returns the read index without the wait of Δ. It bounds only the blocks for which this validator has
+    /// commit-voted, so a proof needs that of every voter. Returns `None` while it would bound nothing.
+    pub fn find_immediate_read_index(&self) -> Option<Height> {
+        let is_known = self.recovery.is_none()
+            && Some(self.get_highest_certified_block()) <= self.find_highest_ordinary_block();
+        is_known.then(|| self.get_lock_height())
+    }
+
+    fn get_lock_height(&self) -> Height {
+        let locked_height = self.get_locked_block().map(|block| block.height);
+        let committed_height = self.finality.get_committed_block().height;
+        committed_height.max(locked_height.unwrap_or_default())
     }
 
     /// Returns the number of the newest answered [`Input::RequestReadIndex`](crate::Input), and a height

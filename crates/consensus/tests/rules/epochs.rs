@@ -246,6 +246,11 @@ fn lock_on_a_boundary_yields_no_read_index() {
         subject.apply_input(Input::RequestReadIndex(7));
         subject.advance_time(4 * DELTA_MS);
         assert_eq!(subject.machine.take_read_index(), None, "{has_header}");
+        assert_eq!(
+            subject.machine.find_immediate_read_index(),
+            None,
+            "{has_header}"
+        );
     }
 }
 

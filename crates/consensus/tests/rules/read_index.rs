@@ -29,6 +29,11 @@ fn starting_validator_has_no_read_index() {
     subject.apply_input(Input::RequestReadIndex(0));
     subject.advance_time(200);
     assert_eq!(subject.machine.take_read_index(), None);
+    assert_eq!(subject.machine.find_immediate_read_index(), None);
     subject.finish_startup(1);
+    assert_eq!(
+        subject.machine.find_immediate_read_index(),
+        Some(block.height)
+    );
     assert_eq!(subject.machine.take_read_index(), Some((0, block.height)));
 }

@@ -524,6 +524,11 @@ impl ControlIo for Host {
         queue.push_or_drop(FreshnessInput::ReadIndex(number, height), 0);
     }
 
+    fn publish_immediate_read_index(&mut self, number: u64, height: Height) {
+        let queue = &self.context.queues.freshness;
+        queue.push_or_drop(FreshnessInput::ImmediateReadIndex(number, height), 0);
+    }
+
     fn execute_action(&mut self, action: Action) {
         let queues = &self.context.queues;
         match action {

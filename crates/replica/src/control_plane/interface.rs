@@ -69,6 +69,9 @@ pub trait ControlIo {
     /// Answers the [`ControlInput::RequestReadIndex`] with `number`, and every earlier one.
     fn publish_read_index(&mut self, _number: u64, _height: Height) {}
 
+    /// The same for [`ControlInput::RequestImmediateReadIndex`].
+    fn publish_immediate_read_index(&mut self, _number: u64, _height: Height) {}
+
     /// Passes on a peer's change for the next epoch, which is not verified. It may be dropped.
     fn forward_change(&mut self, _change: CertifiedChange) {}
 

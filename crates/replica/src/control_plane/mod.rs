@@ -200,7 +200,7 @@ impl ControlPlane {
             ControlEvent::Synced(SyncToken(token)) => (token > self.first_sync_token)
                 .then(|| Input::Synced(SyncToken(token - self.first_sync_token))),
             ControlEvent::EnterEpoch(entry) => return self.enter_epoch(io, *entry),
-            ControlEvent::Input(input) => self.convert_input(now, input),
+            ControlEvent::Input(input) => self.convert_input(io, now, input),
         };
         if let Some(input) = input {
             self.apply_input(io, now, input);
@@ -253,7 +253,12 @@ impl ControlPlane {
         Some(Input::Message { peer, message })
     }
 
-    fn convert_input(&mut self, now: Now, input: ControlInput) -> Option<Input> {
+    fn convert_input(
+        &mut self,
+        io: &mut impl ControlIo,
+        now: Now,
+        input: ControlInput,
+    ) -> Option<Input> {
         match input {
             ControlInput::Held(batch) => {
                 (self.holdings_epoch == self.gate.get_epoch()).then_some(Input::Held(batch))
@@ -287,15 +292,21 @@ impl ControlPlane {
                 None
             }
             ControlInput::RequestReadIndex(number) => Some(Input::RequestReadIndex(number)),
-            ControlInput::SendFreshness(recipients, payload) => {
+            ControlInput::RequestImmediateReadIndex(number) => {
+                if let Some(height) = self.consensus.find_immediate_read_index() {
+                    io.publish_immediate_read_index(number, height);
+                }
+                None
+            }
+            ControlInput::SendFreshness(recipients, payload, urgency) => {
                 let frame = ControlFrame {
                     channel: ControlChannel::Freshness,
                     timestamp_us: 0,
                     payload,
                 };
                 let delay = EXECUTION_DELAY.min(get_min_round_interval(self.validator_count) / 4);
-                self.outbox
-                    .push_frame(recipients, frame, Some(now.monotonic + delay));
+                let deadline = (urgency == Urgency::Lazy).then_some(now.monotonic + delay);
+                self.outbox.push_frame(recipients, frame, deadline);
                 None
             }
             ControlInput::BroadcastFaults(payload) => {

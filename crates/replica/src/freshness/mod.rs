@@ -19,6 +19,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use vatrena_consensus::Urgency;
 use vatrena_types::{
     Committee, Digest, HeadBound, HeadProof, Height, PeerIndex, Signature, ValidatorIndex,
     ValidatorSet, decode,
@@ -31,7 +32,7 @@ use crate::{Membership, Peer, Role};
 /// A longer message is dropped. A proof with the longest path and the largest committee is shorter.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 10;
 
-/// Returns the least time between two rounds of a node. All validators' rounds together then cost each
+/// Returns the least mean time between two rounds of a node. All validators' rounds together then cost each
 /// of them at most 670 signatures a second.
 pub fn get_min_round_interval(validator_count: usize) -> Duration {
     Duration::from_micros(1_500) * validator_count as u32
@@ -40,7 +41,11 @@ pub fn get_min_round_interval(validator_count: usize) -> Duration {
 /// Between validators, on the control plane.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 enum ControlMessage {
-    Sign { root: Digest },
+    /// If a client waits, the recipient also signs an immediate bound.
+    Sign {
+        root: Digest,
+        is_urgent: bool,
+    },
     Signature(HeadBound, Signature),
 }
 
@@ -68,15 +73,18 @@ pub enum Input<R> {
     Bulk(PeerIndex, Bytes),
     /// Answers the [`Action::RequestReadIndex`] with that number, and every earlier one.
     ReadIndex(u64, Height),
+    /// The same for [`Action::RequestImmediateReadIndex`].
+    ImmediateReadIndex(u64, Height),
     Finalized(Height),
 }
 
 #[derive(Debug)]
 pub enum Action<R> {
     /// The recipients never include this validator.
-    SendControl(ValidatorSet, Bytes),
+    SendControl(ValidatorSet, Bytes, Urgency),
     SendBulk(PeerIndex, Bytes),
     RequestReadIndex(u64),
+    RequestImmediateReadIndex(u64),
     Reply(R, HeadProof),
     /// The arguments of [`Lease::record_proof`].
     RenewLease {
@@ -134,7 +142,9 @@ impl<R> FreshnessMachine<R> {
                 Err(_) => {}
             },
             (Input::Control(peer, payload), Some(witness)) => match decode(&payload) {
-                Ok(ControlMessage::Sign { root }) => witness.add_request(now, peer, root),
+                Ok(ControlMessage::Sign { root, is_urgent }) => {
+                    witness.add_request(now, peer, root, is_urgent)
+                }
                 Ok(ControlMessage::Signature(bound, signature)) => {
                     self.prover.add_signature(peer, bound, signature)
                 }
@@ -143,7 +153,10 @@ impl<R> FreshnessMachine<R> {
             (Input::ReadIndex(number, height), Some(witness)) => {
                 witness.sign_requests(number, height, &mut self.actions)
             }
-            (Input::Control(..) | Input::ReadIndex(..), None) => {}
+            (Input::ImmediateReadIndex(number, height), Some(witness)) => {
+                witness.sign_urgent_requests(number, height, &mut self.actions)
+            }
+            (Input::Control(..) | Input::ReadIndex(..) | Input::ImmediateReadIndex(..), None) => {}
         }
     }
 
@@ -159,7 +172,7 @@ impl<R> FreshnessMachine<R> {
 
     pub fn poll_action(&mut self) -> Option<Action<R>> {
         let mut action = self.actions.pop_front()?;
-        if let (Action::SendControl(recipients, payload), Some(own_index)) =
+        if let (Action::SendControl(recipients, payload, _), Some(own_index)) =
             (&mut action, self.own_index)
             && recipients.contains(own_index)
         {

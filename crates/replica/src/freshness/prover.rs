@@ -7,6 +7,8 @@ use std::{
 };
 
 use bytes::Bytes;
+use vatrena_consensus::Urgency;
+use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{
     Committee, Digest, HeadBound, HeadProof, Height, PeerIndex, Signature, ValidatorIndex, encode,
 };
@@ -23,6 +25,8 @@ const RENEWALS_PER_LEASE: u32 = 8;
 const FORWARDING_DIVISOR: u32 = 4;
 /// While this many rounds are unfinished, clients wait for the next renewal.
 pub(super) const MAX_URGENT_ROUNDS: usize = 32;
+/// This many rounds may start without the least interval, so that few reads wait for one.
+const ROUND_BURST_COUNT: u64 = 8;
 /// The followers in a row through which a client's nonce is forwarded without a delay.
 const MAX_URGENT_HOP_COUNT: u8 = 8;
 
@@ -36,6 +40,7 @@ pub(super) struct Prover<R> {
     /// The unfinished rounds, oldest first.
     rounds: VecDeque<Round<R>>,
     last_started_at: Option<Duration>,
+    round_limiter: RateLimiter,
     /// A follower's first requests precede its connections, so it repeats them sooner, and as urgent ones.
     awaits_first_proof: bool,
     waiting_clients: Vec<(Digest, R)>,
@@ -55,6 +60,10 @@ impl<R> Prover<R> {
             finalized_height: committee.get_first_height(),
             rounds: VecDeque::new(),
             last_started_at: None,
+            round_limiter: RateLimiter::new(RateLimit::per_interval(
+                get_min_round_interval(committee.get_size()),
+                ROUND_BURST_COUNT,
+            )),
             awaits_first_proof: !role.is_validator(),
             waiting_clients: Vec::new(),
             waiting_followers: BTreeMap::new(),
@@ -144,9 +153,9 @@ impl<R> Prover<R> {
         } else {
             self.renewal_interval
         };
-        let interval = interval.max(get_min_round_interval(self.committee.get_size()));
         self.last_started_at
             .map_or(Duration::ZERO, |started_at| started_at + interval)
+            .max(self.round_limiter.get_ready_time(1))
     }
 
     fn start_round(&mut self, now: Duration, own_nonce: Digest, actions: &mut VecDeque<Action<R>>) {
@@ -162,6 +171,7 @@ impl<R> Prover<R> {
         if self.awaits_first_proof {
             self.urgent_hop_count = MAX_URGENT_HOP_COUNT;
         }
+        let is_urgent = self.urgent_hop_count > 0;
         let urgent_hop_count = std::mem::take(&mut self.urgent_hop_count).saturating_sub(1);
         if let Some(upstreams) = &self.upstreams {
             let payload = Bytes::from(encode(&BulkMessage::Prove {
@@ -174,14 +184,23 @@ impl<R> Prover<R> {
                     .map(|&peer| Action::SendBulk(peer, payload.clone())),
             );
         } else {
-            let payload = encode(&ControlMessage::Sign { root: round.root });
+            let payload = encode(&ControlMessage::Sign {
+                root: round.root,
+                is_urgent,
+            });
             actions.push_back(Action::SendControl(
                 self.committee.get_voters(),
                 payload.into(),
+                if is_urgent {
+                    Urgency::Urgent
+                } else {
+                    Urgency::Lazy
+                },
             ));
         }
         self.rounds.push_back(round);
         self.last_started_at = Some(now);
+        self.round_limiter.consume_tokens(now, 1);
     }
 
     /// Finishes the newest round that has a proof, and all earlier ones.
@@ -209,6 +228,7 @@ impl<R> Prover<R> {
                 let proof = HeadProof {
                     path: siblings.chain(proof.path.iter().copied()).collect(),
                     signatures: proof.signatures.clone(),
+                    is_immediate: proof.is_immediate,
                 };
                 match recipient {
                     Recipient::Client(reply) => actions.push_back(Action::Reply(reply, proof)),

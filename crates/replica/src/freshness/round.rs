@@ -1,6 +1,9 @@
 //! One round of the prover: a tree of nonces, and the answers to its root.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatrena_types::{
     Committee, Digest, HeadBound, HeadProof, Height, PeerIndex, Signature, ValidatorIndex,
@@ -59,7 +62,9 @@ pub(super) struct Round<R> {
     responders: BTreeSet<PeerIndex>,
     /// A validator's verified signatures.
     signatures: Vec<(ValidatorIndex, Height, Signature)>,
-    /// A follower's verified proof with the lowest height.
+    /// The first immediate bound of each validator. They are verified together, once all have arrived.
+    immediate_signatures: BTreeMap<ValidatorIndex, (Height, Signature)>,
+    /// A validator's verified immediate proof, or a follower's verified proof with the lowest height.
     proof: Option<HeadProof>,
 }
 
@@ -80,12 +85,14 @@ impl<R> Round<R> {
             previous_root,
             responders: BTreeSet::new(),
             signatures: Vec::new(),
+            immediate_signatures: BTreeMap::new(),
             proof: None,
         }
     }
 
     pub fn discard_answers(&mut self) {
         (self.responders, self.signatures, self.proof) = Default::default();
+        self.immediate_signatures.clear();
     }
 
     pub fn add_signature(
@@ -95,10 +102,42 @@ impl<R> Round<R> {
         bound: HeadBound,
         signature: Signature,
     ) {
-        if self.responders.insert(signer.into())
+        if bound.is_immediate {
+            self.add_immediate_signature(committee, signer, bound.height, signature);
+        } else if self.responders.insert(signer.into())
             && committee.verify_signature(signer, &bound, &signature)
         {
             self.signatures.push((signer, bound.height, signature));
+        }
+    }
+
+    fn add_immediate_signature(
+        &mut self,
+        committee: &Committee,
+        signer: ValidatorIndex,
+        height: Height,
+        signature: Signature,
+    ) {
+        if !committee.get_voters().contains(signer)
+            || self.immediate_signatures.contains_key(&signer)
+        {
+            return;
+        }
+        self.immediate_signatures
+            .insert(signer, (height, signature));
+        if self.immediate_signatures.len() == committee.get_voter_count() {
+            let signatures = self.immediate_signatures.iter();
+            let proof = HeadProof {
+                path: Vec::new(),
+                signatures: signatures
+                    .map(|(&signer, &(height, signature))| (signer, height, signature))
+                    .collect(),
+                is_immediate: true,
+            };
+            self.proof = proof
+                .verify_nonce(self.root, committee)
+                .is_ok()
+                .then_some(proof);
         }
     }
 
@@ -118,8 +157,10 @@ impl<R> Round<R> {
     /// Returns a proof of the root whose height is at most `finalized_height`. A Byzantine validator may sign
     /// any height, so a greater one must not end the round.
     pub fn find_proof(&self, quorum: usize, finalized_height: Height) -> Option<HeadProof> {
-        if let Some(proof) = &self.proof {
-            return (proof.get_height() <= finalized_height).then(|| proof.clone());
+        if let Some(proof) = &self.proof
+            && proof.get_height() <= finalized_height
+        {
+            return Some(proof.clone());
         }
         let reached = self
             .signatures
@@ -131,6 +172,7 @@ impl<R> Round<R> {
             HeadProof {
                 path: Vec::new(),
                 signatures,
+                is_immediate: false,
             }
         })
     }

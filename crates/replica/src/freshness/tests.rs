@@ -93,7 +93,7 @@ impl Network {
     fn execute_action(&mut self, index: usize, action: Action<Digest>) {
         let behavior = self.nodes[index].behavior;
         match action {
-            Action::SendControl(recipients, payload) => {
+            Action::SendControl(recipients, payload, _) => {
                 for recipient in recipients.iter().map(usize::from) {
                     self.control_message_count += 1;
                     if ![behavior, self.nodes[recipient].behavior].contains(&Behavior::Disconnected)
@@ -122,6 +122,13 @@ impl Network {
                     _ => get_height(self.now + DELTA),
                 };
                 self.schedule_input(DELTA, index, Input::ReadIndex(number, height));
+            }
+            Action::RequestImmediateReadIndex(number) => {
+                let height = match behavior {
+                    Behavior::Inflating => Height::MAX,
+                    _ => get_height(self.now),
+                };
+                self.schedule_input(STEP, index, Input::ImmediateReadIndex(number, height));
             }
             Action::Reply(nonce, proof) => self.replies.push((nonce, proof)),
             Action::RenewLease { started_at, height } => {
@@ -186,6 +193,45 @@ fn exactly_a_quorum_keeps_its_leases_without_the_bulk_plane() {
         network.advance_time(4 * DELTA);
         network.assert_stay_current(3..7, 3 * LEASE_DURATION);
         assert_eq!(network.bulk_message_count, 0);
+    }
+}
+
+#[test]
+fn proof_waits_for_delta_only_if_a_validator_does_not_answer_correctly() {
+    for behavior in [
+        Behavior::Correct,
+        Behavior::Disconnected,
+        Behavior::Inflating,
+    ] {
+        let mut network = Network::new(64, &[], LEASE_DURATION);
+        network.nodes[63].behavior = behavior;
+        network.advance_time(4 * DELTA);
+        // The second nonce does not wait for the least interval between rounds.
+        for nonce in [Digest([1; 32]), Digest([2; 32])] {
+            let started_at = network.now;
+            network.nodes[0]
+                .machine
+                .handle_input(started_at, Input::Prove(nonce, nonce));
+            while network.replies.is_empty() {
+                network.advance_time(STEP);
+            }
+            let (_, mut proof) = network.replies.remove(0);
+            let is_unanimous = behavior == Behavior::Correct;
+            assert_eq!(proof.is_immediate, is_unanimous);
+            assert_eq!(network.now - started_at < DELTA, is_unanimous);
+            assert!(
+                proof.verify_nonce(nonce, &network.committee).unwrap() >= get_height(started_at)
+            );
+            // A quorum of immediate bounds proves nothing, whatever the proof claims to be.
+            proof.signatures.truncate(network.committee.get_quorum());
+            for is_immediate in [true, false] {
+                proof.is_immediate = is_immediate;
+                assert_eq!(
+                    proof.verify_nonce(nonce, &network.committee).is_ok(),
+                    !is_unanimous && !is_immediate
+                );
+            }
+        }
     }
 }
 

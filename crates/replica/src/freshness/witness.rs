@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use vatrena_consensus::Urgency;
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{Digest, HeadBound, Height, Signer, ValidatorIndex, ValidatorSet, encode};
 
@@ -15,6 +16,8 @@ struct Requester {
     limiter: RateLimiter,
     /// Each with the number of the first read index that may answer it.
     roots: VecDeque<(u64, Digest)>,
+    /// The newest urgent root, likewise with the number of an immediate read index.
+    urgent_root: Option<(u64, Digest)>,
 }
 
 pub(super) struct Witness {
@@ -25,6 +28,8 @@ pub(super) struct Witness {
     next_number: u64,
     next_request_at: Duration,
     has_new_roots: bool,
+    next_immediate_number: u64,
+    has_new_urgent_roots: bool,
 }
 
 impl Witness {
@@ -35,14 +40,17 @@ impl Witness {
         let create_requester = |_| Requester {
             limiter: RateLimiter::new(limit),
             roots: VecDeque::new(),
+            urgent_root: None,
         };
+        // The numbers exceed those of every earlier epoch, whose answers may still arrive.
+        let first_number = signer.get_committee().get_epoch() << 40;
         Self {
-            // The numbers exceed those of every earlier epoch, whose answers may still arrive.
-            next_number: signer.get_committee().get_epoch() << 40,
+            next_number: first_number,
+            next_immediate_number: first_number,
+            has_new_urgent_roots: false,
             signer,
             requesters: (0..validator_count).map(create_requester).collect(),
             request_interval: round_interval / 4,
-
             next_request_at: Duration::ZERO,
             has_new_roots: false,
         }
@@ -60,7 +68,13 @@ impl Witness {
         self.has_new_roots = true;
     }
 
-    pub fn add_request(&mut self, now: Duration, peer: ValidatorIndex, root: Digest) {
+    pub fn add_request(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        root: Digest,
+        is_urgent: bool,
+    ) {
         let requester = &mut self.requesters[peer];
         if requester.limiter.try_consume_tokens(now, 1) {
             if requester.roots.len() == MAX_PEER_REQUESTS {
@@ -68,6 +82,10 @@ impl Witness {
             }
             requester.roots.push_back((self.next_number, root));
             self.has_new_roots = true;
+            if is_urgent {
+                requester.urgent_root = Some((self.next_immediate_number, root));
+                self.has_new_urgent_roots = true;
+            }
         }
     }
 
@@ -80,15 +98,41 @@ impl Witness {
         for peer in ValidatorIndex::iter_below(self.requesters.len()) {
             let roots = &mut self.requesters[peer].roots;
             while let Some((_, root)) = roots.pop_front_if(|request| request.0 <= number) {
-                let bound = HeadBound { root, height };
-                let message = ControlMessage::Signature(bound, self.signer.sign_statement(&bound));
-                let recipients = ValidatorSet::from_iter([peer]);
-                actions.push_back(Action::SendControl(recipients, encode(&message).into()));
+                let bound = HeadBound {
+                    root,
+                    height,
+                    is_immediate: false,
+                };
+                actions.push_back(sign_bound(&self.signer, peer, bound));
+            }
+        }
+    }
+
+    pub fn sign_urgent_requests<R>(
+        &mut self,
+        number: u64,
+        height: Height,
+        actions: &mut VecDeque<Action<R>>,
+    ) {
+        for (peer, requester) in ValidatorIndex::enumerate(&mut self.requesters) {
+            if let Some((_, root)) = requester.urgent_root.take_if(|request| request.0 <= number) {
+                let bound = HeadBound {
+                    root,
+                    height,
+                    is_immediate: true,
+                };
+                actions.push_back(sign_bound(&self.signer, peer, bound));
             }
         }
     }
 
     pub fn handle_timers<R>(&mut self, now: Duration, actions: &mut VecDeque<Action<R>>) {
+        if std::mem::take(&mut self.has_new_urgent_roots) {
+            actions.push_back(Action::RequestImmediateReadIndex(
+                self.next_immediate_number,
+            ));
+            self.next_immediate_number += 1;
+        }
         if now >= self.get_next_deadline() {
             actions.push_back(Action::RequestReadIndex(self.next_number));
             self.next_number += 1;
@@ -99,8 +143,23 @@ impl Witness {
 
     pub fn get_next_deadline(&self) -> Duration {
         match self.has_new_roots {
+            _ if self.has_new_urgent_roots => Duration::ZERO,
             true => self.next_request_at,
             false => Duration::MAX,
         }
     }
+}
+
+fn sign_bound<R>(signer: &Signer, peer: ValidatorIndex, bound: HeadBound) -> Action<R> {
+    let message = ControlMessage::Signature(bound, signer.sign_statement(&bound));
+    let urgency = if bound.is_immediate {
+        Urgency::Urgent
+    } else {
+        Urgency::Lazy
+    };
+    Action::SendControl(
+        ValidatorSet::from_iter([peer]),
+        encode(&message).into(),
+        urgency,
+    )
 }

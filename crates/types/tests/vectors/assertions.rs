@@ -3,8 +3,8 @@
 use serde_json::json;
 use vatrena_types::testing::parse_account;
 use vatrena_types::{
-    Assertion, AssertionCertificate, Claim, Day, FeedCursor, FeedSubject, HeadProof, Height,
-    PaymentId, Predicate, ValidatorIndex, encode,
+    Assertion, AssertionCertificate, Claim, Day, FeedCursor, FeedSubject, HeadBound, HeadProof,
+    Height, PaymentId, Predicate, ValidatorIndex, encode,
 };
 
 use crate::{check_vectors, create_network};
@@ -119,7 +119,32 @@ fn committed_head_proofs_are_current() {
         edit(&mut proof);
         proof
     };
+    let root = HeadProof::hash_nonce(&nonce);
+    let sign_immediately = |signer_count| {
+        let (height, is_immediate) = (Height(7), true);
+        let signatures = network.signers[..signer_count].iter().map(|signer| {
+            let bound = HeadBound {
+                root,
+                height,
+                is_immediate,
+            };
+            (signer.get_index(), height, signer.sign_statement(&bound))
+        });
+        HeadProof {
+            path: Vec::new(),
+            signatures: signatures.collect(),
+            is_immediate,
+        }
+    };
     let cases = [
+        (
+            "valid and immediate",
+            sign_immediately(network.signers.len()),
+        ),
+        (
+            "immediate, with a quorum",
+            sign_immediately(network.committee.get_quorum()),
+        ),
         ("valid", edit_proof(|_| ())),
         ("another nonce", network.prove_head(&[8; 16], Height(7))),
         ("another path", edit_proof(|proof| proof.path.clear())),
@@ -140,7 +165,11 @@ fn committed_head_proofs_are_current() {
         let height = proof
             .verify_nonce(HeadProof::hash_nonce(&nonce), &network.committee)
             .ok();
-        assert_eq!(height, (name == "valid").then_some(Height(7)), "{name}");
+        assert_eq!(
+            height,
+            name.starts_with("valid").then_some(Height(7)),
+            "{name}"
+        );
         json!({ "name": name, "bytes": hex::encode(encode(&proof)), "height": height })
     });
     check_vectors(
