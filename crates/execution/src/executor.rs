@@ -260,7 +260,10 @@ impl Executor {
             .record_block_age(Stage::Execution, block.timestamp_ms);
         metrics.executed_transaction_count.add(transaction_count);
 
-        let is_checkpoint = self.schedule.record_block(&block, transaction_count);
+        let rules = self.shared.ledger.read().get_rules();
+        let is_checkpoint = self
+            .schedule
+            .record_block(&rules, &block, transaction_count);
         self.shared
             .backlog
             .0

@@ -291,27 +291,34 @@ fn retired_sequence_moves_nothing() {
 fn checkpoint_follows_a_new_window_or_a_few_transactions() {
     let mut network = TestNetwork::new(1);
     let genesis_block = BlockHeader::create_genesis(&network.committee);
-    let mut schedules = [3, 4].map(|version| {
+    let mut schedules = [3, 4, 5].map(|version| {
         network.genesis.version = version;
-        CheckpointSchedule::start_after(&network.genesis, 0)
+        (
+            CheckpointSchedule::start_after(&network.genesis, 0),
+            network.genesis.get_rules(),
+        )
     });
     for (timestamp_ms, transaction_count, expected) in [
-        (600, 0, [true, true]),
-        (625, 0, [false, false]),
-        (650, 1, [true, true]),
-        (675, 100, [false, false]),
-        (749, 100, [false, false]),
-        (750, 100, [false, true]),
-        (999, 1, [false, true]),
-        (1000, 100, [true, false]),
-        (3000, 0, [true, true]),
+        (600, 0, [true, true, true]),
+        (625, 0, [false, false, false]),
+        (650, 1, [true, true, true]),
+        (675, 100, [false, false, false]),
+        (749, 100, [false, false, true]),
+        (750, 100, [false, true, false]),
+        (999, 1, [false, true, true]),
+        (1000, 100, [true, false, true]),
+        (3000, 0, [true, true, true]),
     ] {
         let block = BlockFields {
             timestamp_ms,
             ..BlockFields::clone(&genesis_block)
         };
         assert_eq!(
-            (schedules.each_mut()).map(|schedule| schedule.record_block(&block, transaction_count)),
+            (schedules.each_mut()).map(|(schedule, rules)| schedule.record_block(
+                rules,
+                &block,
+                transaction_count
+            )),
             expected,
             "timestamp {timestamp_ms}"
         );
