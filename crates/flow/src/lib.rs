@@ -11,6 +11,7 @@ mod rate_limiter;
 mod rate_meter;
 mod request_tracker;
 mod serving_budget;
+mod subscribers;
 
 pub use fair_scheduler::FairScheduler;
 pub use peer_scores::{Outcome, PeerScores};
@@ -18,3 +19,4 @@ pub use rate_limiter::{RateLimit, RateLimiter};
 pub use rate_meter::RateMeter;
 pub use request_tracker::RequestTracker;
 pub use serving_budget::{MIN_ANSWER_BYTES, ServingBudget};
+pub use subscribers::{SUBSCRIPTION_RENEWAL_INTERVAL, SUBSCRIPTION_TIMEOUT, Subscribers};

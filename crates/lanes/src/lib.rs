@@ -25,6 +25,7 @@ mod routes;
 mod routing;
 mod starvation;
 mod statuses;
+mod subscription;
 mod traffic;
 mod uplink;
 mod window;

@@ -37,6 +37,8 @@ pub struct Ticket(pub u64);
 impl Ticket {
     /// The ticket of a batch that its owner sends again unasked.
     pub const NONE: Self = Self(0);
+    /// The ticket of an ordered batch that is sent to a subscriber.
+    pub const SUBSCRIBED: Self = Self(u64::MAX);
 }
 
 /// The first eight bytes of a batch's digest. It only guides the choice of a source.
@@ -96,6 +98,8 @@ pub enum Message {
     /// The highest batch of the receiver's lane that the sender holds. Sent on every connection.
     Tip(Option<Box<SignedBatchHeader>>),
     Status(Status),
+    /// From a follower, repeatedly: asks for the batches of each block that the receiver assembles from now on.
+    Subscription,
 }
 
 impl Message {
@@ -147,7 +151,7 @@ impl Message {
                 status.refused_lanes.len(),
             ],
             Self::Declined { holders, .. } => [holders.len(), 0, 0, 0],
-            Self::Batch { .. } | Self::Fetched { .. } | Self::Tip(_) => [0; 4],
+            Self::Batch { .. } | Self::Fetched { .. } | Self::Tip(_) | Self::Subscription => [0; 4],
         }
     }
 }

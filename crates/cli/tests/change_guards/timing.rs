@@ -288,12 +288,7 @@ fn validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead(
 }
 
 /// Asserts that a follower is current once every proof from before `link_delay` has reached the age limit.
-/// `get_delay` returns the value of `delay_cell`, or zero.
-fn assert_follower_is_current_with_delay(
-    delta_ms: u64,
-    link_delay: Duration,
-    (delay_cell, get_delay): (&OnceLock<Duration>, fn() -> Duration),
-) {
+fn start_follower_behind_proxy(delta_ms: u64, get_delay: fn() -> Duration) -> Cluster {
     let mut cluster = Cluster::create_stopped(1);
     upstreams::create_follower(&cluster, "follower", 0);
     cluster.edit_config("follower", |config| {
@@ -307,9 +302,20 @@ fn assert_follower_is_current_with_delay(
         &format!("--set delta_ms={delta_ms} --set availability_ttl_ms=60000"),
         1,
     );
-    let report = cluster.wait_for_report("follower", "that it is current", |report| {
+    cluster.wait_for_report("follower", "that it is current", |report| {
         report.epoch == 1 && report.api.read_refusal.is_none()
     });
+    cluster
+}
+
+/// `get_delay` returns the value of `delay_cell`, or zero.
+fn assert_follower_is_current_with_delay(
+    delta_ms: u64,
+    link_delay: Duration,
+    (delay_cell, get_delay): (&OnceLock<Duration>, fn() -> Duration),
+) {
+    let cluster = start_follower_behind_proxy(delta_ms, get_delay);
+    let report = cluster.wait_for_report("follower", "a report", |_| true);
     delay_cell.set(link_delay).unwrap();
     // A proof is valid for the age limit plus `max_clock_skew_ms`.
     let validity = Duration::from_millis(1_000 + 40 * delta_ms + 3 * report.max_clock_skew_ms);
@@ -330,4 +336,32 @@ fn follower_is_current_while_a_round_trip_exceeds_the_request_timeout() {
     static DELAY: OnceLock<Duration> = OnceLock::new();
     let get_delay = || DELAY.get().copied().unwrap_or_default();
     assert_follower_is_current_with_delay(700, Duration::from_millis(5_100), (&DELAY, get_delay));
+}
+
+/// The lease lasts 24 s at Δ = 500 ms. Requests for bodies and certificates would add a round trip each.
+#[test]
+fn follower_stays_current_under_payments_at_a_round_trip_of_nearly_half_its_lease() {
+    static DELAY: OnceLock<Duration> = OnceLock::new();
+    let (link_delay, get_delay) = (Duration::from_millis(5_500), || {
+        DELAY.get().copied().unwrap_or_default()
+    });
+    let cluster = start_follower_behind_proxy(500, get_delay);
+    DELAY.set(link_delay).unwrap();
+    // The follower must first measure the round trip, subscribe, and fetch the blocks of that time.
+    let (started_at, transition) = (Instant::now(), Duration::from_secs(60));
+    while started_at.elapsed() < transition + Duration::from_secs(25) {
+        cluster
+            .run_command("pay --from alice --to bob --amount 1")
+            .assert_exit(0);
+        let refusal = cluster
+            .wait_for_report("follower", "a report", |_| true)
+            .api
+            .read_refusal;
+        assert!(
+            refusal.is_none() || started_at.elapsed() < transition,
+            "{refusal:?} after {:?}",
+            started_at.elapsed()
+        );
+        thread::sleep(Duration::from_millis(200));
+    }
 }

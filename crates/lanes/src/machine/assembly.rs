@@ -176,10 +176,16 @@ impl<L: Copy> Lanes<L> {
                     .pacer
                     .record_size(signed.header.lane, signed.header.size_bytes as usize);
             }
-            self.assembled_height = header.height;
+            (self.assembled_height, self.assembled_timestamp_ms) =
+                (header.height, header.timestamp_ms);
+            let header = self.blocks.pop_front().expect("the block is the first");
             self.actions
                 .push_back(Action::Assembled(header.clone(), batches));
-            self.blocks.pop_front();
+            if Duration::from_millis(self.finalized_timestamp_ms - header.timestamp_ms)
+                <= CATCH_UP_AGE
+            {
+                self.push_block(now, &header);
+            }
         }
     }
 

@@ -22,6 +22,8 @@ impl<L: Copy> Lanes<L> {
         let previous_config = std::mem::replace(&mut self.config, config);
         let previous = std::mem::replace(&mut self.committee, committee);
         self.add_peers_and_lanes(&previous_config);
+        // A peer may have lost its right to the new blocks.
+        self.subscribers = Default::default();
         for lane in previous.iter_validators() {
             if let Some(height) = self.committee.find_key_replacement(&previous, lane) {
                 self.truncate_lane(lane, height);

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use vatrena_flow::{PeerScores, RateMeter, ServingBudget};
+use vatrena_flow::{PeerScores, RateMeter, ServingBudget, Subscribers};
 use vatrena_types::{
     BatchId, BlockHeader, Committee, Height, LaneEntry, PeerIndex, SignedBatchHeader,
     ValidatorIndex, ValidatorSet,
@@ -34,6 +34,7 @@ use crate::{
     routes::RelayHistory,
     routing::Router,
     statuses::Statuses,
+    subscription::Subscription,
     uplink::Uplink,
     window::Windows,
 };
@@ -71,6 +72,8 @@ pub struct Lanes<L> {
     relay_history: RelayHistory,
     uplink: Uplink,
     fetcher: Fetcher,
+    subscription: Subscription,
+    subscribers: Subscribers,
     traffic: Traffic,
     /// For each validator, the height of the own lane that it has acknowledged.
     acknowledged_heights: Vec<u64>,
@@ -91,6 +94,8 @@ pub struct Lanes<L> {
     partial_body: PartialBody<L>,
     quarantined: BTreeMap<BatchId, (SignedBatchHeader, L)>,
     assembled_height: Height,
+    /// 0 until a block is assembled in this run.
+    assembled_timestamp_ms: u64,
     finalized_timestamp_ms: u64,
     /// Of the newest finalized block.
     dedicated_leader: Option<PeerIndex>,
@@ -122,6 +127,9 @@ impl<L: Copy> Lanes<L> {
             relay_history: RelayHistory::default(),
             uplink: Uplink::new(&config.sources, lane_count, link_rate),
             fetcher: Fetcher::new(lane_count, peer_count, link_rate),
+            subscription: Subscription::default(),
+            subscribers: Subscribers::default(),
+            assembled_timestamp_ms: 0,
             traffic: Traffic::default(),
             acknowledged_heights: vec![0; lane_count],
             disseminated_height: 0,
@@ -221,6 +229,7 @@ impl<L: Copy> Lanes<L> {
         self.resend_stuck_lane(now);
         self.request_absent_parents(now);
         self.start_transfers(now);
+        self.renew_subscription(now);
         self.issue_requests(now);
         let spare_rate = self.uplink.get_unused_rate(now) as u64;
         let list_refused_lanes = |peer| {
@@ -239,6 +248,22 @@ impl<L: Copy> Lanes<L> {
         );
         for (peer, status) in statuses {
             (self.actions).push_back(Action::Send(peer, Priority::Live, Message::Status(status)));
+        }
+    }
+
+    fn renew_subscription(&mut self, now: Duration) {
+        let lag = Duration::from_millis(
+            self.finalized_timestamp_ms
+                .saturating_sub(self.assembled_timestamp_ms),
+        );
+        if self.config.get_own_lane().is_none()
+            && let Some(upstream) = self.subscription.poll_renewal(now, &self.peers, lag)
+        {
+            self.actions.push_back(Action::Send(
+                upstream,
+                Priority::Live,
+                Message::Subscription,
+            ));
         }
     }
 
@@ -318,6 +343,7 @@ impl<L: Copy> Lanes<L> {
                 }
                 (ranges.into_iter()).for_each(|range| self.queue_range(now, peer, range, is_urgent))
             }
+            Message::Subscription => self.subscribers.renew_subscription(now, peer),
             // A follower may only ask.
             _ if !self.peers.is_source(peer) => {}
             Message::Batch { routes, bytes } => self.receive_batch(now, peer, None, routes, bytes),

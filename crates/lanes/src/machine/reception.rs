@@ -65,6 +65,10 @@ impl<L: Copy> Lanes<L> {
             Cause::Fetched
         };
         self.traffic.add_bytes(cause, bytes.len());
+        if cause == Cause::Fetched {
+            self.subscription
+                .record_batch(ticket == Some(Ticket::SUBSCRIBED));
+        }
         let is_fetched = serves_ordered_batch && cause == Cause::Fetched;
         (self.fetcher.pacer).record_arrival(now, bytes.len(), is_fetched);
         if let Some(ticket) = ticket {
@@ -387,7 +391,9 @@ impl<L: Copy> Lanes<L> {
         if is_pushed && !self.undelivered_lanes.contains(lane) {
             self.peers.get_median_round_trip() + MAX_QUEUE_TIME
         } else {
-            Duration::ZERO
+            self.subscription
+                .get_arrival_time(&self.peers)
+                .unwrap_or_default()
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader};
+use vatrena_types::{BatchId, BlockHeader, PeerIndex, SignedBatchHeader};
 
 use super::Lanes;
 use crate::{
@@ -56,6 +56,19 @@ impl<L: Copy> Lanes<L> {
         now + self.peers.get_median_round_trip()
             + MAX_QUEUE_TIME
             + Duration::from_secs_f64(send_seconds)
+    }
+
+    /// Queues the batches of an assembled block for each subscriber, as if it had requested them.
+    pub(super) fn push_block(&mut self, now: Duration, header: &BlockHeader) {
+        for peer in self.subscribers.list_peers(now) {
+            for (lane, entry) in header.iter_advanced_lanes() {
+                let range = BatchRange {
+                    tip: entry.get_tip_id(lane),
+                    first_height: *entry.get_heights().start(),
+                };
+                self.queue_range(now, peer, (Ticket::SUBSCRIBED, range), false);
+            }
+        }
     }
 
     pub(super) fn queue_range(

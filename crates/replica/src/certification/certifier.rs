@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, fmt::Debug, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use vatrena_flow::{Outcome, RateLimit, RateLimiter};
+use vatrena_flow::{Outcome, RateLimit, RateLimiter, Subscribers};
 use vatrena_ledger::{BlockResults, Certificates, SettledBlock, create_result_header};
 use vatrena_types::{
     Certificate, Committee, Height, PeerIndex, ResultHeader, Signature, Signer, StateHeader,
@@ -19,6 +19,7 @@ use super::{
         MAX_RESPONSE_SIGNATURES, Subject, decode_message, encode_message,
     },
     rounds::Rounds,
+    subscription::Subscription,
 };
 use crate::routing::{ControlInput, ExecutionInput, PeerEvent};
 
@@ -75,6 +76,8 @@ struct PendingBlock<Results> {
 pub struct Certifier {
     config: Config,
     fetcher: Fetcher,
+    subscription: Subscription,
+    subscribers: Subscribers,
     result_rounds: Rounds<ResultHeader>,
     state_rounds: Rounds<StateHeader>,
     complete_height: Height,
@@ -103,6 +106,8 @@ impl Certifier {
         Self {
             recertification: None,
             previous_signer: None,
+            subscription: Subscription::default(),
+            subscribers: Subscribers::default(),
             fetcher: Fetcher::new(&sources, rotation, get_retry_delay(&config)),
             result_rounds: Rounds::new(signers.clone()),
             state_rounds: Rounds::new(signers),
@@ -243,7 +248,14 @@ impl Certifier {
         self.recertify_blocks(now, progress);
         self.broadcast_signatures(now);
         self.publish_certified_blocks();
-        self.complete_blocks(store)?;
+        let certificates = self.complete_blocks(store)?;
+        self.push_certificates(now, certificates, progress);
+        if !self.config.role.is_validator() && self.subscription.poll_renewal(now) {
+            let sources = self.fetcher.table.get_scores().iter_sources();
+            self.actions.extend(
+                sources.map(|peer| Action::Bulk(BulkMessage::Subscription.address_to(peer))),
+            );
+        }
         if self.complete_height + 1 >= self.config.committee.get_first_height() {
             self.previous_signer = None;
         }
@@ -334,7 +346,23 @@ impl Certifier {
         {
             return Ok(());
         }
+        if bytes.starts_with(BulkMessage::CERTIFICATE_PUSH_PREFIX) && !self.admits_push(now, peer) {
+            return Ok(());
+        }
         match decode_message(&bytes) {
+            Some(BulkMessage::Subscription) => self.subscribers.renew_subscription(now, peer),
+            Some(BulkMessage::CertificatePush(certificates)) => {
+                let last_height = certificates
+                    .last()
+                    .map(|last| last.results.statement.height);
+                if !self.add_certificates(peer, certificates)? {
+                    self.subscription.record_invalid_push(now, peer);
+                } else if let Some(height) =
+                    last_height.filter(|&height| self.result_rounds.has_certificate(height))
+                {
+                    self.subscription.record_push(height);
+                }
+            }
             Some(BulkMessage::CertificateRequest {
                 first_height,
                 block_count,
@@ -376,6 +404,40 @@ impl Certifier {
             ),
         }
         Ok(())
+    }
+
+    fn admits_push(&self, now: Duration, peer: PeerIndex) -> bool {
+        !self.config.role.is_validator()
+            && self
+                .config
+                .peers
+                .get(peer.0)
+                .is_some_and(|peer| peer.is_source)
+            && self.subscription.admits_push(now, peer)
+    }
+
+    /// A node that catches up pushes only its recent blocks.
+    fn push_certificates(
+        &mut self,
+        now: Duration,
+        mut certificates: Vec<Certificates>,
+        progress: LogProgress,
+    ) {
+        let newest_height = progress.assembled_height.max(progress.finalized_height);
+        certificates.retain(|entry| {
+            entry.results.statement.height + CATCH_UP_DISTANCE_BLOCKS > newest_height
+        });
+        if !certificates.is_empty() {
+            let (message, peers) = (
+                BulkMessage::CertificatePush(certificates),
+                self.subscribers.list_peers(now),
+            );
+            self.actions.extend(
+                peers
+                    .into_iter()
+                    .map(|peer| Action::Bulk(message.address_to(peer))),
+            );
+        }
     }
 
     fn is_in_window(&self, height: Height) -> bool {
@@ -501,7 +563,12 @@ impl Certifier {
         }
     }
 
-    fn complete_blocks<S: RecordStore>(&mut self, store: &mut S) -> Result<(), S::Error> {
+    /// Returns the certificates of the blocks that it has completed.
+    fn complete_blocks<S: RecordStore>(
+        &mut self,
+        store: &mut S,
+    ) -> Result<Vec<Certificates>, S::Error> {
+        let mut completed = Vec::new();
         while let Some(pending) = self.certified_blocks.front() {
             let height = self.complete_height + 1;
             let state = self.state_rounds.get_agreed_certificate(height).cloned();
@@ -515,13 +582,15 @@ impl Certifier {
             if !pending.is_stored {
                 store.write_record(&certificates, pending.results.get_batches_and_groups())?;
             }
-            self.actions.push_back(Action::Complete(certificates.state));
+            self.actions
+                .push_back(Action::Complete(certificates.state.clone()));
+            completed.push(certificates);
             self.certified_blocks.pop_front();
             self.result_rounds.remove_round(height);
             self.state_rounds.remove_round(height);
             self.complete_height = height;
         }
-        Ok(())
+        Ok(completed)
     }
 
     fn request_certificates(&mut self, now: Duration, missing: Option<MissingHeight>) {
@@ -578,7 +647,7 @@ impl Certifier {
             } else {
                 Height(0)
             },
-            initial_delay: if expects_signatures {
+            initial_delay: if expects_signatures || self.subscription.expects_push(height) {
                 signature_timeout
             } else {
                 Duration::ZERO

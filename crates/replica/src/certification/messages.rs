@@ -45,14 +45,18 @@ pub enum BulkMessage {
         certificates: Vec<Certificates>,
         signatures: Vec<HeaderSignature>,
     },
+    /// From a follower, repeatedly: asks for a push for each block that the receiver completes from now on.
+    Subscription,
+    CertificatePush(Vec<Certificates>),
 }
 
 impl BulkMessage {
     /// Responses are large, so the receiver looks at the tag and decodes only those that it asked for.
     pub const CERTIFICATE_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 1];
+    pub(crate) const CERTIFICATE_PUSH_PREFIX: &[u8] = &[FORMAT_VERSION, 3];
 
     pub(crate) fn is_request(payload: &[u8]) -> bool {
-        matches!(payload, [FORMAT_VERSION, 0, ..])
+        matches!(payload, [FORMAT_VERSION, 0 | 2, ..])
     }
 
     /// Returns the input that makes the bulk plane send the message to `peer`.

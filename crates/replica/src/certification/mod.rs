@@ -9,6 +9,7 @@ mod fetcher;
 pub mod messages;
 mod rounds;
 mod server;
+mod subscription;
 
 use std::{sync::Arc, time::Duration};
 

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use vatrena_flow::{Outcome, RequestTracker};
+use vatrena_flow::{Outcome, RequestTracker, SUBSCRIPTION_RENEWAL_INTERVAL};
 use vatrena_types::{Height, PeerIndex};
 
 use super::message::{Query, Request};
@@ -52,7 +52,7 @@ pub struct Fetcher {
     /// The heights that a peer is still expected to deliver in time.
     expected_ranges: RequestTracker<(Height, Height)>,
     chunk_length: u64,
-    /// A follower has no consensus, so it keeps a tail request outstanding at every source.
+    /// A follower has no consensus, so it subscribes to the tail at every source.
     is_follower: bool,
     highest_height: Height,
     stall_deadline: Duration,
@@ -107,7 +107,12 @@ impl Fetcher {
         if range.is_some() {
             self.expected_ranges.remove_peer(peer);
         }
-        range.or_else(|| source.tail.take_if(is_answered))
+        let mut tail = source.tail;
+        let tail = tail.take_if(is_answered);
+        if tail.is_some_and(|tail| matches!(tail.request.query, Query::Tail { .. })) {
+            source.tail = None;
+        }
+        range.or(tail)
     }
 
     /// Makes the next back-off of `peer` the shortest of `BACKOFFS`.
@@ -140,7 +145,7 @@ impl Fetcher {
                 source.backoff = (2 * source.backoff).clamp(*BACKOFFS.start(), *BACKOFFS.end());
                 source.range_allowed_at = now + source.backoff;
             }
-            (Outcome::Answered, Query::Tail { .. }) => return,
+            (Outcome::Answered, Query::Tail { .. }) | (_, Query::Subscription { .. }) => return,
             // An honest peer has no tail while the ledger stands still.
             (_, Query::Tail { .. }) => {
                 return source.tail_allowed_at = answered.sent_at + *BACKOFFS.start();
@@ -221,22 +226,53 @@ impl Fetcher {
         if highest_height > self.highest_height {
             (self.highest_height, self.stall_deadline) = (highest_height, now + STALL_TIMEOUT);
         }
-        if !self.is_follower && now < self.stall_deadline {
+        let after_height = highest_height;
+        if self.is_follower {
+            let is_due = |source: &Source| {
+                source.tail_allowed_at <= now
+                    && source
+                        .tail
+                        .is_none_or(|tail| tail.sent_at + SUBSCRIPTION_RENEWAL_INTERVAL <= now)
+            };
+            let peers = self.list_peers(is_due).into_iter();
+            return peers
+                .map(|peer| self.renew_subscription(now, peer, after_height))
+                .collect();
+        }
+        if now < self.stall_deadline {
             return Vec::new();
         }
-        let mut peers =
+        let peers =
             self.list_peers(|source| source.tail.is_none() && source.tail_allowed_at <= now);
-        if !self.is_follower && !peers.is_empty() {
-            peers = vec![peers[self.random.random_range(..peers.len())]];
-            self.stall_deadline = now + STALL_TIMEOUT / 3;
+        if peers.is_empty() {
+            return Vec::new();
         }
-        let query = Query::Tail {
-            after_height: highest_height,
-        };
-        peers
-            .into_iter()
-            .map(|peer| self.create_request(now, peer, query))
-            .collect()
+        let peer = peers[self.random.random_range(..peers.len())];
+        self.stall_deadline = now + STALL_TIMEOUT / 3;
+        vec![self.create_request(now, peer, Query::Tail { after_height })]
+    }
+
+    /// Answers stay valid from the height of the first request on, since they cross the renewals.
+    fn renew_subscription(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        after_height: Height,
+    ) -> (PeerIndex, Request) {
+        let query = Query::Subscription { after_height };
+        match &mut self.sources[peer].tail {
+            Some(tail) if matches!(tail.request.query, Query::Subscription { .. }) => {
+                tail.sent_at = now;
+                (
+                    peer,
+                    Request {
+                        query,
+                        ..tail.request
+                    },
+                )
+            }
+            _ => self.create_request(now, peer, query),
+        }
     }
 
     /// Returns the window of chunks to fetch. Chunks are aligned, so that they stay the same while
@@ -291,7 +327,7 @@ impl Fetcher {
         let source = &mut self.sources[peer];
         let slot = match query {
             Query::Range { .. } => &mut source.range,
-            Query::Tail { .. } => &mut source.tail,
+            Query::Tail { .. } | Query::Subscription { .. } => &mut source.tail,
         };
         *slot = Some(Outstanding {
             request,

@@ -33,6 +33,8 @@ pub enum Query {
     /// The newest blocks above `after_height` whose bodies the peer stores, ending with a certified
     /// one. The peer delays its answer until there is such a block, or a timeout passes.
     Tail { after_height: Height },
+    /// Like `Tail`, with a further answer for each later block. It lasts while the request is repeated.
+    Subscription { after_height: Height },
 }
 
 impl Query {
@@ -43,7 +45,9 @@ impl Query {
                 first_height,
                 last_height,
             } => first_height.max(Height(1))..=last_height,
-            Self::Tail { after_height } => after_height.saturating_add(1)..=Height::MAX,
+            Self::Tail { after_height } | Self::Subscription { after_height } => {
+                after_height.saturating_add(1)..=Height::MAX
+            }
         }
     }
 }

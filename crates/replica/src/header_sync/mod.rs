@@ -407,7 +407,7 @@ impl HeaderSync {
         };
         let is_complete = match query {
             Query::Range { .. } => blocks.len() == Height::iter_range(query.get_heights()).count(),
-            Query::Tail { .. } => !blocks.is_empty(),
+            Query::Tail { .. } | Query::Subscription { .. } => !blocks.is_empty(),
         };
         let outcome = if is_complete {
             Outcome::Answered

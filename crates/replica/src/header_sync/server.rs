@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use vatrena_flow::SUBSCRIPTION_TIMEOUT;
 use vatrena_types::{FinalizedBlock, Height, PeerIndex, encode};
 
 use super::message::{Message, Query, Request};
@@ -18,6 +19,16 @@ struct Client {
     range: Option<Request>,
     /// With the time at which it expires.
     tail: Option<(Request, Duration)>,
+    subscription: Option<Subscription>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Subscription {
+    request_id: u64,
+    /// The highest block that the peer has, or has been sent.
+    sent_height: Height,
+    sent_at: Duration,
+    expires_at: Duration,
 }
 
 #[derive(Debug)]
@@ -43,6 +54,19 @@ impl Server {
         match request.query {
             Query::Range { .. } => client.range = Some(request),
             Query::Tail { .. } => client.tail = Some((request, now + TAIL_TIMEOUT)),
+            Query::Subscription { after_height } => {
+                // Without a later block, nothing else would reveal that the last answer was lost.
+                let active = client.subscription.filter(|previous| {
+                    previous.request_id == request.id && now < previous.sent_at + TAIL_TIMEOUT
+                });
+                client.subscription = Some(Subscription {
+                    request_id: request.id,
+                    sent_height: active
+                        .map_or(after_height, |active| active.sent_height.max(after_height)),
+                    sent_at: active.map_or(now, |active| active.sent_at),
+                    expires_at: now + SUBSCRIPTION_TIMEOUT,
+                });
+            }
         }
     }
 
@@ -53,9 +77,9 @@ impl Server {
 
     /// Returns whether a request waits.
     pub fn has_requests(&self) -> bool {
-        self.clients
-            .values()
-            .any(|client| client.range.is_some() || client.tail.is_some())
+        self.clients.values().any(|client| {
+            client.range.is_some() || client.tail.is_some() || client.subscription.is_some()
+        })
     }
 
     /// Returns the responses to send now. Tails end at or below `assembled_height`, so that a
@@ -66,28 +90,41 @@ impl Server {
         assembled_height: Height,
         get_block: impl Fn(Height) -> Option<FinalizedBlock>,
     ) -> Vec<(PeerIndex, Message)> {
-        let mut responses = Vec::new();
+        let (mut responses, chunk_length) = (Vec::new(), self.chunk_length);
+        let list_tail = |first_height: Height| {
+            let heights = assembled_height
+                .saturating_sub(chunk_length - 1)
+                .max(first_height)..=assembled_height;
+            let mut blocks: Vec<_> = Height::iter_range(heights).filter_map(&get_block).collect();
+            while blocks.pop_if(|block| block.certificate.is_none()).is_some() {}
+            blocks
+        };
         for (&peer, client) in &mut self.clients {
-            let mut send_blocks = |request: Request, blocks: Vec<FinalizedBlock>| {
-                let (request_id, blocks) = (request.id, encode(&blocks).into());
+            let mut send_blocks = |request_id: u64, blocks: Vec<FinalizedBlock>| {
+                let blocks = encode(&blocks).into();
                 responses.push((peer, Message::Response { request_id, blocks }));
             };
             if let Some((request, expires_at)) = client.tail {
-                let lowest_height = assembled_height.saturating_sub(self.chunk_length - 1);
-                let heights =
-                    lowest_height.max(*request.query.get_heights().start())..=assembled_height;
-                let mut blocks: Vec<_> =
-                    Height::iter_range(heights).filter_map(&get_block).collect();
-                while blocks.pop_if(|block| block.certificate.is_none()).is_some() {}
+                let blocks = list_tail(*request.query.get_heights().start());
                 if !blocks.is_empty() || expires_at <= now {
                     client.tail = None;
-                    send_blocks(request, blocks);
+                    send_blocks(request.id, blocks);
+                }
+            }
+            client
+                .subscription
+                .take_if(|subscription| subscription.expires_at <= now);
+            if let Some(subscription) = &mut client.subscription {
+                let blocks = list_tail(subscription.sent_height.saturating_add(1));
+                if let Some(last) = blocks.last() {
+                    (subscription.sent_height, subscription.sent_at) = (last.header.height, now);
+                    send_blocks(subscription.request_id, blocks);
                 }
             }
             if let Some(request) = client.range.take() {
                 let heights = Height::iter_range(request.query.get_heights())
                     .take(self.chunk_length as usize);
-                send_blocks(request, heights.filter_map(&get_block).collect());
+                send_blocks(request.id, heights.filter_map(&get_block).collect());
             }
         }
         responses

@@ -38,6 +38,8 @@ fn measure_assembly_delay(link_delay: Duration) -> Duration {
         (plane, store)
     });
     let mut inputs = Vec::new();
+    // The follower has been connected for a round trip, as one that holds a lease has.
+    let finalized_at = 2 * link_delay;
     for (index, header_delay) in [(0, STEP), (1, link_delay)] {
         let peer = PEERS[1 - index];
         let finality = BulkInput::Finalized(header.clone());
@@ -52,10 +54,10 @@ fn measure_assembly_delay(link_delay: Duration) -> Duration {
                 index,
                 Input::RoundTrip(peer, 2 * link_delay),
             ),
-            (header_delay, index, Input::Local(finality)),
+            (finalized_at + header_delay, index, Input::Local(finality)),
         ]);
     }
-    inputs.push((Duration::ZERO, 0, Input::OwnBatch(batch.clone().into())));
+    inputs.push((finalized_at, 0, Input::OwnBatch(batch.clone().into())));
     for now in (0..10_000).map(|step_count| STEP * step_count) {
         for (_, index, input) in inputs.extract_if(.., |input| input.0 <= now) {
             let (plane, store) = &mut nodes[index];
@@ -83,7 +85,7 @@ fn measure_assembly_delay(link_delay: Duration) -> Duration {
                         let bytes = Some(batch.get_bytes().clone());
                         inputs.push((now, index, Input::Read(request, bytes)));
                     }
-                    Action::Assembled(..) if index == 1 => return now,
+                    Action::Assembled(..) if index == 1 => return now - finalized_at,
                     _ => {}
                 }
             }
@@ -109,14 +111,6 @@ fn assert_follower_stays_current(link_delay: Duration, assembly_delay: Duration)
 }
 
 #[test]
-fn follower_stays_current_at_a_round_trip_of_two_thirds_of_the_lease_if_bodies_arrive_with_headers()
-{
-    let link_delay = LEASE_DURATION / 3;
-    assert_follower_stays_current(link_delay, link_delay);
-}
-
-#[test]
-#[should_panic(expected = "the follower refuses reads")]
 fn follower_stays_current_at_a_round_trip_of_two_thirds_of_the_lease() {
     let link_delay = LEASE_DURATION / 3;
     assert_follower_stays_current(link_delay, measure_assembly_delay(link_delay));
