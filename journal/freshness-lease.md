@@ -43,7 +43,9 @@ and `restart_with_fast_clocks_dates_the_log_no_further_ahead_than_the_clocks` as
 | `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads`, which required a connected follower with a fast clock to refuse reads | `follower_with_a_fast_clock_is_current`. `detached_follower_with_a_slow_clock_refuses_reads_under_a_lower_bound_on_the_skew` keeps its invariant: a lower bound does not extend the lease |
 | The wait of `node_with_a_fast_clock_counts_under_a_lower_bound_on_the_skew` until that node refuses reads | A wait until it is current. The rest of the test is unchanged |
 
-## Open: the round trip of a follower
+## The round trip of a follower
+
+This section describes the defect that [subscriptions](follower-subscriptions.md) have since fixed.
 
 Let R be a follower's round trip to its upstreams, and L the lease duration. Real followers refuse reads from about R = L/4 to L/3. At Δ = 500 ms, where L is 24 s, one with R = 11 s served no read within 60 s.
 
