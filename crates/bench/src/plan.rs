@@ -169,8 +169,13 @@ impl Plan {
             0 => (0, self.load_process_count),
             count => (self.load_process_count, count),
         };
+        // The readers of the busiest feeds are neighbors, so neighbors get different processes.
+        let select_process = |reader: usize| match reader_count > process_count {
+            true => reader % process_count,
+            false => reader * process_count / reader_count,
+        };
         (0..reader_count)
-            .filter(|reader| first_process + reader * process_count / reader_count == process)
+            .filter(|&reader| first_process + select_process(reader) == process)
             .collect()
     }
 
