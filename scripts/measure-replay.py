@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Times the start of a stopped validator of a network of one, and the execution of its whole log.
+
+    vatrena-bench run workloads/replay.toml --dir DIRECTORY --report report.json
+    taskset -c 0-7 scripts/measure-replay.py target/release/vatrena DIRECTORY/validator-0
+
+It deletes the node's results, indexes and snapshots, unless `--from-snapshot` is given.
+"""
+
+import argparse
+import collections
+import json
+import os
+import shutil
+import subprocess
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+POLL_INTERVAL_S = 0.05
+# The replay has ended once no transaction has been executed for this long.
+IDLE_S = 3.0
+
+
+def read_status(address: str) -> dict[str, Any]:
+    try:
+        with urllib.request.urlopen(f"http://{address}/status", timeout=5) as response:
+            status: dict[str, Any] = json.load(response)
+    except OSError:
+        return {}
+    return status
+
+
+def read_thread_seconds(process_id: int) -> dict[str, float]:
+    seconds: dict[str, float] = collections.defaultdict(float)
+    for task in Path(f"/proc/{process_id}/task").iterdir():
+        name = (task / "comm").read_text().strip()
+        seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
+
+
+def read_memory_mib(process_id: int, field: str) -> int:
+    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
+
+
+def measure_node(process: subprocess.Popen[str], address: str) -> None:
+    assert process.stderr
+    launched_at = time.monotonic()
+    if not any("the node has started" in line for line in process.stderr):
+        raise SystemExit("the node has exited")
+    os.set_blocking(process.stderr.fileno(), False)
+    started_at = changed_at = time.monotonic()
+    start_mib, initial_seconds = read_memory_mib(process.pid, "VmRSS"), read_thread_seconds(process.pid)
+    print(f"start {started_at - launched_at:.1f} s, {start_mib} MiB")
+    count, seconds = 0, initial_seconds
+    while time.monotonic() < changed_at + IDLE_S:
+        time.sleep(POLL_INTERVAL_S)
+        if (latest := read_status(address).get("executed_transaction_count", 0)) > count:
+            count, changed_at, seconds = latest, time.monotonic(), read_thread_seconds(process.pid)
+    costs_us = {name: 1e6 * (total - initial_seconds.get(name, 0)) / max(count, 1) for name, total in seconds.items()}
+    ranking = sorted(costs_us.items(), key=lambda item: -item[1])
+    print("µs per transaction:", ", ".join(f"{name} {cost:.2f}" for name, cost in ranking if cost >= 0.02))
+    rate = count / max(changed_at - started_at, POLL_INTERVAL_S)
+    print(f"peak {read_memory_mib(process.pid, 'VmHWM')} MiB; {count} transactions, {rate:.0f} per second")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program")
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--from-snapshot", action="store_true")
+    arguments = parser.parse_args()
+    if not arguments.from_snapshot:
+        for name in ("results", "snapshots", "feed-index", "sequence-index"):
+            shutil.rmtree(arguments.directory / "data" / name, ignore_errors=True)
+    config = tomllib.loads((arguments.directory / "node.toml").read_text())
+    command = [arguments.program, "node", "--dir", arguments.directory]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            measure_node(process, config["operator_listen"])
+        finally:
+            process.terminate()
+
+
+if __name__ == "__main__":
+    main()
