@@ -2,7 +2,7 @@
 """Times the start of a stopped validator of a network of one, and the execution of its whole log.
 
     vatrena-bench run workloads/replay.toml --dir DIRECTORY --report report.json
-    taskset -c 0-7 scripts/measure-replay.py target/release/vatrena DIRECTORY/validator-0
+    taskset -c 0-7 scripts/measure-replay.py target/release/vatrena DIRECTORY/validator-0 report.json
 
 It deletes the node's results, indexes and snapshots, unless `--from-snapshot` is given.
 """
@@ -20,16 +20,11 @@ from pathlib import Path
 from typing import Any
 
 POLL_INTERVAL_S = 0.05
-# The replay has ended once no transaction has been executed for this long.
-IDLE_S = 3.0
 
 
 def read_status(address: str) -> dict[str, Any]:
-    try:
-        with urllib.request.urlopen(f"http://{address}/status", timeout=5) as response:
-            status: dict[str, Any] = json.load(response)
-    except OSError:
-        return {}
+    with urllib.request.urlopen(f"http://{address}/status", timeout=60) as response:
+        status: dict[str, Any] = json.load(response)
     return status
 
 
@@ -46,24 +41,24 @@ def read_memory_mib(process_id: int, field: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
 
 
-def measure_node(process: subprocess.Popen[str], address: str) -> None:
+def measure_node(process: subprocess.Popen[str], address: str, count: int) -> None:
     assert process.stderr
     launched_at = time.monotonic()
     if not any("the node has started" in line for line in process.stderr):
         raise SystemExit("the node has exited")
     os.set_blocking(process.stderr.fileno(), False)
-    started_at = changed_at = time.monotonic()
+    started_at = time.monotonic()
     start_mib, initial_seconds = read_memory_mib(process.pid, "VmRSS"), read_thread_seconds(process.pid)
     print(f"start {started_at - launched_at:.1f} s, {start_mib} MiB")
-    count, seconds = 0, initial_seconds
-    while time.monotonic() < changed_at + IDLE_S:
+    status = read_status(address)
+    last_height = max(status["finalized"]["height"], status["assembled"]["height"])
+    while read_status(address)["executed"]["height"] < last_height:
         time.sleep(POLL_INTERVAL_S)
-        if (latest := read_status(address).get("executed_transaction_count", 0)) > count:
-            count, changed_at, seconds = latest, time.monotonic(), read_thread_seconds(process.pid)
-    costs_us = {name: 1e6 * (total - initial_seconds.get(name, 0)) / max(count, 1) for name, total in seconds.items()}
+    elapsed_s, seconds = time.monotonic() - started_at, read_thread_seconds(process.pid)
+    costs_us = {name: 1e6 * (total - initial_seconds.get(name, 0)) / count for name, total in seconds.items()}
     ranking = sorted(costs_us.items(), key=lambda item: -item[1])
     print("µs per transaction:", ", ".join(f"{name} {cost:.2f}" for name, cost in ranking if cost >= 0.02))
-    rate = count / max(changed_at - started_at, POLL_INTERVAL_S)
+    rate = count / elapsed_s
     print(f"peak {read_memory_mib(process.pid, 'VmHWM')} MiB; {count} transactions, {rate:.0f} per second")
 
 
@@ -71,6 +66,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
     parser.add_argument("directory", type=Path)
+    parser.add_argument("report", type=Path, help="the report of the run that wrote the log")
     parser.add_argument("--from-snapshot", action="store_true")
     arguments = parser.parse_args()
     if not arguments.from_snapshot:
@@ -80,7 +76,7 @@ def main() -> None:
     command = [arguments.program, "node", "--dir", arguments.directory]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
-            measure_node(process, config["operator_listen"])
+            measure_node(process, config["operator_listen"], json.loads(arguments.report.read_text())["committed"])
         finally:
             process.terminate()
 

@@ -74,7 +74,7 @@ pub fn audit_log(
     let mut replay = Replay::new(
         genesis,
         &committee,
-        load_genesis_ledger(genesis, directory)?,
+        load_genesis_ledger(genesis, directory, &crate::create_workers())?,
         log.get_finalized_height(),
     )?;
     thread::scope(|scope| {

@@ -279,7 +279,7 @@ impl Executor {
         )?;
         if is_checkpoint {
             // The copy takes milliseconds, during which the API screens payments against the ledger.
-            let indexes = self.shared.ledger.write().take_changed_indexes();
+            let indexes = self.shared.ledger.write().end_checkpoint();
             let changes = self.shared.ledger.read().copy_accounts(&indexes);
             // The block cannot be complete before its state is hashed, so it is still the newest entry.
             if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {

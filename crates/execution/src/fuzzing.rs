@@ -39,7 +39,7 @@ pub fn check_message(committee: &Committee, bytes: &[u8]) {
 
 /// Returns whether `bytes` is accepted as a snapshot.
 pub fn accepts_snapshot(committee: &Committee, bytes: &[u8]) -> bool {
-    decode_snapshot(bytes.to_vec(), committee, Height::MAX).is_ok()
+    decode_snapshot(bytes, committee, Height::MAX).is_ok()
 }
 
 /// Decodes a page of entries. Then writes it as a run file of an earlier format version, with correct

@@ -45,7 +45,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use vatrena_ledger::{Ledger, StateTree};
+use vatrena_ledger::{Ledger, StateTree, Workers};
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
     NodeDirectory, ResultStore, feed_index::FeedIndex, sequence_index::SequenceIndex,
@@ -62,11 +62,13 @@ pub use self::{
     resolutions::ReserveReader,
     settlements::{LookupError, Settlements},
 };
-use self::{executor::Backlog, state::CertifiedState};
+use self::{executor::Backlog, snapshot::SnapshotVersions, state::CertifiedState};
 
 /// The backlog bounds the items of the queues that follow the executor, and accounts for their heap
 /// memory. This capacity is far above that bound, so a full queue stops the node.
 const BACKLOG_QUEUE_BYTES: usize = 16 << 20;
+/// More threads only contend for page faults and memory.
+const MAX_WORKER_COUNT: usize = 16;
 
 /// What the execution threads and the [`Settlements`] handles share.
 struct Shared {
@@ -85,6 +87,8 @@ struct Shared {
     needs_result_records: AtomicBool,
     /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
+    workers: Workers,
+    snapshot_versions: Mutex<SnapshotVersions>,
     certified_state: RwLock<CertifiedState>,
     certified_state_height: watch::Sender<Height>,
 }
@@ -107,23 +111,19 @@ pub fn start_threads(
         .get_height_store()
         .attach_sealed_log(context.log.get_sealed_log());
     let snapshot_directory = context.directory.get_snapshot_directory();
+    let workers = create_workers();
     let snapshot = load_snapshot(
         &snapshot_directory,
         &membership.committee,
         results.get_stored_height(),
+        &workers,
     );
-    let (mut ledger, accounts, tree, certificate) = match snapshot {
-        Some(snapshot) => (
-            snapshot.ledger,
-            snapshot.accounts,
-            snapshot.tree,
-            Some(snapshot.certificate),
-        ),
+    let (mut ledger, tree, certificate) = match snapshot {
+        Some(snapshot) => (snapshot.ledger, snapshot.tree, Some(snapshot.certificate)),
         None => {
-            let ledger = load_genesis_ledger(&membership.genesis, &context.directory)?;
-            let tree = StateTree::new(ledger.get_accounts());
-            let accounts = ledger.get_accounts().to_vec();
-            (ledger, accounts, tree, None)
+            let ledger = load_genesis_ledger(&membership.genesis, &context.directory, &workers)?;
+            let tree = StateTree::build_tree(ledger.get_accounts(), &workers);
+            (ledger, tree, None)
         }
     };
     let (height, timestamp_ms) = certificate.as_ref().map_or((Height(0), 0), |certificate| {
@@ -166,7 +166,9 @@ pub fn start_threads(
         is_snapshot_requested: AtomicBool::new(false),
         needs_result_records: AtomicBool::new(false),
         executed_bytes: Mutex::new(vec![0; membership.genesis.count_volume_holders()]),
-        certified_state: RwLock::new(CertifiedState::new(accounts, tree.clone(), certificate)),
+        workers,
+        snapshot_versions: Mutex::default(),
+        certified_state: RwLock::new(CertifiedState::new(tree, certificate)),
         certified_state_height: watch::Sender::new(height),
         ledger: RwLock::new(ledger),
     });
@@ -191,7 +193,6 @@ pub fn start_threads(
     state::start_thread(
         context,
         &shared,
-        tree,
         state_receiver,
         certifier_sender.clone(),
         snapshots,
@@ -216,8 +217,17 @@ pub fn start_threads(
     Ok(settlements)
 }
 
+fn create_workers() -> Workers {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    Workers::new(core_count.min(MAX_WORKER_COUNT))
+}
+
 /// Returns the state at height 0, with the opening accounts of `directory` if the genesis file pins any.
-pub(crate) fn load_genesis_ledger(genesis: &Genesis, directory: &NodeDirectory) -> Result<Ledger> {
+pub(crate) fn load_genesis_ledger(
+    genesis: &Genesis,
+    directory: &NodeDirectory,
+    workers: &Workers,
+) -> Result<Ledger> {
     let path = directory.get_accounts_path();
     let file = genesis
         .accounts_sha256
@@ -225,7 +235,8 @@ pub(crate) fn load_genesis_ledger(genesis: &Genesis, directory: &NodeDirectory) 
         .transpose();
     let file =
         file.with_context(|| format!("cannot read the opening accounts in {}", path.display()))?;
-    Ledger::read_genesis(genesis, file).with_context(|| format!("cannot use {}", path.display()))
+    Ledger::read_genesis(genesis, file, workers)
+        .with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Blocks until `receiver` has an item. Returns `None` when the node stops.

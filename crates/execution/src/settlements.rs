@@ -152,8 +152,7 @@ impl Settlements {
         index: AccountIndex,
         includes_sequences: bool,
     ) -> Option<AccountProof> {
-        let state = self.shared.certified_state.read();
-        state.prove_account(index, includes_sequences)
+        self.shared.prove_account(index, includes_sequences)
     }
 
     /// Passes the newest executed state, which is not certified yet, to `read`. The executor waits
@@ -261,9 +260,9 @@ impl Settlements {
         };
         // The state is read first: the index has every block of a certified state.
         let state = self.shared.certified_state.read();
-        let is_certified = state
-            .get_sequences(index)
-            .is_some_and(|set| set.contains_sequence(sequence));
+        let account = state.copy_account(&self.shared.ledger.read(), index);
+        let is_certified =
+            account.is_some_and(|account| account.sequences.contains_sequence(sequence));
         drop(state);
         let found = self.list_indexed_positions([Key::from_sequence(index, sequence)], horizon)?;
         match found.positions[..] {

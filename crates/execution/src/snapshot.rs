@@ -1,15 +1,25 @@
 //! When snapshots are taken, and the thread that writes them.
+//!
+//! The writer copies a few thousand accounts at a time from the running ledger, so a snapshot pauses nothing, and is
+//! never in memory as a whole.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use anyhow::Result;
 use crossbeam_channel::Sender;
-use vatrena_ledger::{AccountState, StateTree};
-use vatrena_storage::snapshot_store::{encode_snapshot, free_snapshot_space, write_snapshot};
-use vatrena_types::{Height, StateCertificate, StateHeader};
+use vatrena_ledger::{AccountIndex, AccountState, AccountVersions, Ledger, MAX_CHUNK_ACCOUNTS};
+use vatrena_storage::{
+    SnapshotEncoder,
+    disk::DiskPath,
+    snapshot_store::{SnapshotWriter, estimate_snapshot_bytes, free_snapshot_space},
+};
+use vatrena_types::{Height, StateCertificate, merkle::MerklePath};
 
 use crate::{ExecutionContext, Shared, receive_item};
 
@@ -17,11 +27,64 @@ use crate::{ExecutionContext, Shared, receive_item};
 /// bytes per transaction, and the replay takes a few times as long as loading the snapshot.
 const INTERVAL_TRANSACTIONS_PER_ACCOUNT: u64 = 3;
 const MIN_INTERVAL_TRANSACTIONS: u64 = 1_000_000;
+/// Less is not worth a sync.
+const MIN_WRITE_BYTES: usize = 512 << 10;
+
+/// The accounts that have changed since the checkpoint of the snapshot in progress, as they were then.
+#[derive(Default)]
+pub struct SnapshotVersions {
+    account_count: u32,
+    /// By chunk; `None` once that is written. It is empty between two snapshots.
+    chunks: Vec<Option<BTreeMap<AccountIndex, AccountState>>>,
+}
+
+impl SnapshotVersions {
+    /// Starts at the ledger's retained state, which has `account_count` accounts.
+    fn new(account_count: u32) -> Self {
+        let chunks =
+            vec![Some(BTreeMap::new()); account_count.div_ceil(MAX_CHUNK_ACCOUNTS) as usize];
+        Self {
+            account_count,
+            chunks,
+        }
+    }
+
+    /// Returns the accounts of the chunk that starts at `first_index`. Call it once for each chunk.
+    fn copy_chunk(&mut self, ledger: &Ledger, first_index: AccountIndex) -> Vec<AccountState> {
+        let end = self
+            .account_count
+            .min(first_index.saturating_add(MAX_CHUNK_ACCOUNTS));
+        let mut accounts = ledger.copy_retained_accounts(first_index..end);
+        let earlier_accounts = self.chunks[(first_index / MAX_CHUNK_ACCOUNTS) as usize].take();
+        for (index, account) in earlier_accounts
+            .into_iter()
+            .flatten()
+            .filter(|(index, _)| *index < end)
+        {
+            accounts[(index - first_index) as usize] = account;
+        }
+        accounts
+    }
+
+    /// Call it with the versions of each checkpoint that the ledger releases.
+    pub fn retain_versions(&mut self, versions: AccountVersions) {
+        for (index, account) in versions.into_versions() {
+            if let Some(Some(chunk)) = self.chunks.get_mut((index / MAX_CHUNK_ACCOUNTS) as usize) {
+                chunk.entry(index).or_insert(account);
+            }
+        }
+    }
+}
+
+struct SnapshotJob {
+    certificate: Arc<StateCertificate>,
+    /// The path of the first account of each chunk.
+    paths: Vec<MerklePath>,
+}
 
 /// Decides when to take a snapshot, and hands it to the writer thread.
 pub struct SnapshotScheduler {
-    /// Takes the checkpoint and the contents.
-    writer: Sender<(StateHeader, Vec<u8>)>,
+    writer: Sender<SnapshotJob>,
     shared: Arc<Shared>,
     is_writing: Arc<AtomicBool>,
     last_height: Height,
@@ -29,17 +92,17 @@ pub struct SnapshotScheduler {
 }
 
 impl SnapshotScheduler {
-    /// Takes a snapshot of a complete checkpoint if one is due and the writer is idle.
+    /// Takes a snapshot of the newest complete checkpoint if one is due and the writer is idle.
     /// `transaction_count` counts the transactions from the start of the process up to the checkpoint.
     pub fn offer_state(
         &mut self,
         context: &ExecutionContext,
-        certificate: &StateCertificate,
-        (accounts, tree): (&[AccountState], &StateTree),
+        certificate: Arc<StateCertificate>,
         transaction_count: u64,
     ) {
         let height = certificate.statement.height;
-        let interval_transactions = (accounts.len() as u64 * INTERVAL_TRANSACTIONS_PER_ACCOUNT)
+        let account_count = self.shared.certified_state.read().count_accounts();
+        let interval_transactions = (u64::from(account_count) * INTERVAL_TRANSACTIONS_PER_ACCOUNT)
             .max(MIN_INTERVAL_TRANSACTIONS);
         // All nodes start an interval at the same checkpoint, and count transactions from there. So their
         // snapshots have the same heights, and a state transfer can draw on all of them.
@@ -50,11 +113,14 @@ impl SnapshotScheduler {
         if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {
             (self.shared.is_snapshot_requested).store(false, Ordering::Relaxed);
             (self.last_height, self.last_transaction_count) = (height, transaction_count);
+            let first_indexes = (0..account_count).step_by(MAX_CHUNK_ACCOUNTS as usize);
+            *self.shared.snapshot_versions.lock() = SnapshotVersions::new(account_count);
+            let state = self.shared.certified_state.read();
+            let paths = first_indexes
+                .filter_map(|index| state.find_path(index))
+                .collect();
             // The receiver is gone only when the node stops.
-            _ = self.writer.send((
-                certificate.statement,
-                encode_snapshot(certificate, accounts, tree),
-            ));
+            _ = self.writer.send(SnapshotJob { certificate, paths });
         }
     }
 }
@@ -81,20 +147,21 @@ pub fn start_thread(
             .certified_state
             .read()
             .get_horizon(&context.get_genesis());
-        while let Some((header, contents)) = receive_item(context, &snapshots) {
-            if !free_snapshot_space(&directory, contents.len() as u64)? {
-                let (height, size_bytes) = (header.height.0, contents.len());
+        while let Some(job) = receive_item(context, &snapshots) {
+            let (header, is_written) = (
+                job.certificate.statement,
+                write_snapshot(context, &shared, &directory, &job)?,
+            );
+            // The versions are freed after the lock is released.
+            let _versions = std::mem::take(&mut *shared.snapshot_versions.lock());
+            if !is_written {
                 tracing::warn!(
-                    height,
-                    size_bytes,
+                    height = header.height.0,
                     "skipping a snapshot that does not fit the disk"
                 );
                 is_writing.store(false, Ordering::Relaxed);
                 continue;
             }
-            // The snapshot is the cursor, so the records up to its height become durable first.
-            shared.results.sync_records()?;
-            write_snapshot(&directory, &contents, || context.is_stopping())?;
             // A restart may fall back on the previous snapshot, and then needs the claims of its horizon.
             shared.index.release_expired_entries(
                 context.get_genesis().find_holder_horizon(previous_horizon),
@@ -111,4 +178,119 @@ pub fn start_thread(
         Ok(())
     })?;
     Ok(scheduler)
+}
+
+/// Returns false if the snapshot does not fit the disk.
+fn write_snapshot(
+    context: &ExecutionContext,
+    shared: &Shared,
+    directory: &DiskPath,
+    job: &SnapshotJob,
+) -> Result<bool> {
+    let account_count = job.paths[0].leaf_count;
+    if !free_snapshot_space(
+        directory.clone(),
+        estimate_snapshot_bytes(directory, account_count),
+    )? {
+        return Ok(false);
+    }
+    // The snapshot is the cursor, so the records up to its height become durable first.
+    shared.results.sync_records()?;
+    let mut writer = SnapshotWriter::create_file(directory.clone())?;
+    let mut write_bytes = |bytes: Vec<u8>| match writer.check_space(bytes.len())? {
+        true => writer
+            .append_bytes(&bytes, || context.is_stopping())
+            .map(|()| true),
+        false => Ok(false),
+    };
+    let mut encoder = SnapshotEncoder::new(&job.certificate, account_count, 0);
+    for path in &job.paths {
+        let accounts = shared
+            .snapshot_versions
+            .lock()
+            .copy_chunk(&shared.ledger.read(), path.index);
+        encoder.append_accounts(&accounts, path);
+        if let Some(bytes) = encoder.take_bytes(MIN_WRITE_BYTES)
+            && !write_bytes(bytes)?
+        {
+            return Ok(false);
+        }
+    }
+    if !write_bytes(encoder.finish_contents())? {
+        return Ok(false);
+    }
+    writer.replace_current().map(|()| true)
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_ledger::UsedIds;
+    use vatrena_types::{
+        Operation, Outcome, Role, ValidatorIndex,
+        testing::{TestNetwork, derive_key, get_euro, parse_account},
+    };
+
+    use super::*;
+
+    #[test]
+    fn chunks_are_those_of_the_first_checkpoint_while_the_ledger_advances() {
+        const ACCOUNT_COUNT: u32 = 2 * MAX_CHUNK_ACCOUNTS + 9;
+        let (network, key) = (TestNetwork::new(1), derive_key("any").get_public_key());
+        let mut expected = Ledger::create_genesis(&network.genesis, None)
+            .unwrap()
+            .get_accounts()
+            .to_vec();
+        let role = Role::Customer {
+            member: ValidatorIndex(0),
+            currency: get_euro(),
+        };
+        let format_name = |index: u32| parse_account(&format!("a{index}"));
+        expected.extend(
+            (2..ACCOUNT_COUNT).map(|index| AccountState::new(format_name(index), role, key)),
+        );
+        let (mut ledger, mut sequences) = (Ledger::from_accounts(expected.clone()).unwrap(), 1..);
+        let mut change_accounts = |ledger: &mut Ledger, indexes: &[u32]| {
+            let opening = Operation::OpenAccount {
+                account: format_name(ledger.count_accounts() as u32),
+                currency: get_euro(),
+                key,
+            };
+            let issues = indexes.iter().map(|&index| {
+                (
+                    "issuer-eur",
+                    Operation::Issue {
+                        account: format_name(index),
+                        amount: 1,
+                    },
+                )
+            });
+            for (signer, operation) in issues.chain([("member-0", opening)]) {
+                let transaction =
+                    network.sign_operation(signer, sequences.next().unwrap(), operation);
+                assert_eq!(
+                    ledger
+                        .execute_transaction(&transaction, 1, &mut UsedIds::default())
+                        .outcome,
+                    Outcome::Settled
+                );
+            }
+        };
+        let (mut versions, mut copied) = (SnapshotVersions::new(ACCOUNT_COUNT), Vec::new());
+        for first_index in (0..ACCOUNT_COUNT).step_by(MAX_CHUNK_ACCOUNTS as usize) {
+            // Each chunk has changes in released checkpoints, in an unreleased one, and after that.
+            for is_released in [true, true, false] {
+                change_accounts(
+                    &mut ledger,
+                    &[5, 5_000, 8_200, first_index + 3 + u32::from(is_released)],
+                );
+                ledger.end_checkpoint();
+                if is_released {
+                    versions.retain_versions(ledger.release_checkpoint());
+                }
+            }
+            change_accounts(&mut ledger, &[first_index + 2]);
+            copied.extend(versions.copy_chunk(&ledger, first_index));
+        }
+        assert!(copied == expected);
+    }
 }

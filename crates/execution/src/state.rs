@@ -1,15 +1,20 @@
 //! The thread that hashes checkpoints, and the certified state from which balances are proven.
 //!
-//! It keeps two trees. The working tree is at the newest checkpoint. The certified tree follows it by
-//! replaying the changed nodes once a checkpoint is complete, so proofs never wait for hashing.
+//! A node has one copy of the accounts and one tree. The ledger keeps the earlier versions of the accounts that
+//! have changed since the newest complete checkpoint, and this module keeps those of the nodes. Hashing only
+//! reads the tree, so proofs never wait for it.
+//!
+//! The locks are taken in the order of the snapshot's versions, the certified state, and the ledger.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::Result;
-use vatrena_ledger::{AccountIndex, AccountState, StateTree, TreeUpdate, create_state_header};
+use vatrena_ledger::{
+    AccountIndex, AccountState, Ledger, StateTree, TreeUpdate, create_state_header,
+};
 use vatrena_replica::certification::Input;
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_types::{AccountProof, BlockHeader, Day, SequenceSet, StateCertificate};
+use vatrena_types::{AccountProof, BlockHeader, Day, Digest, StateCertificate, merkle::MerklePath};
 
 use super::{ExecutionContext, Shared, snapshot::SnapshotScheduler};
 
@@ -29,23 +34,21 @@ pub enum StateInput {
     Complete(Arc<StateCertificate>),
 }
 
-/// The accounts at the newest complete checkpoint.
+/// The tree at the newest complete checkpoint, whose accounts are the ledger's retained state.
 pub struct CertifiedState {
-    accounts: Vec<AccountState>,
+    /// At the newest hashed checkpoint.
     tree: StateTree,
+    /// The nodes that each incomplete checkpoint has replaced, oldest first.
+    undos: Vec<TreeUpdate>,
     /// `None` at height 0.
     certificate: Option<Arc<StateCertificate>>,
 }
 
 impl CertifiedState {
-    pub fn new(
-        accounts: Vec<AccountState>,
-        tree: StateTree,
-        certificate: Option<Arc<StateCertificate>>,
-    ) -> Self {
+    pub fn new(tree: StateTree, certificate: Option<Arc<StateCertificate>>) -> Self {
         Self {
-            accounts,
             tree,
+            undos: Vec::new(),
             certificate,
         }
     }
@@ -60,53 +63,70 @@ impl CertifiedState {
         })
     }
 
-    /// Returns `None` if the account did not exist at the checkpoint.
-    pub fn get_sequences(&self, index: AccountIndex) -> Option<&SequenceSet> {
-        Some(&self.accounts.get(index as usize)?.sequences)
+    pub fn count_accounts(&self) -> u32 {
+        self.tree.count_earlier_leaves(&self.undos)
     }
 
+    /// Returns `None` if the account did not exist at the checkpoint.
+    pub fn find_path(&self, index: AccountIndex) -> Option<MerklePath> {
+        self.tree.find_earlier_path(index, &self.undos)
+    }
+
+    /// Returns `None` if the account did not exist at the checkpoint.
+    pub fn copy_account(&self, ledger: &Ledger, index: AccountIndex) -> Option<AccountState> {
+        (index < self.count_accounts()).then(|| ledger.get_retained_account(index).clone())
+    }
+}
+
+impl Shared {
     /// Returns `None` if the account did not exist at the checkpoint, or no checkpoint is complete.
-    pub fn prove_account(
+    pub(crate) fn prove_account(
         &self,
         index: AccountIndex,
         includes_sequences: bool,
     ) -> Option<AccountProof> {
-        let account = self.accounts.get(index as usize)?;
+        let state = self.certified_state.read();
+        let account = state.copy_account(&self.ledger.read(), index)?;
         Some(AccountProof {
             account: account.summarize_account(),
-            sequences: includes_sequences.then(|| account.sequences.clone()),
-            path: self.tree.get_path(index),
-            certificate: self.certificate.clone()?,
+            sequences: includes_sequences.then_some(account.sequences),
+            path: state.find_path(index)?,
+            certificate: state.certificate.clone()?,
         })
     }
 
-    /// Leaves the replaced accounts in `changes`, so that the caller frees them outside the lock.
-    fn apply_checkpoint(
-        &mut self,
-        changes: &mut Changes,
-        update: &TreeUpdate,
-        certificate: Arc<StateCertificate>,
-    ) {
-        for (index, account) in changes {
-            match self.accounts.get_mut(*index as usize) {
-                Some(existing) => std::mem::swap(existing, account),
-                None => self.accounts.push(account.clone()),
-            }
-        }
-        self.tree.apply_update(update);
-        assert_eq!(
-            self.tree.get_root(),
-            certificate.statement.accounts_root,
-            "checkpoints complete in order"
+    /// Returns the root after `changes`.
+    fn hash_checkpoint(&self, changes: &Changes) -> Digest {
+        let mut update = self
+            .certified_state
+            .read()
+            .tree
+            .compute_update(changes, &self.workers);
+        let mut state = self.certified_state.write();
+        state.tree.swap_nodes(&mut update);
+        state.undos.push(update);
+        state.tree.get_root()
+    }
+
+    fn complete_checkpoint(&self, certificate: &Arc<StateCertificate>) {
+        let mut snapshot_versions = self.snapshot_versions.lock();
+        let mut state = self.certified_state.write();
+        let (undo, versions) = (
+            state.undos.remove(0),
+            self.ledger.write().release_checkpoint(),
         );
-        self.certificate = Some(certificate);
+        state.certificate = Some(certificate.clone());
+        drop(state);
+        self.certified_state_height
+            .send_replace(certificate.statement.height);
+        snapshot_versions.retain_versions(versions);
+        drop(undo);
     }
 }
 
 pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
-    mut working_tree: StateTree,
     inputs: QueueReceiver<StateInput>,
     certifier: QueueSender<Input>,
     mut snapshots: SnapshotScheduler,
@@ -115,50 +135,35 @@ pub fn start_thread(
     context.spawn_thread("state-hasher", move |context| {
         let mut incomplete_checkpoints = VecDeque::new();
         while !context.is_stopping() {
-            let Some(input) = inputs.pop_with_timeout(STOP_CHECK_INTERVAL) else {
-                continue;
-            };
-            match input {
-                StateInput::Checkpoint {
+            match inputs.pop_with_timeout(STOP_CHECK_INTERVAL) {
+                Some(StateInput::Checkpoint {
                     block,
                     changes,
                     transaction_count,
                     has_approved_change,
-                } => {
-                    let update = working_tree.update_accounts(&changes);
-                    let header = create_state_header(&block, working_tree.get_root());
-                    certifier.try_push(Input::StateHashed(header), 0)?;
+                }) => {
+                    let root = shared.hash_checkpoint(&changes);
+                    certifier.try_push(Input::StateHashed(create_state_header(&block, root)), 0)?;
                     incomplete_checkpoints.push_back((
-                        changes,
-                        update,
+                        root,
                         transaction_count,
                         has_approved_change,
                     ));
                 }
-                StateInput::Complete(certificate) => {
-                    let (mut changes, update, transaction_count, has_approved_change) =
-                        incomplete_checkpoints
-                            .pop_front()
-                            .expect("a checkpoint is hashed before it is complete");
-                    shared.certified_state.write().apply_checkpoint(
-                        &mut changes,
-                        &update,
-                        certificate.clone(),
+                Some(StateInput::Complete(certificate)) => {
+                    let (root, transaction_count, has_approved_change) = incomplete_checkpoints
+                        .pop_front()
+                        .expect("a checkpoint is hashed before it is complete");
+                    assert_eq!(
+                        root, certificate.statement.accounts_root,
+                        "checkpoints complete in order"
                     );
-                    shared
-                        .certified_state_height
-                        .send_replace(certificate.statement.height);
-                    if has_approved_change {
-                        continue;
+                    shared.complete_checkpoint(&certificate);
+                    if !has_approved_change {
+                        snapshots.offer_state(context, certificate, transaction_count);
                     }
-                    let state = shared.certified_state.read();
-                    snapshots.offer_state(
-                        context,
-                        &certificate,
-                        (&state.accounts, &state.tree),
-                        transaction_count,
-                    );
                 }
+                None => {}
             }
         }
         Ok(())

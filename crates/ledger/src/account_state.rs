@@ -111,3 +111,8 @@ impl AccountState {
         black_box(self.sequences.get_lowest_range());
     }
 }
+
+const _: () = assert!(
+    size_of::<AccountState>() <= 160,
+    "docs/ledger.md states the memory per account"
+);

@@ -8,22 +8,23 @@
 //! `member` is a validator's name, `key` is hexadecimal and amounts are decimal. Each opening balance is
 //! issued by the currency's issuer. The genesis file pins the file's bytes with `accounts_sha256`.
 
+mod row_reader;
+
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 
-use csv::StringRecord;
 use foldhash::HashMap;
 use sha2::{Digest as _, Sha256};
 use vatrena_types::{
-    AccountId, CurrencyCode, Digest, Genesis, PublicKey, Role, ValidatorIndex, format_amount,
-    parse_amount,
+    AccountId, CurrencyCode, Digest, Directory, Genesis, PublicKey, Role, ValidatorIndex,
+    format_amount, parse_amount,
 };
 
-use crate::transfers::transfer_funds;
-use crate::{AccountState, Ledger, LedgerError, salts};
+use self::row_reader::{RowReader, Rows};
+use crate::{AccountState, Ledger, LedgerError, Workers, salts};
 
-/// Over ten million of the longest rows. The file is never in memory as a whole.
-pub const MAX_FILE_BYTES: u64 = 4 << 30;
+/// About 600 million typical rows. The file is never in memory as a whole.
+pub const MAX_FILE_BYTES: u64 = 64 << 30;
 pub const MAX_LINE_BYTES: u64 = 64 << 10;
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -37,7 +38,7 @@ const COLUMNS: [&str; 6] = [
     "balance",
     "credit_limit",
 ];
-/// No valid row is shorter, which bounds the memory reserved for a file of empty lines.
+/// No valid row is shorter.
 const MIN_ROW_BYTES: usize = 77;
 
 #[derive(Debug, thiserror::Error)]
@@ -132,24 +133,20 @@ impl<R: Read> Read for HashingReader<R> {
     }
 }
 
-impl<R> HashingReader<R> {
-    fn check_digest(self, expected: Digest) -> Result<(), AccountsFileError> {
-        let actual = Digest(self.1.finalize().into());
-        if actual == expected {
-            return Ok(());
-        }
-        Err(AccountsFileError::DigestMismatch { actual, expected })
+fn check_digest(hasher: Sha256, expected: Digest) -> Result<(), AccountsFileError> {
+    match Digest(hasher.finalize().into()) {
+        actual if actual == expected => Ok(()),
+        actual => Err(AccountsFileError::DigestMismatch { actual, expected }),
     }
 }
 
-/// Checks the limits and the digest of `file`, and returns an upper bound on its rows.
-fn count_rows(file: impl Read, expected: Digest) -> Result<usize, AccountsFileError> {
+/// Checks the limits and the digest of `file`.
+fn check_file(file: impl Read, expected: Digest) -> Result<(), AccountsFileError> {
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, HashingReader(file, Sha256::new()));
-    let (mut size_bytes, mut row_count) = (0, 0);
+    let mut size_bytes = 0;
     for line in 1.. {
         let length = (&mut reader).take(MAX_LINE_BYTES + 1).skip_until(b'\n')?;
         size_bytes += length as u64;
-        row_count += usize::from(length >= MIN_ROW_BYTES);
         match length as u64 {
             0 => break,
             _ if size_bytes > MAX_FILE_BYTES => return Err(AccountsFileError::TooLarge),
@@ -157,15 +154,15 @@ fn count_rows(file: impl Read, expected: Digest) -> Result<usize, AccountsFileEr
             _ => return Err(AccountsFileError::LongLine(line)),
         }
     }
-    reader.into_inner().check_digest(expected)?;
-    Ok(row_count)
+    check_digest(reader.into_inner().1, expected)
 }
 
 /// Checks `contents` against the genesis file and adds its accounts to `ledger`.
 pub(crate) fn open_accounts(
     ledger: &mut Ledger,
     genesis: &Genesis,
-    contents: Option<impl Read + Seek>,
+    contents: Option<impl Read + Seek + Send>,
+    workers: &Workers,
 ) -> Result<(), AccountsFileError> {
     let (mut contents, expected) = match (contents, genesis.accounts_sha256) {
         (None, None) => return Ok(()),
@@ -173,105 +170,178 @@ pub(crate) fn open_accounts(
         (Some(_), None) => return Err(AccountsFileError::NotPinned),
         (Some(contents), Some(expected)) => (contents, expected),
     };
-    if contents.seek(io::SeekFrom::End(0))? > MAX_FILE_BYTES {
+    let size_bytes = contents.seek(io::SeekFrom::End(0))?;
+    if size_bytes > MAX_FILE_BYTES {
         return Err(AccountsFileError::TooLarge);
     }
     contents.rewind()?;
-    ledger.reserve_accounts(count_rows(&mut contents, expected)?);
-    contents.rewind()?;
-
-    let members = genesis
-        .validators
-        .iter()
-        .map(|validator| validator.name.as_str())
-        .zip(ValidatorIndex::iter_below(genesis.validators.len()))
-        .collect();
-    // The limit is renewed for each record, since an unclosed quote joins any number of lines.
-    let max_record_bytes = MAX_LINE_BYTES + BUFFER_BYTES as u64;
-    let mut seed_reader = HashingReader(contents, salts::create_seed_hasher());
-    let source = HashingReader(&mut seed_reader, Sha256::new()).take(max_record_bytes);
-    let mut reader = csv::Reader::from_reader(source);
-    let column_indexes = find_columns(reader.headers().map_err(AccountsFileError::Syntax)?)?;
-    let mut record = StringRecord::new();
-    loop {
-        reader.get_mut().set_limit(max_record_bytes);
-        let line = reader.position().line();
-        let has_record = reader.read_record(&mut record);
-        if reader.get_ref().limit() == 0 {
-            return Err(AccountsFileError::LongLine(line));
-        }
-        if !has_record.map_err(AccountsFileError::Syntax)? {
-            break;
-        }
-        let fields = column_indexes.map(|index| record[index].trim());
-        if fields.iter().any(|field| !field.is_empty()) {
-            let line = record.position().map_or(0, csv::Position::line);
-            open_account(ledger, genesis, &members, fields)
-                .map_err(|reason| AccountsFileError::Row { line, reason })?;
-        }
+    // Unused capacity takes no memory. If the system refuses that much, the vector grows instead.
+    _ = ledger
+        .accounts
+        .try_reserve(size_bytes as usize / MIN_ROW_BYTES);
+    let result = read_accounts(
+        ledger,
+        genesis,
+        (&mut contents).take(size_bytes),
+        expected,
+        workers,
+    );
+    if !matches!(result, Ok(..=MAX_LINE_BYTES)) {
+        // A wrong file or a long line explains more than the error that it has caused.
+        contents.rewind()?;
+        check_file(contents, expected)?;
     }
-    // The file may have changed since its rows were counted.
-    reader.into_inner().into_inner().check_digest(expected)?;
-    if ledger.get_directory().is_some() {
-        salts::salt_opening_accounts(ledger, seed_reader.1);
-    }
-    Ok(())
+    result.map(drop)
 }
 
-fn find_columns(header: &StringRecord) -> Result<[usize; COLUMNS.len()], AccountsFileError> {
-    let mut indexes = [0; COLUMNS.len()];
-    for (index, column) in indexes.iter_mut().zip(COLUMNS) {
-        let position = header
-            .iter()
-            .position(|name| name.trim().eq_ignore_ascii_case(column));
-        *index = position.ok_or(AccountsFileError::MissingColumn(column))?;
-    }
-    Ok(indexes)
-}
-
-fn open_account(
+/// Adds the accounts of each block of rows while the next one is read. Returns the size of the longest record.
+fn read_accounts(
     ledger: &mut Ledger,
     genesis: &Genesis,
-    members: &HashMap<&str, ValidatorIndex>,
-    [account, member, currency, key, balance, credit_limit]: [&str; COLUMNS.len()],
-) -> Result<(), String> {
-    let id: AccountId = name_column("account", account.parse())?;
-    if genesis.has_only_checked_ids() {
-        name_column("account", id.check_normal_form())?;
+    contents: impl Read + Send,
+    expected: Digest,
+    workers: &Workers,
+) -> Result<u64, AccountsFileError> {
+    let (mut reader, parser) = (
+        RowReader::read_header(contents)?,
+        RowParser::new(ledger, genesis),
+    );
+    let (mut hasher, mut seed_hasher) = (Sha256::new(), salts::create_seed_hasher());
+    let (first_index, mut lines) = (ledger.accounts.len(), Vec::new());
+    let mut block = reader.read_block()?;
+    while !block.bytes.is_empty() || !block.parts.is_empty() {
+        let is_large = block.parts.len() > 1;
+        let hash_block = || {
+            workers.join_tasks(
+                is_large,
+                || hasher.update(&block.bytes),
+                || seed_hasher.update(&block.bytes),
+            )
+        };
+        let add_accounts = || {
+            let parts = workers.map_parts(&block.parts, |rows| parser.parse_rows(rows));
+            block
+                .parts
+                .iter()
+                .zip(parts)
+                .try_for_each(|(rows, accounts)| {
+                    lines.extend(&rows.lines);
+                    issue_balances(ledger, accounts?, &rows.lines)
+                })
+        };
+        let (next_block, (_, result)) = workers.join_tasks(
+            is_large,
+            || reader.read_block(),
+            || workers.join_tasks(is_large, hash_block, add_accounts),
+        );
+        block = result.and(next_block)?;
     }
-    let member = *members
-        .get(member)
-        .ok_or_else(|| format!("member {member:?} is not in the genesis file"))?;
-    if let Some(directory) = ledger.get_directory() {
-        let member_name = genesis.validators[member].name;
-        name_column("account", directory.check_ownership(member_name, id))?;
+    check_digest(hasher, expected)?;
+    ledger
+        .register_accounts(first_index, workers)
+        .map_err(|index| AccountsFileError::Row {
+            line: lines[index as usize - first_index],
+            reason: LedgerError::DuplicateAccount(ledger.get_account(index).id).to_string(),
+        })?;
+    if ledger.get_directory().is_some() {
+        salts::salt_opening_accounts(&mut ledger.accounts, seed_hasher, workers);
     }
-    let currency = name_column("currency", currency.parse())?;
-    let (decimals, issuer) = genesis
-        .find_currency(currency)
-        .map(|currency| currency.decimals)
-        .zip(ledger.find_issuer(currency))
-        .ok_or_else(|| format!("currency {currency} is not in the genesis file"))?;
-    let key: PublicKey = name_column("key", key.parse())?;
-    if key.has_small_order() {
-        return Err(format!(
-            "key {key} has small order, so anyone can sign for it"
-        ));
+    Ok(reader.get_max_record_bytes())
+}
+
+/// Appends `accounts`, and debits their balances to the issuers.
+fn issue_balances(
+    ledger: &mut Ledger,
+    accounts: Vec<AccountState>,
+    lines: &[u64],
+) -> Result<(), AccountsFileError> {
+    for (account, &line) in accounts.iter().zip(lines) {
+        let currency = account.get_currency().expect("it is a customer's");
+        let issuer = ledger
+            .find_issuer(currency)
+            .expect("the genesis file has the currency");
+        let supply = &mut ledger.edit_account(issuer).balance;
+        *supply = supply
+            .checked_sub(account.balance)
+            .filter(|&balance| balance != i64::MIN)
+            .ok_or_else(|| AccountsFileError::Row {
+                line,
+                reason: format!("the {currency} balances exceed 2^63 - 1 minor units in total"),
+            })?;
     }
-    let balance = name_column("balance", parse_amount(balance, decimals))?;
-    let account = AccountState {
-        credit_limit: name_column("credit_limit", parse_amount(credit_limit, decimals))?,
-        ..AccountState::new(id, Role::Customer { member, currency }, key)
-    };
-    let index = ledger
-        .insert_account(account)
-        .map_err(|error| error.to_string())?;
-    if balance > 0 && transfer_funds(ledger, issuer, index, balance, None).is_err() {
-        return Err(format!(
-            "the {currency} balances exceed 2^63 - 1 minor units in total"
-        ));
-    }
+    ledger.accounts.extend(accounts);
     Ok(())
+}
+
+struct RowParser<'a> {
+    genesis: &'a Genesis,
+    members: HashMap<&'a str, ValidatorIndex>,
+    directory: Option<Directory>,
+}
+
+impl<'a> RowParser<'a> {
+    fn new(ledger: &Ledger, genesis: &'a Genesis) -> Self {
+        let names = genesis
+            .validators
+            .iter()
+            .map(|validator| validator.name.as_str());
+        Self {
+            genesis,
+            members: names
+                .zip(ValidatorIndex::iter_below(genesis.validators.len()))
+                .collect(),
+            directory: ledger.get_directory().cloned(),
+        }
+    }
+
+    fn parse_rows(&self, rows: &Rows) -> Result<Vec<AccountState>, AccountsFileError> {
+        let mut accounts = Vec::with_capacity(rows.lines.len());
+        for (line, fields) in rows.iter_rows() {
+            accounts.push(
+                self.parse_row(fields)
+                    .map_err(|reason| AccountsFileError::Row { line, reason })?,
+            );
+        }
+        Ok(accounts)
+    }
+
+    fn parse_row(
+        &self,
+        [account, member, currency, key, balance, credit_limit]: [&str; COLUMNS.len()],
+    ) -> Result<AccountState, String> {
+        let genesis = self.genesis;
+        let id: AccountId = name_column("account", account.parse())?;
+        if genesis.has_only_checked_ids() {
+            name_column("account", id.check_normal_form())?;
+        }
+        let member = *self
+            .members
+            .get(member)
+            .ok_or_else(|| format!("member {member:?} is not in the genesis file"))?;
+        if let Some(directory) = &self.directory {
+            name_column(
+                "account",
+                directory.check_ownership(genesis.validators[member].name, id),
+            )?;
+        }
+        let currency = name_column("currency", currency.parse())?;
+        let decimals = genesis
+            .find_currency(currency)
+            .ok_or_else(|| format!("currency {currency} is not in the genesis file"))?
+            .decimals;
+        let key: PublicKey = name_column("key", key.parse())?;
+        if key.has_small_order() {
+            return Err(format!(
+                "key {key} has small order, so anyone can sign for it"
+            ));
+        }
+        let balance = name_column("balance", parse_amount(balance, decimals))?;
+        Ok(AccountState {
+            balance: name_column("balance", i64::try_from(balance))?,
+            credit_limit: name_column("credit_limit", parse_amount(credit_limit, decimals))?,
+            ..AccountState::new(id, Role::Customer { member, currency }, key)
+        })
+    }
 }
 
 fn name_column<T>(column: &str, parsed: Result<T, impl Display>) -> Result<T, String> {

@@ -1,11 +1,7 @@
 //! The account table, and the rule that each (payer, sequence) and each payment id takes effect at most once.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use vatrena_types::{
     AccountId, AccountStatus, CurrencyCode, Directory, Genesis, IdMask, IdNamespace, Operation,
     Original, Outcome, PaymentHeader, Role, Rules, SequenceRange, Transaction, TransactionBody,
@@ -16,10 +12,12 @@ use crate::accounts_file::{self, AccountsFileError};
 use crate::changes::Network;
 use crate::follow_ups::{self, OriginalState};
 use crate::members::{self, Members};
+use crate::name_index::NameIndex;
 use crate::reservation_table::ReservationTable;
 use crate::reservations::OpenBlock;
 use crate::second_key::{ApprovalCounts, check_approval};
-use crate::{AccountIndex, AccountState, IdClaim, UsedIds, operations};
+use crate::versions::ChangeLog;
+use crate::{AccountIndex, AccountState, IdClaim, UsedIds, Workers, operations};
 
 /// The accounts of this many transactions fit the L1 cache.
 const PREFETCH_TRANSACTIONS: usize = 32;
@@ -46,20 +44,17 @@ pub struct Execution {
     pub consumer: Option<AccountIndex>,
 }
 
-/// All accounts. Takes about 180 bytes per account.
+/// All accounts. Takes about 170 bytes per account.
 #[derive(Debug, Clone, Default)]
 pub struct Ledger {
     /// The leaves of the state tree: the accounts, and the pages of reservations.
     pub(crate) accounts: Vec<AccountState>,
-    /// Indexes into `accounts`, hashed by name. Never iterated, so its order affects no result.
-    indexes: HashTable<AccountIndex>,
-    hasher: RandomState,
+    names: NameIndex,
     issuers: BTreeMap<CurrencyCode, AccountIndex>,
     pub(crate) members: Members,
     pub(crate) network: Network,
     pub(crate) rules: Rules,
-    /// One bit per account, set if it changed since the last [`Self::take_changes`].
-    changed_bitmap: Vec<u64>,
+    pub(crate) change_log: ChangeLog,
     pub(crate) approval_counts: ApprovalCounts,
     pub(crate) reservations: ReservationTable,
     pub(crate) block: OpenBlock,
@@ -72,13 +67,18 @@ impl Ledger {
         genesis: &Genesis,
         accounts_file: Option<&[u8]>,
     ) -> Result<Self, AccountsFileError> {
-        Self::read_genesis(genesis, accounts_file.map(std::io::Cursor::new))
+        Self::read_genesis(
+            genesis,
+            accounts_file.map(std::io::Cursor::new),
+            &Workers::default(),
+        )
     }
 
-    /// Like [`Self::create_genesis`], but reads `accounts_file` in constant memory.
+    /// Like [`Self::create_genesis`], but reads `accounts_file` in constant memory, and in parallel.
     pub fn read_genesis(
         genesis: &Genesis,
-        accounts_file: Option<impl std::io::Read + std::io::Seek>,
+        accounts_file: Option<impl std::io::Read + std::io::Seek + Send>,
+        workers: &Workers,
     ) -> Result<Self, AccountsFileError> {
         let genesis = genesis.find_epoch(vatrena_types::Height(0));
         let members = genesis
@@ -108,22 +108,29 @@ impl Ledger {
         if let Some(directory) = genesis.get_directory() {
             members::adopt_directory(&mut ledger, &directory);
         }
-        accounts_file::open_accounts(&mut ledger, genesis, accounts_file)?;
-        ledger.changed_bitmap.fill(0);
+        accounts_file::open_accounts(&mut ledger, genesis, accounts_file, workers)?;
+        ledger.take_changes();
         Ok(ledger)
     }
 
     /// Restores a ledger from the result of [`Self::get_accounts`]. It needs [`Self::set_network`].
     pub fn from_accounts(accounts: Vec<AccountState>) -> Result<Self, LedgerError> {
+        Self::restore_accounts(accounts, &Workers::default())
+    }
+
+    /// Like [`Self::from_accounts`], in parallel.
+    pub fn restore_accounts(
+        accounts: Vec<AccountState>,
+        workers: &Workers,
+    ) -> Result<Self, LedgerError> {
         let mut ledger = Self {
-            indexes: HashTable::with_capacity(accounts.len()),
-            changed_bitmap: vec![0; accounts.len().div_ceil(64)],
             accounts,
             ..Self::default()
         };
-        (0..ledger.accounts.len())
-            .try_for_each(|index| ledger.register_account(index).map(drop))?;
-        Ok(ledger)
+        match ledger.register_accounts(0, workers) {
+            Ok(()) => Ok(ledger),
+            Err(index) => Err(LedgerError::DuplicateAccount(ledger.get_account(index).id)),
+        }
     }
 
     /// Returns the rules of the next block.
@@ -140,9 +147,10 @@ impl Ledger {
         &self.accounts
     }
 
+    #[inline]
     pub fn find_account(&self, id: &AccountId) -> Option<(AccountIndex, &AccountState)> {
         let is_match = |&index: &AccountIndex| self.accounts[index as usize].id == *id;
-        let index = *self.indexes.find(self.hasher.hash_one(id), is_match)?;
+        let index = self.names.find_index(self.names.hash_name(id), is_match)?;
         Some((index, &self.accounts[index as usize]))
     }
 
@@ -318,24 +326,6 @@ impl Ledger {
         }
     }
 
-    /// Returns the accounts that changed since the last call, in ascending order of index.
-    pub fn take_changes(&mut self) -> Vec<(AccountIndex, AccountState)> {
-        let indexes = self.take_changed_indexes();
-        self.copy_accounts(&indexes)
-    }
-
-    /// The first half of [`Self::take_changes`], and the only one that needs exclusive access.
-    pub fn take_changed_indexes(&mut self) -> Vec<AccountIndex> {
-        let mut indexes = Vec::new();
-        for (word, first_index) in self.changed_bitmap.iter_mut().zip((0..).step_by(64)) {
-            while *word != 0 {
-                indexes.push(first_index + word.trailing_zeros());
-                *word &= *word - 1;
-            }
-        }
-        indexes
-    }
-
     pub fn copy_accounts(&self, indexes: &[AccountIndex]) -> Vec<(AccountIndex, AccountState)> {
         let mut changes = Vec::with_capacity(indexes.len());
         for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
@@ -449,11 +439,11 @@ impl Ledger {
             } else {
                 payer
             };
-            pair.copy_from_slice(&[self.hasher.hash_one(payer), self.hasher.hash_one(payee)]);
+            pair.copy_from_slice(&[self.names.hash_name(payer), self.names.hash_name(payee)]);
         }
         let mut indexes = [0; 2 * PREFETCH_TRANSACTIONS];
         for (index, &hash) in indexes.iter_mut().zip(&hashes[..2 * group.len()]) {
-            *index = self.indexes.find(hash, |_| true).copied().unwrap_or(0);
+            *index = self.names.find_index(hash, |_| true).unwrap_or(0);
         }
         let accounts = indexes[..2 * group.len()]
             .iter()
@@ -469,67 +459,54 @@ impl Ledger {
     }
 
     /// The only mutable access to an account, so no change can miss the state tree.
+    #[inline]
     pub(crate) fn edit_account(&mut self, index: AccountIndex) -> &mut AccountState {
-        self.changed_bitmap[index as usize / 64] |= 1 << (index % 64);
-        &mut self.accounts[index as usize]
+        let account = &mut self.accounts[index as usize];
+        self.change_log.record_change(index, account);
+        account
     }
 
     pub(crate) fn find_issuer(&self, currency: CurrencyCode) -> Option<AccountIndex> {
         self.issuers.get(&currency).copied()
     }
 
-    pub(crate) fn reserve_accounts(&mut self, additional_count: usize) {
-        let Self {
-            accounts,
-            indexes,
-            hasher,
-            ..
-        } = self;
-        accounts.reserve(additional_count);
-        indexes.reserve(additional_count, |&index| {
-            hasher.hash_one(accounts[index as usize].id)
-        });
-    }
-
     pub(crate) fn insert_account(
         &mut self,
         account: AccountState,
     ) -> Result<AccountIndex, LedgerError> {
+        let (index, name) = (self.accounts.len(), account.id);
         self.accounts.push(account);
-        let index = (self.register_account(self.accounts.len() - 1))
-            .inspect_err(|_| drop(self.accounts.pop()))?;
-        self.changed_bitmap
-            .resize(self.accounts.len().div_ceil(64), 0);
-        self.edit_account(index);
-        Ok(index)
+        if self.register_accounts(index, &Workers::default()).is_err() {
+            self.accounts.pop();
+            return Err(LedgerError::DuplicateAccount(name));
+        }
+        self.edit_account(index as AccountIndex);
+        Ok(index as AccountIndex)
     }
 
-    /// Adds the stored account at `index` to the tables that are derived from the accounts.
-    fn register_account(&mut self, index: usize) -> Result<AccountIndex, LedgerError> {
-        let Self {
-            accounts,
-            indexes,
-            hasher,
-            ..
-        } = self;
-        let account = &accounts[index];
-        let index = AccountIndex::try_from(index).expect("memory holds fewer than 2^32 accounts");
-        if let AccountStatus::Reservations(_) = account.status {
-            self.reservations.add_page(accounts, index);
-            return Ok(index);
+    /// Adds the stored accounts from `first_index` on to the tables that are derived from the accounts.
+    /// Fails with the index of one whose name an earlier account has.
+    pub(crate) fn register_accounts(
+        &mut self,
+        first_index: usize,
+        workers: &Workers,
+    ) -> Result<(), AccountIndex> {
+        self.names
+            .insert_names(&self.accounts, first_index, workers)?;
+        self.change_log.set_account_count(self.accounts.len());
+        for (account, index) in self.accounts[first_index..]
+            .iter()
+            .zip(first_index as AccountIndex..)
+        {
+            if let AccountStatus::Reservations(_) = account.status {
+                self.reservations.add_page(&self.accounts, index);
+                continue;
+            }
+            if let Role::Issuer { currency } = account.role {
+                self.issuers.insert(currency, index);
+            }
+            self.members.add_account(index, account);
         }
-        let Entry::Vacant(entry) = indexes.entry(
-            hasher.hash_one(account.id),
-            |&other| accounts[other as usize].id == account.id,
-            |&other| hasher.hash_one(accounts[other as usize].id),
-        ) else {
-            return Err(LedgerError::DuplicateAccount(account.id));
-        };
-        entry.insert(index);
-        if let Role::Issuer { currency } = account.role {
-            self.issuers.insert(currency, index);
-        }
-        self.members.add_account(index, account);
-        Ok(index)
+        Ok(())
     }
 }

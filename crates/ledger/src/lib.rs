@@ -15,6 +15,7 @@ mod checkpoint;
 mod follow_ups;
 mod ledger;
 mod members;
+mod name_index;
 mod operations;
 mod readiness;
 mod reservation_table;
@@ -27,6 +28,8 @@ mod state_chunk;
 mod state_tree;
 mod transfers;
 mod used_ids;
+mod versions;
+mod workers;
 
 pub use account_state::{AccountIndex, AccountState};
 pub use block_results::{
@@ -43,3 +46,5 @@ pub use second_key::MAX_APPROVALS_PER_BLOCK;
 pub use state_chunk::{MAX_CHUNK_ACCOUNTS, StateChunk};
 pub use state_tree::{StateTree, TreeUpdate};
 pub use used_ids::{IdClaim, UsedIds};
+pub use versions::AccountVersions;
+pub use workers::Workers;

@@ -8,12 +8,13 @@ use std::ops::Range;
 use sha2::{Digest as _, Sha256};
 use vatrena_types::{Digest, Transaction};
 
-use crate::{AccountIndex, Ledger};
+use crate::{AccountIndex, AccountState, Ledger, Workers};
 
 const SEED_DOMAIN: &str = "vatrena/2/salt-seed";
 const SALT_DOMAIN: &str = "vatrena/2/salt";
 /// Bounds the memory of hashing many accounts.
 const GROUP_ACCOUNT_COUNT: usize = 4_096;
+const PART_ACCOUNT_COUNT: usize = 65_536;
 
 /// Returns a hasher that computes [`Digest::hash_bytes`] under the seed's domain, for a stream.
 pub(crate) fn create_seed_hasher() -> Sha256 {
@@ -22,9 +23,27 @@ pub(crate) fn create_seed_hasher() -> Sha256 {
 
 /// Salts the customers at height 0. `seed_hasher` has read the accounts file, of which the genesis file
 /// has only the plain SHA-256.
-pub(crate) fn salt_opening_accounts(ledger: &mut Ledger, seed_hasher: Sha256) {
+pub(crate) fn salt_opening_accounts(
+    accounts: &mut [AccountState],
+    seed_hasher: Sha256,
+    workers: &Workers,
+) {
     let seed = Digest(seed_hasher.finalize().into());
-    salt_accounts(ledger, 0..ledger.get_accounts().len(), seed);
+    let parts = accounts
+        .chunks_mut(PART_ACCOUNT_COUNT)
+        .zip((0..).step_by(PART_ACCOUNT_COUNT));
+    workers.map_parts(parts, |(part, first_index): (_, AccountIndex)| {
+        for (account, index) in part.iter_mut().zip(first_index..) {
+            if account.get_member().is_some() {
+                account.status.set_salt(derive_salt(seed, index));
+            }
+        }
+    });
+}
+
+fn derive_salt(seed: Digest, index: AccountIndex) -> [u8; 16] {
+    let Digest(digest) = Digest::hash_value(SALT_DOMAIN, &(seed, index));
+    std::array::from_fn(|index| digest[index])
 }
 
 /// Salts the account at `index` with the signature of `opening`, which only its member may read.
@@ -47,9 +66,10 @@ pub(crate) fn salt_existing_accounts(ledger: &mut Ledger, approval: &Transaction
 fn salt_accounts(ledger: &mut Ledger, indexes: Range<usize>, seed: Digest) {
     for index in indexes.map(|index| index as AccountIndex) {
         if ledger.get_account(index).get_member().is_some() {
-            let Digest(digest) = Digest::hash_value(SALT_DOMAIN, &(seed, index));
-            let status = &mut ledger.edit_account(index).status;
-            status.set_salt(std::array::from_fn(|index| digest[index]));
+            ledger
+                .edit_account(index)
+                .status
+                .set_salt(derive_salt(seed, index));
         }
     }
 }

@@ -6,13 +6,14 @@
 //! ```
 
 use std::{
+    cell::LazyCell,
     io,
     time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use crc_fast::crc32_iscsi;
-use vatrena_ledger::{AccountIndex, AccountState, MAX_CHUNK_ACCOUNTS, StateChunk, StateTree};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use vatrena_ledger::{AccountIndex, AccountState, StateChunk, StateTree};
 use vatrena_types::{Height, StateCertificate, decode, encode, merkle::MerklePath};
 
 use crate::disk::{DiskFile, DiskPath, OpenMode};
@@ -25,9 +26,9 @@ const TRAILER_BYTES: usize = 8;
 const RETENTION_TIME: Duration = Duration::from_secs(30);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct ChunkEntry {
-    path: MerklePath,
-    offset: u64,
+pub(crate) struct ChunkEntry {
+    pub path: MerklePath,
+    pub offset: u64,
     length: u32,
     checksum: u32,
 }
@@ -35,7 +36,9 @@ struct ChunkEntry {
 /// Builds the contents of a snapshot from consecutive chunks.
 pub struct SnapshotEncoder<'a> {
     certificate: &'a StateCertificate,
+    /// What follows the bytes that [`Self::take_bytes`] has returned.
     contents: Vec<u8>,
+    taken: Digest,
     entries: Vec<ChunkEntry>,
 }
 
@@ -50,6 +53,7 @@ impl<'a> SnapshotEncoder<'a> {
         Self {
             certificate,
             contents,
+            taken: Digest::new(CrcAlgorithm::Crc32Iscsi),
             entries: Vec::new(),
         }
     }
@@ -60,56 +64,93 @@ impl<'a> SnapshotEncoder<'a> {
         self.record_chunk(chunk.path, offset);
     }
 
-    pub(crate) fn append_accounts(&mut self, accounts: &[AccountState], tree: &StateTree) {
-        let groups = accounts.chunks(MAX_CHUNK_ACCOUNTS as usize);
-        for (group, first_index) in groups.zip((0..).step_by(MAX_CHUNK_ACCOUNTS as usize)) {
-            self.append_subtree(group, first_index, tree);
-        }
+    /// Appends the `accounts` from one multiple of [`MAX_CHUNK_ACCOUNTS`](vatrena_ledger::MAX_CHUNK_ACCOUNTS) to
+    /// the next. `path` is that of the first.
+    pub fn append_accounts(&mut self, accounts: &[AccountState], path: &MerklePath) {
+        let subtree = LazyCell::new(|| StateTree::new(accounts));
+        let find_path = |position: u32| {
+            let mut path = MerklePath {
+                index: path.index + position,
+                ..path.clone()
+            };
+            if position > 0 {
+                let inner_count = subtree.get_path(0).siblings.len();
+                path.siblings
+                    .splice(..inner_count, subtree.get_path(position).siblings);
+            }
+            path
+        };
+        self.append_subtree(accounts, 0, &find_path);
     }
 
     fn append_subtree(
         &mut self,
         accounts: &[AccountState],
-        first_index: AccountIndex,
-        tree: &StateTree,
+        position: u32,
+        find_path: &impl Fn(u32) -> MerklePath,
     ) {
         let offset = self.contents.len();
         for account in accounts {
-            (account.serialize(&mut self.contents)).expect("writing to a vector succeeds");
+            account
+                .serialize(&mut self.contents)
+                .expect("writing to a vector succeeds");
             if accounts.len() > 1 && self.contents.len() - offset > MAX_CHUNK_BYTES {
                 self.contents.truncate(offset);
                 let (left, right) = accounts.split_at(accounts.len().next_power_of_two() / 2);
-                self.append_subtree(left, first_index, tree);
-                return self.append_subtree(right, first_index + left.len() as u32, tree);
+                self.append_subtree(left, position, find_path);
+                return self.append_subtree(right, position + left.len() as u32, find_path);
             }
         }
-        self.record_chunk(tree.get_path(first_index), offset);
+        self.record_chunk(find_path(position), offset);
     }
 
     fn record_chunk(&mut self, path: MerklePath, offset: usize) {
         let bytes = &self.contents[offset..];
         self.entries.push(ChunkEntry {
             path,
-            offset: offset as u64,
+            offset: self.taken.get_amount() + offset as u64,
             length: bytes.len() as u32,
             checksum: crc32_iscsi(bytes),
         });
     }
 
+    /// Removes and returns the next bytes of the file, if there are at least `min_bytes`.
+    pub fn take_bytes(&mut self, min_bytes: usize) -> Option<Vec<u8>> {
+        (self.contents.len() >= min_bytes).then(|| {
+            self.taken.update(&self.contents);
+            let next = Vec::with_capacity(self.contents.len());
+            std::mem::replace(&mut self.contents, next)
+        })
+    }
+
+    /// Returns the remaining bytes of the file.
     pub fn finish_contents(mut self) -> Vec<u8> {
         let table = encode(&(self.certificate, &self.entries));
         self.contents.extend(&table);
-        (self.contents).extend(encode(&(table.len() as u32, crc32_iscsi(&table))));
-        (self.contents).extend(crc32_iscsi(&self.contents).to_le_bytes());
+        self.contents
+            .extend(encode(&(table.len() as u32, crc32_iscsi(&table))));
+        self.taken.update(&self.contents);
+        self.contents
+            .extend((self.taken.finalize() as u32).to_le_bytes());
         self.contents
     }
 }
 
-/// Returns `body`, a snapshot without its final checksum, without its table.
-pub(crate) fn strip_table(body: &[u8]) -> Option<&[u8]> {
-    let (rest, trailer) = body.split_last_chunk::<TRAILER_BYTES>()?;
-    let (length, _): (u32, u32) = decode(trailer).ok()?;
-    rest.get(..rest.len().checked_sub(length as usize)?)
+/// Reads the bytes at an offset and of a length.
+pub(crate) type ReadRange<'a> = &'a (dyn Fn(u64, usize) -> io::Result<Vec<u8>> + Sync);
+
+/// Returns the table of a file of the current version, after its offset, unless it is damaged.
+pub(crate) fn read_table(
+    read_range: ReadRange,
+    size_bytes: u64,
+) -> Option<(u64, StateCertificate, Vec<ChunkEntry>)> {
+    let end = size_bytes.checked_sub((TRAILER_BYTES + CHECKSUM_BYTES) as u64)?;
+    let (length, checksum): (u32, u32) = decode(&read_range(end, TRAILER_BYTES).ok()?).ok()?;
+    let offset = end.checked_sub(length.into())?;
+    let table = read_range(offset, length as usize).ok()?;
+    (crc32_iscsi(&table) == checksum).then_some(())?;
+    let (certificate, entries) = decode(&table).ok()?;
+    Some((offset, certificate, entries))
 }
 
 struct OpenSnapshot {
@@ -125,15 +166,11 @@ impl OpenSnapshot {
     fn open_file(path: &DiskPath) -> Option<Self> {
         let file = path.open_file(OpenMode::Read).ok()?;
         let metadata = file.read_metadata().ok()?;
-        let end = metadata
-            .size_bytes
-            .checked_sub((TRAILER_BYTES + CHECKSUM_BYTES) as u64)?;
         (read_range(&*file, 0, 1).ok()? == [FORMAT_VERSION]).then_some(())?;
-        let (length, checksum): (u32, u32) =
-            decode(&read_range(&*file, end, TRAILER_BYTES).ok()?).ok()?;
-        let table = read_range(&*file, end.checked_sub(length.into())?, length as usize).ok()?;
-        (crc32_iscsi(&table) == checksum).then_some(())?;
-        let (certificate, entries) = decode(&table).ok()?;
+        let (_, certificate, entries) = read_table(
+            &|offset, length| read_range(&*file, offset, length),
+            metadata.size_bytes,
+        )?;
         Some(Self {
             file,
             inode: metadata.inode,
@@ -144,7 +181,7 @@ impl OpenSnapshot {
     }
 }
 
-fn read_range(file: &dyn DiskFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+pub(crate) fn read_range(file: &dyn DiskFile, offset: u64, length: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }
@@ -216,7 +253,7 @@ fn read_inode(path: &DiskPath) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use vatrena_ledger::create_state_header;
+    use vatrena_ledger::{MAX_CHUNK_ACCOUNTS, create_state_header};
     use vatrena_types::{
         BlockHeader, PublicKey, Role, ValidatorIndex,
         testing::{TestNetwork, extend_block, parse_account},
@@ -264,6 +301,7 @@ mod tests {
         assert_eq!(source.list_certificates(), []);
 
         let (mut encoder, mut index) = (SnapshotEncoder::new(&certificate, ACCOUNT_COUNT, 0), 0);
+        let mut streamed = Vec::new();
         while index < ACCOUNT_COUNT {
             let chunk = source.read_chunk(Height(1), index).unwrap();
             let indexes = chunk
@@ -275,10 +313,12 @@ mod tests {
                 chunk
             );
             encoder.append_chunk(chunk);
+            streamed.extend(encoder.take_bytes(1_000).unwrap_or_default());
             index = indexes.end;
         }
-        assert!(encoder.finish_contents() == contents);
-        decode_snapshot(contents, &network.committee, Height(1)).unwrap();
+        streamed.extend(encoder.finish_contents());
+        assert!(streamed == contents);
+        decode_snapshot(&contents, &network.committee, Height(1)).unwrap();
     }
 
     #[test]

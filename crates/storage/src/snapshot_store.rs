@@ -3,24 +3,22 @@
 //! A file is a version byte, a state certificate, the accounts, a table of chunks and a CRC-32C. The loader
 //! verifies the certificate and recomputes the state root; the checksum lets the scan do without that.
 
-use std::{
-    io::{self, ErrorKind},
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, time::Duration};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result};
 use borsh::BorshDeserialize;
-use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
-use vatrena_ledger::{AccountState, Ledger, StateTree};
-use vatrena_types::{Committee, Height, StateCertificate, decode};
+use crc_fast::{CrcAlgorithm, Digest};
+use vatrena_ledger::{AccountState, MAX_CHUNK_ACCOUNTS, StateTree};
+use vatrena_types::{Height, StateCertificate};
 
-use crate::disk::{DiskPath, OpenMode};
+pub use self::loader::{Snapshot, decode_snapshot, load_snapshot};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::IoContext;
 use crate::{
-    DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES,
-    snapshot_chunks::strip_table, sync_directory,
+    DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES, sync_directory,
 };
+
+mod loader;
 
 /// Version 2 adds the members' records; a file of version 1 is a valid one without any. Version 3
 /// adds the checksum, and version 4 the table of chunks.
@@ -33,99 +31,13 @@ pub(crate) const PREVIOUS_FILE: &str = "previous";
 const TEMPORARY_FILE: &str = "incomplete";
 
 const MAX_CERTIFICATE_BYTES: u64 = 1 << 20;
-/// Above the size of a typical encoded account.
-const ESTIMATED_ACCOUNT_BYTES: usize = 160;
+/// The size of a typical encoded account.
+const ESTIMATED_ACCOUNT_BYTES: u64 = 112;
 /// A snapshot is synced in small steps with pauses, so it never holds up the write-ahead log's sync.
 const WRITE_STEP_BYTES: usize = 1 << 20;
 const WRITE_PAUSE: Duration = Duration::from_millis(10);
 /// The free space that a snapshot leaves for the log's writes.
 const MIN_REMAINING_BYTES: u64 = 1 << 20;
-
-pub struct Snapshot {
-    pub certificate: Arc<StateCertificate>,
-    pub ledger: Ledger,
-    /// A second copy of the ledger's accounts, from which a node proves balances.
-    pub accounts: Vec<AccountState>,
-    pub tree: StateTree,
-}
-
-/// Returns the newest valid snapshot at or below `max_height`.
-pub fn load_snapshot(
-    directory: impl Into<DiskPath>,
-    committee: &Committee,
-    max_height: Height,
-) -> Option<Snapshot> {
-    let directory = &directory.into();
-    [CURRENT_FILE, PREVIOUS_FILE].into_iter().find_map(|name| {
-        let path = directory.join(name);
-        let snapshot = match path.read_file(u64::MAX) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return None,
-            contents => contents
-                .map_err(Into::into)
-                .and_then(|contents| decode_snapshot(contents, committee, max_height)),
-        };
-        snapshot
-            .inspect_err(
-                |error| tracing::warn!(path = %path.display(), "ignoring the snapshot: {error:#}"),
-            )
-            .ok()
-    })
-}
-
-pub fn decode_snapshot(
-    contents: Vec<u8>,
-    committee: &Committee,
-    max_height: Height,
-) -> Result<Snapshot> {
-    let encoding = match (&contents[..], contents.split_last_chunk::<CHECKSUM_BYTES>()) {
-        ([1..FIRST_CHECKSUM_VERSION, encoding @ ..], _) => encoding,
-        (
-            _,
-            Some((
-                body @ [
-                    version @ FIRST_CHECKSUM_VERSION..=FORMAT_VERSION,
-                    encoding @ ..,
-                ],
-                checksum,
-            )),
-        ) => {
-            ensure!(
-                crc32_iscsi(body).to_le_bytes() == *checksum,
-                "it fails its checksum"
-            );
-            match *version {
-                FIRST_CHECKSUM_VERSION => encoding,
-                _ => strip_table(encoding).context("its table of chunks is malformed")?,
-            }
-        }
-        _ => bail!("its format version is not between 1 and {FORMAT_VERSION}"),
-    };
-    let (certificate, accounts): (Arc<StateCertificate>, Vec<AccountState>) = decode(encoding)?;
-    drop(contents);
-    certificate.verify_quorum(committee)?;
-    let height = certificate.statement.height;
-    ensure!(
-        height <= max_height,
-        "it is at height {height}, but the result store ends at height {max_height}"
-    );
-    let (tree, copy) = std::thread::scope(|scope| {
-        let copy = scope.spawn(|| accounts.clone());
-        (
-            StateTree::new(&accounts),
-            copy.join().expect("a copy does not panic"),
-        )
-    });
-    ensure!(
-        tree.get_root() == certificate.statement.accounts_root,
-        "its accounts do not match the certified state root"
-    );
-    Ok(Snapshot {
-        certificate,
-        ledger: Ledger::from_accounts(copy)?,
-        accounts,
-        tree,
-    })
-}
 
 /// `tree` is that of `accounts`.
 pub fn encode_snapshot(
@@ -133,10 +45,24 @@ pub fn encode_snapshot(
     accounts: &[AccountState],
     tree: &StateTree,
 ) -> Vec<u8> {
-    let capacity_bytes = accounts.len() * ESTIMATED_ACCOUNT_BYTES;
-    let mut encoder = SnapshotEncoder::new(certificate, accounts.len() as u32, capacity_bytes);
-    encoder.append_accounts(accounts, tree);
+    let mut encoder = SnapshotEncoder::new(certificate, accounts.len() as u32, 0);
+    let chunk_length = MAX_CHUNK_ACCOUNTS as usize;
+    for (chunk, first_index) in accounts
+        .chunks(chunk_length)
+        .zip((0..).step_by(chunk_length))
+    {
+        encoder.append_accounts(chunk, &tree.get_path(first_index));
+    }
     encoder.finish_contents()
+}
+
+/// Returns about the size of the next snapshot in `directory`.
+pub fn estimate_snapshot_bytes(directory: &DiskPath, account_count: u32) -> u64 {
+    let current_bytes = directory
+        .join(CURRENT_FILE)
+        .read_metadata()
+        .map_or(0, |metadata| metadata.size_bytes);
+    current_bytes.max(u64::from(account_count) * ESTIMATED_ACCOUNT_BYTES)
 }
 
 /// Returns the height of the oldest snapshot, at which a restart may resume, or 0. It verifies nothing.
@@ -288,39 +214,86 @@ pub fn write_snapshot(
     contents: &[u8],
     is_urgent: impl Fn() -> bool,
 ) -> Result<()> {
-    let directory = &directory.into();
-    create_directory(directory)?;
-    replace_files(directory, contents, is_urgent)
-        .with_context(|| format!("cannot write a snapshot in {}", directory.display()))?;
-    Ok(sync_directory(directory)?)
+    let mut writer = SnapshotWriter::create_file(directory.into())?;
+    writer.append_bytes(contents, is_urgent)?;
+    writer.replace_current()
 }
 
-fn replace_files(
-    directory: &DiskPath,
-    contents: &[u8],
-    is_urgent: impl Fn() -> bool,
-) -> io::Result<()> {
-    let [temporary, current, previous] =
-        [TEMPORARY_FILE, CURRENT_FILE, PREVIOUS_FILE].map(|name| directory.join(name));
-    let file = temporary.open_file(OpenMode::Truncate)?;
-    for (index, step) in contents.chunks(WRITE_STEP_BYTES).enumerate() {
-        file.write_all_at(step, (index * WRITE_STEP_BYTES) as u64)?;
-        file.sync_data()?;
-        if !is_urgent() && directory.get_disk().allows_threads() {
-            std::thread::sleep(WRITE_PAUSE);
+/// Writes a snapshot in pieces.
+pub struct SnapshotWriter {
+    directory: DiskPath,
+    file: Box<dyn DiskFile>,
+    size_bytes: u64,
+}
+
+impl SnapshotWriter {
+    pub fn create_file(directory: DiskPath) -> Result<Self> {
+        create_directory(&directory)?;
+        let path = directory.join(TEMPORARY_FILE);
+        let file = path
+            .open_file(OpenMode::Truncate)
+            .with_path("create", &path)?;
+        Ok(Self {
+            directory,
+            file,
+            size_bytes: 0,
+        })
+    }
+
+    /// Returns whether `size_bytes` more leave space for the log's writes. If not, it deletes the file.
+    pub fn check_space(&self, size_bytes: usize) -> Result<bool> {
+        let free_bytes = self
+            .directory
+            .measure_free_bytes()
+            .with_path("measure the free space of", &self.directory)?;
+        let has_space = size_bytes as u64 + MIN_REMAINING_BYTES <= free_bytes;
+        if !has_space {
+            // If it stays, the next snapshot truncates it.
+            _ = self.directory.join(TEMPORARY_FILE).remove_file();
         }
+        Ok(has_space)
     }
-    // The scan may delete a corrupt snapshot at any time.
-    match current.rename_file(&previous) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        result => result?,
+
+    /// It stops pausing once `is_urgent` returns true.
+    pub fn append_bytes(&mut self, bytes: &[u8], is_urgent: impl Fn() -> bool) -> Result<()> {
+        for step in bytes.chunks(WRITE_STEP_BYTES) {
+            let result = self
+                .file
+                .write_all_at(step, self.size_bytes)
+                .and_then(|()| self.file.sync_data());
+            result.with_context(|| self.describe_failure())?;
+            self.size_bytes += step.len() as u64;
+            if !is_urgent() && self.directory.get_disk().allows_threads() {
+                std::thread::sleep(
+                    WRITE_PAUSE.mul_f64(step.len() as f64 / WRITE_STEP_BYTES as f64),
+                );
+            }
+        }
+        Ok(())
     }
-    temporary.rename_file(&current)
+
+    pub fn replace_current(self) -> Result<()> {
+        let [temporary, current, previous] =
+            [TEMPORARY_FILE, CURRENT_FILE, PREVIOUS_FILE].map(|name| self.directory.join(name));
+        // The scan may delete a corrupt snapshot at any time.
+        let result = match current.rename_file(&previous) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        };
+        result
+            .and_then(|()| temporary.rename_file(&current))
+            .with_context(|| self.describe_failure())?;
+        Ok(sync_directory(&self.directory)?)
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot write a snapshot in {}", self.directory.display())
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use vatrena_ledger::create_state_header;
+    use vatrena_ledger::{Ledger, create_state_header};
     use vatrena_types::{
         BlockHeader,
         testing::{TestNetwork, extend_block},
@@ -358,22 +331,17 @@ mod tests {
         ));
         let contents = encode_snapshot(&certificate, &accounts, &StateTree::new(&accounts));
 
-        let snapshot = decode_snapshot(contents.clone(), &network.committee, Height(1)).unwrap();
+        let snapshot = decode_snapshot(&contents, &network.committee, Height(1)).unwrap();
         assert_eq!(snapshot.ledger.get_accounts(), accounts);
-        assert!(decode_snapshot(contents.clone(), &network.committee, Height(0)).is_err());
-        assert!(
-            decode_snapshot(contents.clone(), &TestNetwork::new(2).committee, Height(1)).is_err()
-        );
+        assert!(decode_snapshot(&contents, &network.committee, Height(0)).is_err());
+        assert!(decode_snapshot(&contents, &TestNetwork::new(2).committee, Height(1)).is_err());
         for offset in 0..contents.len() {
-            assert!(
-                decode_snapshot(contents[..offset].to_vec(), &network.committee, Height(1))
-                    .is_err()
-            );
+            assert!(decode_snapshot(&contents[..offset], &network.committee, Height(1)).is_err());
             for mask in [1, 2, 0x80] {
                 let mut changed = contents.clone();
                 changed[offset] ^= mask;
                 assert!(
-                    decode_snapshot(changed, &network.committee, Height(1)).is_err(),
+                    decode_snapshot(&changed, &network.committee, Height(1)).is_err(),
                     "offset {offset}"
                 );
             }

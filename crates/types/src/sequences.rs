@@ -3,6 +3,8 @@
 //! The highest range is stored inline, so an account that counts its sequences up needs no allocation.
 //! The lower ranges are stored in [`Pages`].
 
+use std::{io, sync::Arc};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Digest, Transaction, sequence_pages::Pages};
@@ -32,17 +34,66 @@ impl SequenceRange {
 /// Disjoint, non-adjacent ranges of sequences that were consumed or retired. The set only grows.
 ///
 /// A decoded set is trustworthy only after its digest has been compared with a proven account's.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct SequenceSet {
+    highest: Option<SequenceRange>,
+    /// `None` stands for the default, which most accounts have.
+    lower: Option<Arc<LowerRanges>>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+struct LowerRanges {
     /// Below this value the set may contain retired sequences, which no transaction consumed.
     retired_below: u64,
     paged_range_count: u32,
-    highest: Option<SequenceRange>,
-    /// All other ranges, in ascending order. No page is empty.
+    /// All ranges but the highest, in ascending order. No page is empty.
     pages: Pages,
 }
 
+impl BorshSerialize for SequenceSet {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let lower = self.get_lower();
+        (
+            lower.retired_below,
+            lower.paged_range_count,
+            self.highest,
+            &lower.pages,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SequenceSet {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (retired_below, paged_range_count, highest, pages) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let lower = LowerRanges {
+            retired_below,
+            paged_range_count,
+            pages,
+        };
+        Ok(Self {
+            highest,
+            lower: (lower != LowerRanges::default()).then(|| Arc::new(lower)),
+        })
+    }
+}
+
 impl SequenceSet {
+    #[inline]
+    fn get_lower(&self) -> &LowerRanges {
+        static EMPTY: LowerRanges = LowerRanges {
+            retired_below: 0,
+            paged_range_count: 0,
+            pages: Pages::Single(Vec::new()),
+        };
+        self.lower.as_deref().unwrap_or(&EMPTY)
+    }
+
+    fn edit_lower(&mut self) -> &mut LowerRanges {
+        Arc::make_mut(self.lower.get_or_insert_default())
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.highest.is_none()
@@ -50,7 +101,8 @@ impl SequenceSet {
 
     #[inline]
     pub fn get_lowest_range(&self) -> Option<SequenceRange> {
-        self.pages
+        self.get_lower()
+            .pages
             .get_page(0)
             .map_or(self.highest, |ranges| ranges.first().copied())
     }
@@ -66,12 +118,12 @@ impl SequenceSet {
     /// Returns whether a transaction is known to have consumed or skipped `sequence`. Below a retired gap, the
     /// set cannot distinguish consumed sequences from retired ones.
     pub fn is_consumed(&self, sequence: u64) -> bool {
-        sequence >= self.retired_below && self.contains_sequence(sequence)
+        sequence >= self.get_lower().retired_below && self.contains_sequence(sequence)
     }
 
     #[inline]
     pub fn get_range_count(&self) -> u32 {
-        self.paged_range_count + u32::from(self.highest.is_some())
+        self.get_lower().paged_range_count + u32::from(self.highest.is_some())
     }
 
     /// Returns whether [`Self::insert_range`] would extend a range, instead of adding one.
@@ -89,16 +141,17 @@ impl SequenceSet {
             return Some(highest.last);
         }
         let ends_below = |range: &SequenceRange| range.last < sequence;
-        let page_index = self.pages.find_partition(ends_below);
+        let page_index = self.get_lower().pages.find_partition(ends_below);
         (0..=page_index).rev().take(2).find_map(|index| {
-            let ranges = self.pages.get_page(index)?;
+            let ranges = self.get_lower().pages.get_page(index)?;
             Some(ranges[..ranges.partition_point(ends_below)].last()?.last)
         })
     }
 
     /// Iterates in ascending order.
     pub fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
-        self.pages
+        self.get_lower()
+            .pages
             .iter_pages()
             .flatten()
             .copied()
@@ -154,9 +207,11 @@ impl SequenceSet {
             }
         }
         self.highest = Some(highest);
-        if self.paged_range_count >= MAX_SEQUENCE_RANGES {
+        if self.get_lower().paged_range_count >= MAX_SEQUENCE_RANGES {
             self.retire_lowest_gap();
         }
+        self.lower
+            .take_if(|lower| lower.paged_range_count == 0 && lower.retired_below == 0);
     }
 
     /// Returns the value of [`Account::sequences_digest`](crate::Account::sequences_digest): the hash
@@ -167,15 +222,15 @@ impl SequenceSet {
 
     /// Returns [`Self::compute_digest`] of each set.
     pub fn compute_digests<'a>(sets: impl Iterator<Item = &'a Self> + Clone) -> Vec<Digest> {
-        let page_digests = Pages::compute_digests(sets.clone().map(|set| &set.pages));
+        let page_digests = Pages::compute_digests(sets.clone().map(|set| &set.get_lower().pages));
         let mut remaining = &page_digests[..];
         let list_fields = |set: &Self| {
             let own_digests = remaining
-                .split_off(..set.pages.get_count())
+                .split_off(..set.get_lower().pages.get_count())
                 .expect("each page has a digest");
             (
-                set.retired_below,
-                set.paged_range_count,
+                set.get_lower().retired_below,
+                set.get_lower().paged_range_count,
                 set.highest,
                 own_digests,
             )
@@ -185,10 +240,11 @@ impl SequenceSet {
 
     /// Joins the two lowest ranges.
     fn retire_lowest_gap(&mut self) {
-        let lowest = self.pages.edit_page(0)[0];
+        let lowest = self.edit_lower().pages.edit_page(0)[0];
         self.remove_paged_range(lowest.first);
-        let joined = &mut self.pages.edit_page(0)[0];
-        self.retired_below = self.retired_below.max(joined.first);
+        let lower = self.edit_lower();
+        let joined = &mut lower.pages.edit_page(0)[0];
+        lower.retired_below = lower.retired_below.max(joined.first);
         joined.first = lowest.first;
     }
 
@@ -196,8 +252,8 @@ impl SequenceSet {
     /// index in that page.
     fn find_lower_bound(&self, sequence: u64) -> Option<(usize, usize, SequenceRange)> {
         let ends_below = |range: &SequenceRange| range.last < sequence;
-        let page_index = self.pages.find_partition(ends_below);
-        let ranges = self.pages.get_page(page_index)?;
+        let page_index = self.get_lower().pages.find_partition(ends_below);
+        let ranges = self.get_lower().pages.get_page(page_index)?;
         let range_index = ranges.partition_point(ends_below);
         Some((page_index, range_index, *ranges.get(range_index)?))
     }
@@ -208,29 +264,31 @@ impl SequenceSet {
     }
 
     fn insert_paged_range(&mut self, range: SequenceRange) {
-        self.paged_range_count += 1;
+        self.edit_lower().paged_range_count += 1;
         let successor = self.find_lower_bound(range.first);
-        let page_index = successor
-            .map_or(self.pages.get_count().saturating_sub(1), |(index, ..)| {
-                index
-            });
-        let ranges = self.pages.edit_page(page_index);
+        let page_index = successor.map_or(
+            self.get_lower().pages.get_count().saturating_sub(1),
+            |(index, ..)| index,
+        );
+        let ranges = self.edit_lower().pages.edit_page(page_index);
         ranges.insert(successor.map_or(ranges.len(), |(_, index, _)| index), range);
         if ranges.len() > MAX_PAGE_RANGES {
             let upper_half = ranges.split_off(MAX_PAGE_RANGES / 2);
             ranges.shrink_to_fit();
-            self.pages.insert_page_after(page_index, upper_half);
+            self.edit_lower()
+                .pages
+                .insert_page_after(page_index, upper_half);
         }
     }
 
     /// Removes the paged range that contains `sequence`.
     fn remove_paged_range(&mut self, sequence: u64) -> Option<SequenceRange> {
         let (page_index, range_index) = self.find_paged_range(sequence)?;
-        self.paged_range_count -= 1;
-        let ranges = self.pages.edit_page(page_index);
+        self.edit_lower().paged_range_count -= 1;
+        let ranges = self.edit_lower().pages.edit_page(page_index);
         let range = ranges.remove(range_index);
         if ranges.is_empty() {
-            self.pages.remove_page(page_index);
+            self.edit_lower().pages.remove_page(page_index);
         }
         self.join_small_pages(page_index + 1);
         self.join_small_pages(page_index);
@@ -242,13 +300,14 @@ impl SequenceSet {
     fn join_small_pages(&mut self, upper_index: usize) {
         if let Some(lower_index) = upper_index.checked_sub(1)
             && let Some((lower, upper)) = self
+                .get_lower()
                 .pages
                 .get_page(lower_index)
-                .zip(self.pages.get_page(upper_index))
+                .zip(self.get_lower().pages.get_page(upper_index))
             && lower.len() + upper.len() <= MAX_PAGE_RANGES / 2
         {
-            *self.pages.edit_page(lower_index) = [lower, upper].concat();
-            self.pages.remove_page(upper_index);
+            *self.edit_lower().pages.edit_page(lower_index) = [lower, upper].concat();
+            self.edit_lower().pages.remove_page(upper_index);
         }
     }
 }
@@ -268,14 +327,15 @@ mod tests {
         assert!(ranges.is_sorted_by(|lower, upper| lower.last + 1 < upper.first));
         assert_eq!(
             ranges.len(),
-            set.paged_range_count as usize + usize::from(set.highest.is_some())
+            set.get_lower().paged_range_count as usize + usize::from(set.highest.is_some())
         );
         assert!(
-            set.pages
+            set.get_lower()
+                .pages
                 .iter_pages()
                 .all(|page| (1..=MAX_PAGE_RANGES).contains(&page.len()))
         );
-        assert!(set.pages.get_count() <= 1 + 4 * ranges.len() / MAX_PAGE_RANGES);
+        assert!(set.get_lower().pages.get_count() <= 1 + 4 * ranges.len() / MAX_PAGE_RANGES);
         // A decoded set has no cached digests.
         let decoded: SequenceSet = decode(&encode(set)).unwrap();
         assert_eq!(decoded.compute_digest(), set.compute_digest());

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use super::{Fault, FaultKind, FaultTarget, Network, Traffic, Workload};
 
 const MAX_VALIDATORS: usize = 256;
-const MAX_ACCOUNTS: u32 = 50_000_000;
+const MAX_ACCOUNTS: u32 = 500_000_000;
 const MAX_OLD_ID_COUNT: u64 = 1_000_000_000_000;
 const MAX_CLIENTS: usize = 1_000_000;
 const MAX_DURATION_S: f64 = 86_400.0;

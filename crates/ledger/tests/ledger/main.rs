@@ -4,6 +4,7 @@ mod accounts_file;
 mod changes;
 mod clearing;
 mod directory;
+mod large_states;
 mod payment_ids;
 mod properties;
 mod rules;

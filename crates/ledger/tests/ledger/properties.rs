@@ -172,7 +172,6 @@ proptest! {
     ) {
         let (mut ledger, mut restarted) = (create_ledger(), create_ledger());
         let mut tree = StateTree::new(ledger.get_accounts());
-        let mut replica_tree = tree.clone();
         for (bodies, restarts) in checkpoints {
             if restarts {
                 restarted = Ledger::from_accounts(decode(&encode(restarted.get_accounts())).unwrap()).unwrap();
@@ -180,8 +179,7 @@ proptest! {
             for body in &bodies {
                 prop_assert_eq!(execute_body(&mut ledger, body, 100), execute_body(&mut restarted, body, 100));
             }
-            replica_tree.apply_update(&tree.update_accounts(&ledger.take_changes()));
-            prop_assert_eq!(&replica_tree, &tree);
+            tree.update_accounts(&ledger.take_changes());
             let expected = MerkleTree::new(restarted.get_accounts().iter().map(|account| account.summarize_account().hash_leaf()));
             prop_assert_eq!(tree.get_root(), expected.get_root());
             for index in 0..ledger.get_accounts().len() {
