@@ -62,7 +62,7 @@ pub(crate) const MAX_HEADER_BYTES: u32 = 4 << 10;
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 pub(crate) const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
-const METHODS: [&str; 12] = [
+const METHODS: &[&str] = &[
     "Submit",
     "SubmitBatches",
     "GetFeed",
@@ -71,6 +71,7 @@ const METHODS: [&str; 12] = [
     "GetSettlement",
     "GetAccount",
     "GetAccountMembers",
+    "GetBalanceSample",
     "GetHead",
     "ReadLog",
     "GetStatus",
@@ -260,7 +261,8 @@ fn find_method<B>(request: &Request<B>) -> &'static str {
     }
     let name = request.uri().path().strip_prefix("/vatrena.v1.Ledger/");
     METHODS
-        .into_iter()
+        .iter()
+        .copied()
         .find(|method| Some(*method) == name)
         .unwrap_or("unknown")
 }

@@ -12,7 +12,6 @@
 
 mod absence;
 mod access;
-mod account_members;
 mod admission;
 mod buffers;
 mod changes;
@@ -48,6 +47,7 @@ mod standard_services;
 mod submit_batches;
 mod submit_stream;
 mod tls;
+mod unproven_reads;
 mod write_buffer;
 
 use std::{sync::Arc, time::Duration};

@@ -183,6 +183,17 @@ impl Ledger for LedgerService {
         result.map(Response::new)
     }
 
+    async fn get_balance_sample(
+        &self,
+        request: Request<proto::GetBalanceSampleRequest>,
+    ) -> Result<Response<proto::GetBalanceSampleResponse>, Status> {
+        let read = self.admit_read()?;
+        let result = self
+            .run_authorized(read.read_balance_sample(request.get_ref()))
+            .await;
+        result.map(Response::new)
+    }
+
     async fn get_feed(
         &self,
         request: Request<proto::GetFeedRequest>,

@@ -76,6 +76,17 @@ impl<'a> Instruction<'a> {
         Some((payload, other_account))
     }
 
+    /// Returns the details and the remittance to sign, given the result of [`Session::encrypt_instruction`].
+    pub fn select_signed_fields(
+        &self,
+        encrypted_details: Option<&'a PaymentDetails>,
+    ) -> (Option<&'a PaymentDetails>, &'a [u8]) {
+        match encrypted_details {
+            Some(details) => (Some(details), &[]),
+            None => (self.details, self.remittance),
+        }
+    }
+
     fn has_same_operation(&self, transaction: &Transaction) -> bool {
         let body = transaction.get_body();
         (body.payer, body.operation) == (self.payer, self.operation)
@@ -421,10 +432,7 @@ impl Session {
             }
             result => result?,
         };
-        let (details, remittance) = match &encrypted_details {
-            Some(details) => (Some(details), &[][..]),
-            None => (instruction.details, instruction.remittance),
-        };
+        let (details, remittance) = instruction.select_signed_fields(encrypted_details.as_ref());
         // A random nonce tells this attempt from an earlier one with the same deadline.
         let transaction = match skipped_count {
             0 => Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?,

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 use vatrena_client::SubmitError;
 use vatrena_keys::SigningKey;
@@ -34,17 +34,17 @@ pub async fn send_with_id(
     instruction: Instruction<'_>,
     key: &SigningKey,
 ) -> Result<Attempt> {
+    let encrypted_details = session
+        .encrypt_instruction(instruction)
+        .await
+        .context("nothing was sent")?;
+    let (details, remittance) = instruction.select_signed_fields(encrypted_details.as_ref());
     let body = TransactionBody {
         expires_at_ms: session.compute_default_expiry_ms(),
         ..instruction.create_body(session.chain_id, key, 0)
     };
-    let transaction = Transaction::sign_with_nonce(
-        body,
-        instruction.details,
-        rand::random(),
-        instruction.remittance,
-        key,
-    )?;
+    let transaction = Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
+    session.recognize_payload(instruction, &transaction);
     let mut signals = StopSignals::install_handlers()?;
     let mut submission = session.get_reader().submit(transaction.clone());
     let report_failure = |cause: &str, may_be_sent| {
@@ -70,6 +70,7 @@ pub async fn send_with_id(
             );
         }
     };
+    session.recognize_payload(instruction, settled.get_transaction());
     let first = match settled.receipt.proof.outcome.is_duplicate() {
         true => settled.holders.first(),
         false

@@ -16,6 +16,7 @@ use vatrena_types::{BlockHeader, Outcome};
 
 use super::{
     ExecutionContext, Shared,
+    balance_samples::Sampler,
     boundary::EpochEnd,
     claims::BlockClaims,
     reader::{Chunk, IdCheck, read_certified_outcomes, request_records_if_needed},
@@ -59,6 +60,7 @@ struct Executor {
     batches: Vec<BatchResults>,
     index_entries: Vec<Entry>,
     postings: BlockPostings,
+    sampler: Sampler,
     /// The ids that the block has consumed, and those of its transactions that the index has.
     used_ids: UsedIds,
     transaction_count: u32,
@@ -90,6 +92,7 @@ pub fn start_thread(
         batches: Vec::new(),
         index_entries: Vec::new(),
         postings: BlockPostings::default(),
+        sampler: Sampler::start_thread(context, shared)?,
         used_ids: UsedIds::default(),
         transaction_count: 0,
     };
@@ -209,6 +212,7 @@ impl Executor {
             .iter()
             .map(|execution| execution.outcome)
             .collect();
+        self.sampler.add_batch(transactions, &outcomes);
         // The accounts are still in this core's cache.
         (self.postings).add_batch(&self.shared.ledger.read(), transactions, &outcomes);
         // Clients of this validator expect a proof for every transaction of its own lane.
@@ -229,6 +233,7 @@ impl Executor {
         {
             self.postings.add_resolutions(&ledger, group);
         }
+        self.sampler.finish_block(block, &ledger);
         let results = BlockResults::new(std::mem::take(&mut self.batches));
         let header = vatrena_ledger::create_result_header(block, results.get_root());
         self.index_entries.extend(crate::claims::iter_block_entries(

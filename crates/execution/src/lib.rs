@@ -17,6 +17,7 @@
 
 mod assertions;
 pub mod audit;
+mod balance_samples;
 mod boundary;
 mod certification;
 mod claims;
@@ -79,6 +80,7 @@ struct Shared {
     ledger: RwLock<Ledger>,
     index: SequenceIndex,
     feed_index: FeedIndex,
+    balance_samples: Option<balance_samples::SampleFile>,
     assertions: QueueSender<AssertionInput>,
     results: ResultStore,
     backlog: Backlog,
@@ -160,6 +162,15 @@ pub fn start_threads(
             disk_budget.limit_path(context.directory.get_feed_index_directory()),
             height + 1,
         )?,
+        balance_samples: balance_samples::SampleFile::open_file(
+            &context
+                .directory
+                .get_data_directory()
+                .join("balance-samples"),
+            height,
+        )
+        .inspect_err(|error| tracing::warn!("cannot use the balance samples: {error}"))
+        .ok(),
         assertions: assertions.sender,
         results,
         backlog: Backlog::default(),

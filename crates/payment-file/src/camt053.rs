@@ -16,23 +16,75 @@ use crate::{INSTRUCTION_ID_ATTRIBUTE, get_sender_reference};
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
 /// The length of `Max140Text`, the type of names and remittance lines.
 const MAX_LINE_CHARS: usize = 140;
+/// The length of `Max105Text`.
+const MAX_REASON_CHARS: usize = 105;
 /// The limits of the schema's amounts.
 const MAX_AMOUNT_DIGITS: usize = 18;
 const MAX_FRACTION_DIGITS: usize = 5;
 /// The attribute in which a payment from pacs.008 has its structured creditor reference.
 const CREDITOR_REFERENCE_ATTRIBUTE: &str = "RmtInf/Strd/CdtrRefInf/Ref";
 
-/// Amounts are in minor units.
+/// The limit of `PgNb`.
+const MAX_PAGE_NUMBER: usize = 99_999;
+
+/// What all pages of a statement share.
 pub struct StatementHeader<'a> {
+    /// At most 29 characters, since a page's `MsgId` adds its number.
+    pub id: String,
     pub account: AccountId,
     pub currency: &'a Currency,
     /// The first and the last instant of the period.
     pub period: [Timestamp; 2],
     /// The zone of the value dates.
     pub time_zone: TimeZone,
-    pub opening_balance: i128,
-    pub closing_balance: i128,
-    pub entry_count: usize,
+}
+
+/// The summary of one document. Amounts are in minor units.
+#[derive(Clone, Copy)]
+pub struct Page {
+    pub number: usize,
+    pub is_last: bool,
+    opening_balance: i128,
+    /// The times of the opening and of the closing balance, if they are not those of the period.
+    times: [Timestamp; 2],
+    /// The number and the sum of the credits, and of the debits.
+    totals: [(usize, i128); 2],
+}
+
+impl Page {
+    pub fn create_first(header: &StatementHeader, opening_balance: i128) -> Self {
+        Self {
+            number: 1,
+            is_last: false,
+            opening_balance,
+            times: [header.period[0]; 2],
+            totals: Default::default(),
+        }
+    }
+
+    #[must_use]
+    pub fn create_next(&self) -> Self {
+        Self {
+            number: self.number + 1,
+            is_last: false,
+            opening_balance: self.compute_closing_balance(),
+            times: [self.times[1]; 2],
+            totals: Default::default(),
+        }
+    }
+
+    pub fn add_entry(&mut self, entry: &BookedEntry) {
+        let (count, sum) = &mut self.totals[usize::from(entry.amount < 0)];
+        (*count, *sum, self.times[1]) = (*count + 1, *sum + entry.amount.abs(), entry.time);
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.totals[0].0 + self.totals[1].0
+    }
+
+    fn compute_closing_balance(&self) -> i128 {
+        self.opening_balance + self.totals[0].1 - self.totals[1].1
+    }
 }
 
 /// A settled debit or credit.
@@ -45,29 +97,39 @@ pub struct BookedEntry {
     pub transaction: Transaction,
 }
 
-/// Writes the statement. It fails if an amount has more digits than the format allows.
-#[allow(
-    clippy::disallowed_methods,
-    reason = "each statement needs a new MsgId"
-)]
-pub fn write_statement(
+impl BookedEntry {
+    /// Returns the transaction whose ids and parties the entry states: for a return, the returned payment.
+    fn get_payment(&self) -> &Transaction {
+        self.transaction
+            .get_original()
+            .map_or(&self.transaction, |original| &original.transaction)
+    }
+}
+
+/// Writes one page, to which `entries` have been added. It fails if an amount has more digits than the format allows.
+pub fn write_page(
     output: impl Write,
     header: &StatementHeader,
+    page: &Page,
     mut entries: impl Iterator<Item = io::Result<BookedEntry>>,
 ) -> io::Result<()> {
-    let id = format!("{:032x}", rand::random::<u128>());
+    if page.number > MAX_PAGE_NUMBER {
+        return Err(io::Error::other(format!(
+            "camt.053 allows {MAX_PAGE_NUMBER} pages; use larger ones"
+        )));
+    }
     let mut writer = Writer::new_with_indent(BufWriter::new(output), ' ', 2);
     writer.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
     let document = (writer.create_element("Document")).with_attribute(("xmlns", NAMESPACE));
     document.write_inner_content(|writer| {
         write_group(writer, "BkToCstmrStmt", |writer| {
             write_group(writer, "GrpHdr", |writer| {
-                write_field(writer, "MsgId", &id)?;
+                write_field(writer, "MsgId", &format!("{}-{}", header.id, page.number))?;
                 write_field(writer, "CreDtTm", &format_time(Timestamp::now()))
             })?;
             write_group(writer, "Stmt", |writer| {
-                write_field(writer, "Id", &id)?;
-                write_summary(writer, header)?;
+                write_field(writer, "Id", &header.id)?;
+                write_summary(writer, header, page)?;
                 entries.try_for_each(|entry| {
                     write_group(writer, "Ntry", |writer| {
                         write_entry(writer, header, &entry?)
@@ -80,8 +142,16 @@ pub fn write_statement(
     writer.get_mut().flush()
 }
 
-fn write_summary<W: Write>(writer: &mut Writer<W>, header: &StatementHeader) -> io::Result<()> {
+fn write_summary<W: Write>(
+    writer: &mut Writer<W>,
+    header: &StatementHeader,
+    page: &Page,
+) -> io::Result<()> {
     let [start, end] = header.period.map(format_time);
+    write_group(writer, "StmtPgntn", |writer| {
+        write_field(writer, "PgNb", &page.number.to_string())?;
+        write_field(writer, "LastPgInd", &page.is_last.to_string())
+    })?;
     write_group(writer, "FrToDt", |writer| {
         write_field(writer, "FrDtTm", &start)?;
         write_field(writer, "ToDtTm", &end)
@@ -90,18 +160,48 @@ fn write_summary<W: Write>(writer: &mut Writer<W>, header: &StatementHeader) -> 
         write_account(writer, "Id", header.account)?;
         write_field(writer, "Ccy", header.currency.code.as_str())
     })?;
-    for (code, balance, time) in [
-        ("OPBD", header.opening_balance, &start),
-        ("CLBD", header.closing_balance, &end),
+    let closing_time = if page.is_last {
+        header.period[1]
+    } else {
+        page.times[1]
+    };
+    for (code, balance, time, is_intermediate) in [
+        ("OPBD", page.opening_balance, page.times[0], page.number > 1),
+        (
+            "CLBD",
+            page.compute_closing_balance(),
+            closing_time,
+            !page.is_last,
+        ),
     ] {
         write_group(writer, "Bal", |writer| {
-            write_nested(writer, "Tp/CdOrPrtry/Cd", code)?;
+            write_group(writer, "Tp", |writer| {
+                write_nested(writer, "CdOrPrtry/Cd", code)?;
+                write_nested(
+                    writer,
+                    "SubTp/Cd",
+                    if is_intermediate { "INTM" } else { "" },
+                )
+            })?;
             write_amount(writer, header.currency, balance)?;
-            write_nested(writer, "Dt/DtTm", time)
+            write_nested(writer, "Dt/DtTm", &format_time(time))
         })?;
     }
-    let entry_count = header.entry_count.to_string();
-    write_nested(writer, "TxsSummry/TtlNtries/NbOfNtries", &entry_count)
+    let [credits, debits] = page.totals;
+    let all_entries = (page.count_entries(), credits.1 + debits.1);
+    write_group(writer, "TxsSummry", |writer| {
+        for (name, (count, sum)) in [
+            ("TtlNtries", all_entries),
+            ("TtlCdtNtries", credits),
+            ("TtlDbtNtries", debits),
+        ] {
+            write_group(writer, name, |writer| {
+                write_field(writer, "NbOfNtries", &count.to_string())?;
+                write_field(writer, "Sum", &format_limited_amount(header.currency, sum)?)
+            })?;
+        }
+        Ok(())
+    })
 }
 
 fn write_entry<W: Write>(
@@ -119,22 +219,58 @@ fn write_entry<W: Write>(
     let reference = format!("{}{}", entry.position, if is_debit { 'D' } else { 'C' });
     write_field(writer, "AcctSvcrRef", &reference)?;
     write_group(writer, "BkTxCd", |writer| {
-        match entry.transaction.get_body().operation {
-            Operation::Issue { .. } => write_nested(writer, "Prtry/Cd", "issue"),
-            Operation::Redeem { .. } => write_nested(writer, "Prtry/Cd", "redemption"),
-            _ => write_group(writer, "Domn", |writer| {
-                write_field(writer, "Cd", "PMNT")?;
-                write_group(writer, "Fmly", |writer| {
-                    write_field(writer, "Cd", if is_debit { "ICDT" } else { "RCDT" })?;
-                    write_field(writer, "SubFmlyCd", "OTHR")
-                })
-            }),
-        }
+        // The family of a return is that of the payment that it returns.
+        let (debit_family, credit_family, subfamily) = match entry.transaction.get_body().operation
+        {
+            Operation::Issue { .. } => return write_nested(writer, "Prtry/Cd", "issue"),
+            Operation::Redeem { .. } | Operation::Defund { .. } => {
+                return write_nested(writer, "Prtry/Cd", "redemption");
+            }
+            Operation::Reserve { .. } => ("IRCT", "RRCT", "OTHR"),
+            Operation::Return { .. } if entry.get_payment().is_instant_payment() => {
+                ("RRCT", "IRCT", "RRTN")
+            }
+            Operation::Return { .. } => ("RCDT", "ICDT", "RRTN"),
+            _ => ("ICDT", "RCDT", "OTHR"),
+        };
+        write_group(writer, "Domn", |writer| {
+            write_field(writer, "Cd", "PMNT")?;
+            write_group(writer, "Fmly", |writer| {
+                write_field(
+                    writer,
+                    "Cd",
+                    if is_debit {
+                        debit_family
+                    } else {
+                        credit_family
+                    },
+                )?;
+                write_field(writer, "SubFmlyCd", subfamily)
+            })
+        })
     })?;
     write_group(writer, "NtryDtls", |writer| {
         write_group(writer, "TxDtls", |writer| {
-            write_details(writer, header, entry)
+            write_details(writer, header, entry)?;
+            write_return(writer, &entry.transaction)
         })
+    })
+}
+
+fn write_return<W: Write>(writer: &mut Writer<W>, transaction: &Transaction) -> io::Result<()> {
+    let Operation::Return { reason, .. } = transaction.get_body().operation else {
+        return Ok(());
+    };
+    let ids = transaction
+        .get_details()
+        .into_iter()
+        .flat_map(PaymentDetails::iter_ids);
+    let remittance = String::from_utf8_lossy(transaction.get_remittance()).into_owned();
+    write_group(writer, "RtrInf", |writer| {
+        write_nested(writer, "Rsn/Cd", reason.as_str())?;
+        ids.map(|id| id.to_string())
+            .chain([remittance])
+            .try_for_each(|text| write_chunks(writer, "AddtlInf", &text, MAX_REASON_CHARS))
     })
 }
 
@@ -145,7 +281,8 @@ fn write_details<W: Write>(
     entry: &BookedEntry,
 ) -> io::Result<()> {
     let no_details = PaymentDetails::default();
-    let details = entry.transaction.get_details().unwrap_or(&no_details);
+    let payment = entry.get_payment();
+    let details = payment.get_details().unwrap_or(&no_details);
     let mut remainder: Vec<_> = (details.attributes.iter())
         .map(|(name, text)| (name.as_str(), text.as_str()))
         .collect();
@@ -201,7 +338,9 @@ fn write_details<W: Write>(
     }
     write_amount(writer, header.currency, entry.amount)?;
     let mut accounts = [entry.counterparty, header.account];
-    accounts.rotate_left(usize::from(entry.amount < 0));
+    accounts.rotate_left(usize::from(
+        (entry.amount < 0) != entry.transaction.get_original().is_some(),
+    ));
     write_group(writer, "RltdPties", |writer| {
         write_nested(writer, "Dbtr/Pty/Nm", debtor_name)?;
         write_account(writer, "DbtrAcct/Id", accounts[0])?;
@@ -214,7 +353,7 @@ fn write_details<W: Write>(
             write_agent(writer, "CdtrAgt", details.creditor_agent.as_ref())
         })?;
     }
-    let remittance = String::from_utf8_lossy(entry.transaction.get_remittance());
+    let remittance = String::from_utf8_lossy(payment.get_remittance());
     if remittance.is_empty() && creditor_reference.is_empty() && remainder.is_empty() {
         return Ok(());
     }
@@ -235,12 +374,7 @@ fn format_time(time: Timestamp) -> String {
     format!("{time:.3}")
 }
 
-/// Writes `Amt` and `CdtDbtInd`.
-fn write_amount<W: Write>(
-    writer: &mut Writer<W>,
-    currency: &Currency,
-    amount: i128,
-) -> io::Result<()> {
+fn format_limited_amount(currency: &Currency, amount: i128) -> io::Result<String> {
     let text = format_amount(amount.abs(), currency.decimals);
     let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let fraction_digits = fraction.trim_end_matches('0').len();
@@ -250,6 +384,16 @@ fn write_amount<W: Write>(
              {MAX_FRACTION_DIGITS} decimals; use CSV"
         )));
     }
+    Ok(text)
+}
+
+/// Writes `Amt` and `CdtDbtInd`.
+fn write_amount<W: Write>(
+    writer: &mut Writer<W>,
+    currency: &Currency,
+    amount: i128,
+) -> io::Result<()> {
+    let text = format_limited_amount(currency, amount)?;
     (writer.create_element("Amt"))
         .with_attribute(("Ccy", currency.code.as_str()))
         .write_text_content(BytesText::new(&text))?;
@@ -279,7 +423,17 @@ fn write_agent<W: Write>(
 
 /// Repeats the elements of `path` for each line's worth of `text`.
 fn write_lines<W: Write>(writer: &mut Writer<W>, path: &str, text: &str) -> io::Result<()> {
-    (Vec::from_iter(text.chars()).chunks(MAX_LINE_CHARS))
+    write_chunks(writer, path, text, MAX_LINE_CHARS)
+}
+
+fn write_chunks<W: Write>(
+    writer: &mut Writer<W>,
+    path: &str,
+    text: &str,
+    max_chars: usize,
+) -> io::Result<()> {
+    Vec::from_iter(text.chars())
+        .chunks(max_chars)
         .try_for_each(|line| write_nested(writer, path, &String::from_iter(line)))
 }
 

@@ -1,7 +1,7 @@
 //! `data/camt053.xml` was validated against the schema of camt.053.001.08.
 
 use jiff::Timestamp;
-use vatrena_payment_file::camt053::{BookedEntry, StatementHeader, write_statement};
+use vatrena_payment_file::camt053::{BookedEntry, Page, StatementHeader, write_page};
 use vatrena_types::{
     Currency, Operation, PaymentDetails, Transaction, Uetr,
     testing::{TestNetwork, derive_key, parse_account},
@@ -15,12 +15,13 @@ fn write_document(currency: &Currency, entries: Vec<BookedEntry>) -> std::io::Re
         currency,
         period: [0, 86_399_999].map(|ms| Timestamp::from_millisecond(ms).unwrap()),
         time_zone: jiff::tz::TimeZone::UTC,
-        opening_balance: -1_000,
-        closing_balance: -1_000 + entries.iter().map(|entry| entry.amount).sum::<i128>(),
-        entry_count: entries.len(),
+        id: "S".to_owned(),
     };
+    let mut page = Page::create_first(&header, -1_000);
+    entries.iter().for_each(|entry| page.add_entry(entry));
+    page.is_last = true;
     let mut output = Vec::new();
-    write_statement(&mut output, &header, entries.into_iter().map(Ok))?;
+    write_page(&mut output, &header, &page, entries.into_iter().map(Ok))?;
     Ok(String::from_utf8(output).unwrap())
 }
 
@@ -83,9 +84,9 @@ fn statement_keeps_every_text_within_the_schema() {
         "{document}"
     );
     for (index, (actual, expected)) in document.lines().zip(expected.lines()).enumerate() {
-        // These are the two ids and the time of creation.
+        // That line has the time of creation.
         assert!(
-            actual == expected || [4, 5, 8].contains(&index),
+            actual == expected || index == 5,
             "{actual}, expected {expected}"
         );
     }

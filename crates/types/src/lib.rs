@@ -10,6 +10,7 @@ mod addresses;
 mod amount;
 mod approval;
 mod assertion;
+mod balance_sample;
 mod batch;
 mod block;
 mod cancellation;

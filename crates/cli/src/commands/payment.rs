@@ -72,6 +72,14 @@ pub struct ReserveArguments {
     /// The amount in the payer's currency, such as 12.50
     #[arg(long, value_parser = check_amount_syntax, allow_negative_numbers = true)]
     amount: String,
+    /// Text for the payee, such as an invoice number
+    #[arg(
+        long,
+        value_name = "TEXT",
+        default_value = "",
+        hide_default_value = true
+    )]
+    remittance: String,
     #[command(flatten)]
     date: BusinessDateArguments,
     /// End once the funds are reserved, with exit code 4
@@ -170,7 +178,8 @@ async fn reserve_funds(session: &Session, arguments: &ReserveArguments) -> Resul
         business_date: arguments.date.business_date,
         ..PaymentDetails::default()
     };
-    let mut attempt = send_operation(session, *from, operation, details).await?;
+    let mut attempt =
+        send_operation(session, *from, operation, details, &arguments.remittance).await?;
     if let Ok(Executed { receipt, .. }) = &mut attempt
         && receipt.proof.outcome == Outcome::Reserved
     {
@@ -225,7 +234,9 @@ async fn answer_payment(
         business_date: Some(business_date),
         ..PaymentDetails::default()
     };
-    if let Err(output) = send_operation(session, movement.destination, operation, details).await? {
+    if let Err(output) =
+        send_operation(session, movement.destination, operation, details, "").await?
+    {
         return Ok(Err(output));
     }
     let resolution = session.get_reader().wait_for_resolution(reserve).await;
@@ -288,7 +299,7 @@ async fn send_follow_up(
         original: Some(Original::from_receipt(&receipt)),
         ..PaymentDetails::default()
     };
-    send_operation(session, signer, operation, details).await
+    send_operation(session, signer, operation, details, "").await
 }
 
 /// Completes `details` with the signer's member and the operation's namespace.
@@ -297,6 +308,7 @@ async fn send_operation(
     signer: AccountId,
     operation: Operation,
     details: PaymentDetails,
+    remittance: &str,
 ) -> Result<Attempt> {
     let (account, key) = session.load_signer(signer).await?;
     let details = PaymentDetails {
@@ -308,7 +320,7 @@ async fn send_operation(
         payer: signer,
         operation,
         details: Some(&details),
-        remittance: &[],
+        remittance: remittance.as_bytes(),
     };
     send_with_id(session, instruction, &key).await
 }

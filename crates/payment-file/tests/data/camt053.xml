@@ -2,11 +2,15 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>e3d320b8a343d00a84a9ec545c67a8d6</MsgId>
+      <MsgId>S-1</MsgId>
       <CreDtTm>2027-01-08T11:17:33.472Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>e3d320b8a343d00a84a9ec545c67a8d6</Id>
+      <Id>S</Id>
+      <StmtPgntn>
+        <PgNb>1</PgNb>
+        <LastPgInd>true</LastPgInd>
+      </StmtPgntn>
       <FrToDt>
         <FrDtTm>1970-01-01T00:00:00.000Z</FrDtTm>
         <ToDtTm>1970-01-01T23:59:59.999Z</ToDtTm>
@@ -44,7 +48,16 @@
       <TxsSummry>
         <TtlNtries>
           <NbOfNtries>3</NbOfNtries>
+          <Sum>25.05</Sum>
         </TtlNtries>
+        <TtlCdtNtries>
+          <NbOfNtries>2</NbOfNtries>
+          <Sum>12.55</Sum>
+        </TtlCdtNtries>
+        <TtlDbtNtries>
+          <NbOfNtries>1</NbOfNtries>
+          <Sum>12.50</Sum>
+        </TtlDbtNtries>
       </TxsSummry>
       <Ntry>
         <Amt Ccy="EUR">12.50</Amt>

@@ -212,6 +212,22 @@ class GetAccountMembersResponse(_message.Message):
     members: _containers.RepeatedScalarFieldContainer[int]
     def __init__(self, members: _Optional[_Iterable[int]] = ...) -> None: ...
 
+class GetBalanceSampleRequest(_message.Message):
+    __slots__ = ("name", "height", "block_hash")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_HASH_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    height: int
+    block_hash: bytes
+    def __init__(self, name: _Optional[str] = ..., height: _Optional[int] = ..., block_hash: _Optional[bytes] = ...) -> None: ...
+
+class GetBalanceSampleResponse(_message.Message):
+    __slots__ = ("balance",)
+    BALANCE_FIELD_NUMBER: _ClassVar[int]
+    balance: int
+    def __init__(self, balance: _Optional[int] = ...) -> None: ...
+
 class GetAccountRequest(_message.Message):
     __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences", "nonce")
     NAME_FIELD_NUMBER: _ClassVar[int]

@@ -467,6 +467,13 @@ impl Ledger for MockValidator {
         ))
     }
 
+    async fn get_balance_sample(
+        &self,
+        _: Request<vatrena_client::proto::GetBalanceSampleRequest>,
+    ) -> Result<Response<vatrena_client::proto::GetBalanceSampleResponse>, Status> {
+        Err(Status::not_found("the mock has no samples"))
+    }
+
     async fn get_head(
         &self,
         request: Request<GetHeadRequest>,

@@ -1,10 +1,10 @@
-//! Tells a payer which members hold its payees' accounts, and nothing else about them.
+//! The reads that have no proof, so that a client compares the answers of a quorum.
 
 use std::sync::Arc;
 
 use tonic::Status;
 use vatrena_client::{MAX_ACCOUNT_MEMBER_NAMES, Scope, proto};
-use vatrena_types::{AccountId, Height, NameError, Role};
+use vatrena_types::{AccountId, Digest, Height, NameError, Role};
 
 use crate::reads::Read;
 
@@ -36,6 +36,40 @@ impl Read<'_> {
             members = self.look_up_members(names).await?;
         }
         Ok(proto::GetAccountMembersResponse { members })
+    }
+
+    pub async fn read_balance_sample(
+        &self,
+        request: &proto::GetBalanceSampleRequest,
+    ) -> Result<proto::GetBalanceSampleResponse, Status> {
+        let name: AccountId = request
+            .name
+            .parse()
+            .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?;
+        let block_hash = request.block_hash[..].try_into().map(Digest);
+        let block_hash =
+            block_hash.map_err(|_| Status::invalid_argument("block_hash must have 32 bytes"))?;
+        let height = Height(request.height);
+        let read = self
+            .api
+            .read_pool
+            .run_read(self.principal, move |api, principal| {
+                if !api
+                    .settlements
+                    .read_ledger(|ledger| principal.can_read_own(ledger, &name))
+                {
+                    return Err(principal.deny_read(format_args!("account {name}")));
+                }
+                let balance = api
+                    .settlements
+                    .find_balance_sample(height, block_hash, name);
+                balance.ok_or_else(|| {
+                    Status::not_found(format!("no sample of {name} after block {height}"))
+                })
+            });
+        Ok(proto::GetBalanceSampleResponse {
+            balance: read.await?,
+        })
     }
 
     async fn look_up_members(&self, names: Arc<[AccountId]>) -> Result<Vec<i32>, Status> {
