@@ -93,7 +93,7 @@ class ClearingOracle:
         message = f"{name}: the statement's entries minus the reported settlements are {excess}"
         check_condition(not excess, "reconciliation", message)
         actual = bank.closing_balance, bank.reserved_amount
-        expected = bank.opening_balance + sum(bank.entries), 0
+        expected = bank.opening_balance + sum(bank.entries), Decimal(0)
         message = f"{name} has the balance and reserved amount {actual}, expected {expected}"
         check_condition(actual == expected, "reconciliation", message)
         first, second = (list(map(parse_items, xml)) for xml in (bank.inbox, bank.reread_inbox))

@@ -92,7 +92,7 @@ class InstantRecord:
             actual = collections.Counter(self.statements[name])
             message = f"{name} lacks {list(expected - actual)}, and has {list(actual - expected)}"
             findings.check_condition(actual == expected, "statement", message)
-            balance = sum(expected.elements()), 0
+            balance = sum(expected.elements(), Decimal(0)), Decimal(0)
             message = f"{name} has {self.balances[name]}, expected {balance}"
             findings.check_condition(self.balances[name] == balance, "balance", message)
         return findings
