@@ -125,6 +125,18 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
     },
 ];
 
+/// A node that catches up has no latency of its own to protect, and on a loaded host the lower target of
+/// [`TUNINGS`] is exceeded without any queue. The grants still put repair first.
+pub(super) const INGRESS_TUNINGS: [Tuning; PRIORITY_COUNT] = [
+    TUNINGS[Priority::Live as usize],
+    TUNINGS[Priority::Repair as usize],
+    Tuning {
+        initial_share: TUNINGS[Priority::CatchUp as usize].initial_share,
+        growth_step: TUNINGS[Priority::CatchUp as usize].growth_step,
+        ..TUNINGS[Priority::Repair as usize]
+    },
+];
+
 /// Indexed by [`ClientClass`]. Any client can start a burst, so it starts far below
 /// a configured rate that may be overstated, and exceeds a proven rate by little. Payments keep
 /// capacity for a failover, up to the share that the link budget assures them.

@@ -13,7 +13,9 @@ mod tests;
 
 use std::time::Duration;
 
-use self::limit::{CLIENT_TUNINGS, Limit, MAX_SHARE, MIN_BACKGROUND_RATIO, TUNINGS};
+use self::limit::{
+    CLIENT_TUNINGS, INGRESS_TUNINGS, Limit, MAX_SHARE, MIN_BACKGROUND_RATIO, TUNINGS,
+};
 pub use self::signal::{DelaySample, QueueingDelay};
 use crate::frame::PRIORITY_COUNT;
 use crate::link_budget::{ClientClass, Direction};
@@ -107,12 +109,11 @@ impl RateController {
     pub const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 
     pub fn new(delta: Duration, link_mbit_s: u64) -> Self {
-        let create_limits = || TUNINGS.map(|tuning| Limit::new(tuning, delta));
         Self {
             link_bytes_per_second: link_mbit_s as f64 * 1e6 / 8.0,
             previous_usage: BulkUsage::default(),
-            egress: create_limits(),
-            ingress: create_limits(),
+            egress: TUNINGS.map(|tuning| Limit::new(tuning, delta)),
+            ingress: INGRESS_TUNINGS.map(|tuning| Limit::new(tuning, delta)),
             clients: [(); 2].map(|()| CLIENT_TUNINGS.map(|tuning| Limit::new(tuning, delta))),
         }
     }
