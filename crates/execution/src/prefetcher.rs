@@ -11,10 +11,11 @@ use vatrena_types::{Batch, BlockHeader, ValidatorIndex};
 
 use crate::ExecutionContext;
 
-const JOB_BATCH_COUNT: usize = 8;
+const JOB_BATCH_COUNT: usize = 4;
 /// Bounds the prefetched batches to 64 MiB.
-const MAX_PENDING_JOBS: usize = 8;
-const MAX_THREAD_COUNT: usize = 6;
+const MAX_PENDING_JOBS: usize = 16;
+/// The threads mostly wait for the disk, if the batches have left the page cache too.
+const THREADS_PER_CORE: usize = 2;
 
 /// The lane and the height of a batch.
 type BatchPosition = (ValidatorIndex, u64);
@@ -29,7 +30,7 @@ impl Prefetcher {
         let (sender, jobs) = crossbeam_channel::unbounded();
         let prefetcher = Self(sender);
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        for _ in 0..core_count.div_ceil(2).min(MAX_THREAD_COUNT) {
+        for _ in 0..(THREADS_PER_CORE * core_count).min(MAX_PENDING_JOBS) {
             let jobs = jobs.clone();
             context.spawn_thread("execution-parse", move |context| {
                 while let Ok((positions, reply)) = jobs.recv() {
