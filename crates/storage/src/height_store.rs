@@ -238,9 +238,21 @@ impl HeightStore {
         }
     }
 
-    /// Makes reads fall back on `sealed_log`.
+    /// Makes reads fall back on `sealed_log`. A node repairs no record that this fallback replaces, so a read-only
+    /// store also takes from it the heights that damage has hidden.
     pub fn attach_sealed_log(&self, sealed_log: Option<&Arc<SealedLog>>) {
-        self.reader.segments.attach_sealed_log(sealed_log);
+        let segments = &self.reader.segments;
+        segments.attach_sealed_log(sealed_log);
+        if let Some(sealed_log) = sealed_log.filter(|_| self.log.is_none()) {
+            let mut heights = self.heights.lock();
+            let gaps = heights.iter_gaps(heights.get_highest_height());
+            let sealed_heights = gaps.flat_map(Height::iter_range).take_while(|&height| {
+                sealed_log.contains_record(segments.create_height_key(height))
+            });
+            if let Some(height) = sealed_heights.last() {
+                heights.insert_prefix(height);
+            }
+        }
     }
 
     /// Returns the height up to which only the object store need have the values.

@@ -62,6 +62,7 @@ impl StoredLog {
             "the node started without data, and has not fetched the log yet; {INCOMPLETE_ADVICE}"
         );
         let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
+        blocks.get_height_store().attach_sealed_log(sealed_log);
         // A node stores the two blocks around the boundary of every change that it learns of.
         let boundary_heights: Vec<_> = (committee.iter_epochs())
             .filter_map(Committee::get_last_change)
@@ -76,14 +77,13 @@ impl StoredLog {
             .with_context(|| format!("cannot inspect {}", results_directory.display()))?
             .then(|| HeightStore::open_read_only(&results_directory))
             .transpose()?;
-        (results
-            .iter()
-            .try_for_each(|store| store.check_completeness(&[])))
-        .with_context(|| format!("the results are incomplete; {INCOMPLETE_ADVICE}"))?;
-        batches.attach_sealed_log(sealed_log);
-        for store in results.iter().chain([blocks.get_height_store()]) {
+        if let Some(store) = &results {
             store.attach_sealed_log(sealed_log);
+            store
+                .check_completeness(&[])
+                .with_context(|| format!("the results are incomplete; {INCOMPLETE_ADVICE}"))?;
         }
+        batches.attach_sealed_log(sealed_log);
         let executed_height =
             (results.as_ref()).map_or(Height(0), HeightStore::get_contiguous_height);
         let (header_height, body_height) = (

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_storage::{
-    DiskSpace, ObjectClient, PutMode, Result, SealedLog, TierConfig, TierReport, TierWorker,
-    create_directory, initialize_store, restore_node, write_atomically,
+    DiskSpace, HeightStore, ObjectClient, PutMode, Result, SealedLog, TierConfig, TierReport,
+    TierWorker, create_directory, initialize_store, restore_node, write_atomically,
 };
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::{Batch, Digest, Height};
@@ -185,6 +185,32 @@ fn the_store_replaces_a_lost_index_manifest_or_disk() {
                 .unwrap()
         );
     });
+}
+
+#[test]
+fn a_read_only_store_takes_a_damaged_record_from_the_object_store() {
+    const SEGMENT: &str = "/data/results/segments/0000000000.segment";
+    let (blocks, store) = (create_chain(0), Arc::default());
+    let disk = create_disk(&blocks);
+    run_worker(&disk, &store).unwrap();
+    // Without a checkpoint, only the segments show which heights are stored.
+    _ = disk.remove_tree("/data/results/checkpoint");
+    let mut hidden_count = 0;
+    for offset in (0..disk.list_written_ranges(SEGMENT)[0].end.min(400)).step_by(23) {
+        let disk = disk.copy_disk(0);
+        disk.corrupt_range(SEGMENT, offset..offset + 1);
+        let Ok(results) = HeightStore::open_read_only(disk.get_path("/data/results")) else {
+            continue;
+        };
+        hidden_count += usize::from(results.check_completeness(&[]).is_err());
+        results.attach_sealed_log(Some(&open_sealed_log(&disk, &store).unwrap()));
+        results.check_completeness(&[]).unwrap();
+        for (header, _) in &blocks {
+            let record = results.get_record(header.height).unwrap().unwrap();
+            assert_eq!(record[..], header.get_hash().0);
+        }
+    }
+    assert!(hidden_count > 0);
 }
 
 #[test]
