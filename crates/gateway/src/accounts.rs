@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use vatrena_keys::SigningKey;
 use vatrena_payments::{Agent, Payer};
 use vatrena_types::{
-    Account, AccountId, CurrencyCode, Directory, MessageSigner, PublicKey, Signature, SigningError,
+    Account, AccountId, Directory, MessageSigner, PublicKey, Signature, SigningError,
 };
 
 use crate::Gateway;
@@ -64,18 +64,6 @@ impl AccountSnapshot {
     pub fn get_void_signer(&self) -> AccountId {
         *self.keys.keys().next().expect("a snapshot has a key")
     }
-
-    /// Returns the settlement account in `currency` or, without one, the only settlement account.
-    pub fn find_account(&self, currency: Option<CurrencyCode>) -> Option<AccountId> {
-        let mut payers = self
-            .payers
-            .iter()
-            .filter(|(_, payer)| currency.is_none_or(|code| code == payer.currency.code));
-        payers
-            .next()
-            .filter(|_| payers.next().is_none())
-            .map(|(&name, _)| name)
-    }
 }
 
 impl Gateway {
@@ -91,6 +79,7 @@ impl Gateway {
             genesis: self.get_genesis(),
             directory: &snapshot.directory,
             member: self.member,
+            now_ms: self.bank.client.get_ledger_time_ms(),
         }
     }
 

@@ -43,6 +43,10 @@ impl Gateway {
                 Ok(page) => {
                     self.check_decryption_key()?;
                     self.sender.record_feed_entries(&page.entries);
+                    self.open_payments.record_entries(
+                        self.create_agent(&self.get_known_snapshot()),
+                        &page.entries,
+                    );
                     if sender.send(page).await.is_err() {
                         return Ok(writer.await?);
                     }
@@ -56,6 +60,11 @@ impl Gateway {
         }
     }
 
+    fn get_known_snapshot(&self) -> Arc<AccountSnapshot> {
+        self.get_snapshot()
+            .expect("the follower starts after the first snapshot")
+    }
+
     async fn cache_pages(self: Arc<Self>, mut pages: mpsc::Receiver<FeedPage>) {
         while let Some(page) = pages.recv().await {
             // Under load, the client has always verified a later block by the time that a page arrives.
@@ -67,9 +76,7 @@ impl Gateway {
                 page.next_cursor,
                 page.is_at_head() || page.entries.last().is_some_and(is_recent),
             );
-            let snapshot = self
-                .get_snapshot()
-                .expect("the follower starts after the first snapshot");
+            let snapshot = self.get_known_snapshot();
             let mut receipts = page.entries.into_iter().peekable();
             let mut tasks = Vec::new();
             while receipts.peek().is_some() {

@@ -11,6 +11,7 @@ mod follower;
 pub mod hub_client;
 mod inbox;
 mod metrics;
+mod open_payments;
 mod recent_messages;
 mod routes;
 mod server;
@@ -53,6 +54,7 @@ struct Gateway {
     accounts: watch::Sender<Option<Arc<accounts::AccountSnapshot>>>,
     admission: admission::Admission,
     recent_messages: recent_messages::RecentMessages,
+    open_payments: open_payments::OpenPayments,
     readers: inbox::ReaderPool,
     metrics: metrics::Metrics,
     is_stopping: watch::Sender<bool>,
@@ -104,6 +106,7 @@ pub async fn run_gateway(
         accounts: watch::Sender::default(),
         admission: admission::Admission::new(&config),
         recent_messages: recent_messages::RecentMessages::default(),
+        open_payments: open_payments::OpenPayments::default(),
         readers: inbox::ReaderPool::default(),
         metrics: metrics::Metrics::new(),
         is_stopping: watch::Sender::default(),

@@ -9,9 +9,9 @@ use vatrena_payment_file::{
     Action, FollowUpFields, MessageHeader, MessageType, PaymentFile, PaymentSummary, ReadOptions,
     ReasonCode, ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
 };
-use vatrena_payments::{Agent, FileOptions, Finding, Inquiry, PlannedRow};
+use vatrena_payments::{Agent, FileOptions, Finding, Inquiry, PlannedRow, Status};
 use vatrena_sender::Answer;
-use vatrena_types::{self as types, AccountId, Outcome};
+use vatrena_types::{self as types, Outcome};
 
 use crate::Gateway;
 use crate::accounts::AccountSnapshot;
@@ -38,13 +38,21 @@ impl Gateway {
         encoding: Option<&'static Encoding>,
     ) -> Result<String, HttpError> {
         let size_bytes = body.len();
+        let snapshot = &*self.get_snapshot()?;
+        let agent = self.create_agent(snapshot);
+        let today = self
+            .bank
+            .time_zone
+            .to_datetime(jiff::Timestamp::now())
+            .date();
         let options = ReadOptions {
             encoding,
-            today: self
-                .bank
-                .time_zone
-                .to_datetime(jiff::Timestamp::now())
-                .date(),
+            // An activation can put the horizon after today, and it is then the only date that can be paid.
+            today: agent
+                .get_horizon()
+                .to_string()
+                .parse()
+                .map_or(today, |horizon| today.max(horizon)),
             id_fields: self.bank.id_fields.clone(),
             settles_between_agents: true,
             time_zone: Some(self.bank.time_zone.clone()),
@@ -63,11 +71,10 @@ impl Gateway {
             .admission
             .admit_message(message_type, transaction_count, size_bytes)?;
         drop(body_permit);
-        let snapshot = &*self.get_snapshot()?;
         let submission = Submission {
             gateway: self,
             snapshot,
-            agent: self.create_agent(snapshot),
+            agent,
         };
         let (message, reports) = match request {
             Request::Transfers(file) => submission.send_transfers(file).await?,
@@ -97,12 +104,7 @@ impl Submission<'_> {
             ..FileOptions::default()
         };
         let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer());
-        let plan = self.agent.plan_transfers(
-            file,
-            accounts,
-            options,
-            self.gateway.bank.client.get_ledger_time_ms(),
-        );
+        let plan = self.agent.plan_transfers(file, accounts, options);
         let mut plan = plan.map_err(HttpError::create_invalid)?;
         let message = plan.messages.remove(0);
         let results = join_all(plan.rows.iter_mut().map(|row| self.send_row(row))).await;
@@ -132,10 +134,9 @@ impl Submission<'_> {
 
     async fn send_references(self, message: ReferringMessage) -> Result<MessageReport, HttpError> {
         let message_type = message.message_type;
-        let now_ms = self.gateway.bank.client.get_ledger_time_ms();
         let inquiries = self
             .agent
-            .create_inquiries(message_type, message.references, now_ms)
+            .create_inquiries(message_type, message.references)
             .map_err(HttpError::create_invalid)?;
         let results = join_all(Vec::from_iter(
             inquiries
@@ -189,54 +190,50 @@ impl Submission<'_> {
         inquiry: &Inquiry,
         rejection: Option<types::ReasonCode>,
     ) -> Result<Report, HttpError> {
-        let currency = inquiry.reference.amount.map(|(_, currency)| currency);
-        let mut payee = self.snapshot.find_account(currency);
-        let mut is_looked_up = false;
-        loop {
-            if let Some(payee) = payee
-                && self.submit_answer(inquiry, payee, rejection).await?
-            {
-                return Ok((
-                    inquiry.summarize_reference(),
-                    Inquiry::get_answered_status(rejection),
-                ));
-            }
-            let finding = Box::pin(self.find_payment(inquiry)).await?;
-            match &finding {
-                // The answer has named no currency or the wrong one, or it was ordered before its payment.
+        let cached = self
+            .gateway
+            .open_payments
+            .find_payment(inquiry.get_reservation_key());
+        let transaction = match cached.filter(|transaction| inquiry.is_about(transaction)) {
+            Some(transaction) => transaction,
+            None => match Box::pin(self.find_payment(inquiry)).await? {
                 Finding::Found(Settled { receipt, .. })
-                    if receipt.proof.outcome == Outcome::Reserved && !is_looked_up =>
+                    if receipt.proof.outcome == Outcome::Reserved =>
                 {
-                    payee = receipt
-                        .transaction
-                        .get_body()
-                        .operation
-                        .get_target()
-                        .copied();
+                    receipt.transaction
                 }
-                _ => return Ok(self.report_finding(inquiry, finding)),
-            }
-            is_looked_up = true;
+                finding => return Ok(self.report_finding(inquiry, finding)),
+            },
+        };
+        if let Err(refusal) = self.agent.check_quotation(inquiry, &transaction) {
+            return Ok((
+                inquiry.summarize_reference(),
+                TransferStatus::Pending(Some(refusal)),
+            ));
         }
-    }
-
-    async fn submit_answer(
-        self,
-        inquiry: &Inquiry,
-        payee: AccountId,
-        rejection: Option<types::ReasonCode>,
-    ) -> Result<bool, HttpError> {
+        let payee = *transaction
+            .get_body()
+            .operation
+            .get_target()
+            .expect("a Reserve has a payee");
         let answer = Answer {
             member: self.agent.member,
             payee,
             payment: inquiry.get_reservation_key(),
             rejection,
         };
-        Ok(self
+        match self
             .gateway
             .sender
             .send_answer(answer, self.snapshot.get_key(payee)?)
-            .await?)
+            .await?
+        {
+            true => Ok((
+                self.agent.summarize_original(inquiry, &transaction),
+                Inquiry::get_answered_status(rejection),
+            )),
+            false => Box::pin(self.report_status(inquiry)).await,
+        }
     }
 
     async fn report_status(self, inquiry: &Inquiry) -> Result<Report, HttpError> {
@@ -263,7 +260,7 @@ impl Submission<'_> {
             let decision = self.gateway.sender.decide_stored_transaction(&settled);
             decision
                 .receipt
-                .filter(|receipt| inquiry.is_about(&receipt.transaction))
+                .filter(|_| decision.status == Status::Settled)
                 .unwrap_or(settled.receipt)
         });
         let mut row = self.agent.plan_follow_up(
@@ -277,16 +274,19 @@ impl Submission<'_> {
 
     async fn find_payment(self, inquiry: &Inquiry) -> Result<Finding<Settled>, HttpError> {
         let client = &self.gateway.bank.client;
-        for claim in Vec::from_iter(inquiry.iter_claims()) {
+        for (index, claim) in Vec::from_iter(inquiry.iter_claims())
+            .into_iter()
+            .enumerate()
+        {
             match self.gateway.sender.look_up_current_claim(claim).await {
-                Ok(None) => return Ok(Finding::Absent),
+                Ok(None) if index == 0 => return Ok(Finding::Absent),
                 Ok(Some(settled))
                     if inquiry.is_about(&settled.receipt.transaction)
                         && self.agent.is_concerned(inquiry, &settled.receipt) =>
                 {
                     return Ok(Finding::Found(settled));
                 }
-                Ok(Some(_)) => {}
+                Ok(_) => {}
                 // The denial concerns the payment only if the credential itself is valid.
                 Err(error) if error.is_access_denied() => _ = client.get_head_height().await?,
                 Err(error) => return Err(error.into()),

@@ -4,12 +4,12 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::tz::TimeZone;
-use vatrena_types::CurrencyCode;
+use vatrena_types::{CurrencyCode, IdField};
 
 use crate::pacs008::{is_instant, parse_amount, read_agent};
 use crate::references::{Reference, read_references};
 use crate::xml::{Element, XmlReader, check_message, convert_message};
-use crate::{Agents, Decimal, MessageType, TransferIds};
+use crate::{Agents, Decimal, ID_ATTRIBUTES, MessageType, TransferIds};
 
 /// With its original, a return must fit into one transaction of the ledger.
 pub const MAX_DOCUMENT_BYTES: usize = 32 << 10;
@@ -135,6 +135,28 @@ impl Document {
         check_message(&mut root, message_type.get_definition())?;
         adjust_totals(&mut root, message_type);
         Ok(Self { message_type, root })
+    }
+
+    /// Returns the document of a follow-up as a payload has it, without the original's ids among `fields`.
+    pub fn omit_original_ids(mut self, fields: &[IdField]) -> Result<String> {
+        let transaction = self.find_transaction()?;
+        for &field in fields {
+            let name = ID_ATTRIBUTES[field as usize].replace("PmtId/", "Orgnl");
+            transaction.children.retain(|child| !child.has_name(&name));
+        }
+        encode_document(
+            self.root,
+            self.message_type,
+            self.message_type.get_definition(),
+        )
+    }
+
+    pub(crate) fn find_transaction(&mut self) -> Result<&mut Element> {
+        let (group_name, name) = self.message_type.get_transaction_names();
+        let path = group_name.map_or(name.to_owned(), |group_name| format!("{group_name}/{name}"));
+        self.root
+            .find_element_mut(&path)
+            .context("there is no transaction")
     }
 
     pub fn format_xml(&self) -> String {

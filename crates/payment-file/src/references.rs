@@ -43,6 +43,7 @@ pub struct Reference {
     /// `OrgnlMsgId` and `OrgnlMsgNmId`.
     pub message: Option<(String, String)>,
     pub amount: Option<(Decimal, CurrencyCode)>,
+    pub date: Option<Day>,
     /// The message's own sender and receiver are among the `instructing` and the `instructed` ids.
     pub agents: Agents,
     pub action: Action,
@@ -217,7 +218,17 @@ impl<'a> Scope<'a> {
         let amount = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"]
             .into_iter()
             .find_map(|path| self.transaction.find_element(path));
+        let date = self
+            .find_text("OrgnlIntrBkSttlmDt")
+            .or(self.find_text("OrgnlTxRef/IntrBkSttlmDt"));
+        let parse_date = |text| {
+            normalize_date(text)
+                .parse()
+                .ok()
+                .with_context(|| format!("the original's date {} is invalid", quote_cell(text)))
+        };
         Ok(Reference {
+            date: date.map(parse_date).transpose()?,
             ids,
             message: group.and_then(read_message),
             amount: amount.map(read_amount).transpose()?,
@@ -281,8 +292,16 @@ impl<'a> Scope<'a> {
             self.transaction.iter_children("TxSts").nth(1).is_none(),
             "TxSts is given more than once"
         );
-        let group_status = || self.find_original_group()?.find_text("GrpSts");
-        match self.find_text("TxSts").or_else(group_status) {
+        let group_status = self
+            .find_original_group()
+            .and_then(|group| group.find_text("GrpSts"));
+        match self.find_text("TxSts").or(group_status) {
+            Some(status)
+                if matches!(group_status, Some("ACCP" | "RJCT"))
+                    && group_status != Some(status) =>
+            {
+                bail!("TxSts contradicts GrpSts")
+            }
             Some("ACCP") => Ok(Action::Accept),
             Some("RJCT") => Ok(Action::Reject(self.read_reason("StsRsnInf"))),
             status => bail!(

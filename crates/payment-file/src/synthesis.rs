@@ -1,6 +1,6 @@
 //! Writes the message for a transaction that carries no usable document, such as one of `vatrena pay`.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use jiff::Timestamp;
 use vatrena_types::{self as types, CurrencyCode, Day, RoutingId, Uetr};
 
@@ -322,17 +322,11 @@ impl Document {
 
     /// Adds what the sender has omitted of the ids and of the `OrgnlTxRef` of `original`.
     pub fn complete_original(mut self, original: &PaymentSummary) -> Result<Self> {
-        let (group_name, name) = self.message_type.get_transaction_names();
-        let path = group_name.map_or(name.to_owned(), |group_name| format!("{group_name}/{name}"));
-        let transaction = self
-            .root
-            .find_element_mut(&path)
-            .context("there is no transaction")?;
         let additions = original
             .ids
             .create_elements("Orgnl")
             .chain(original.create_original_reference());
-        add_missing_children(transaction, additions);
+        add_missing_children(self.find_transaction()?, additions);
         Ok(Self::from_children(self.message_type, self.root.children))
     }
 }

@@ -144,9 +144,13 @@ impl Plan {
                 let first_index = *first_indexes.entry(canonical_claim).or_insert(index);
                 if first_index != index {
                     let first_line = self.rows[first_index].line;
+                    let numbers = match self.is_csv() {
+                        true => String::new(),
+                        false => format!(" (transactions {} and {})", first_index + 1, index + 1),
+                    };
                     problems.add_problem(
                         row.line,
-                        format_args!("{claim} is also on line {first_line}"),
+                        format_args!("{claim} is also on line {first_line}{numbers}"),
                     );
                 }
             }

@@ -157,6 +157,94 @@ async fn instant_payments_are_accepted_rejected_or_expire() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_message_that_misquotes_its_payment_has_no_effect() {
+    const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
+    let devnet = Devnet::start_with_options(
+        tempfile::tempdir().unwrap(),
+        3,
+        "--gateways --id-retention-days 2",
+    );
+    let (debtor, mut creditor) = (
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    );
+    let add_uetr = |xml: String| {
+        xml.replace("</TxId>", &format!("</TxId><UETR>{UETR}</UETR>"))
+            .replace(
+                "</OrgnlTxId>",
+                &format!("</OrgnlTxId><OrgnlUETR>{UETR}</OrgnlUETR>"),
+            )
+    };
+    let quote_field =
+        |xml: String, field: &str| xml.replace("<OrgnlTxRef>", &format!("<OrgnlTxRef>{field}"));
+    let old_date = "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt>";
+    let answer = format_answer("T1", BIC_A, None);
+    let send_answers = async {
+        creditor.clone().wait_for_message("pacs.008", "T1").await;
+        for (answer, expected) in [
+            (
+                answer
+                    .replace(
+                        "<TxSts>",
+                        "<OrgnlUETR>8a562c67-ca16-48ba-b074-65581be6f012</OrgnlUETR><TxSts>",
+                    )
+                    .replace(">T1<", ">T9<"),
+                "PDNG NARR",
+            ),
+            (
+                quote_field(
+                    answer.clone(),
+                    "<IntrBkSttlmAmt Ccy=\"EUR\">0.01</IntrBkSttlmAmt>",
+                ),
+                "PDNG AM09",
+            ),
+            (quote_field(answer.clone(), old_date), "PDNG TM01"),
+            (format_answer("T1", BIC_A, Some("AC04")), "RJCT AC04"),
+        ] {
+            assert_eq!(creditor.post_message(&answer).await, expected, "{answer}");
+        }
+    };
+    let payment = add_uetr(format_payment("T1", "10.00", true)).replace("f011", "f012");
+    assert_eq!(
+        tokio::join!(debtor.post_message(&payment), send_answers).0,
+        "RJCT AC04"
+    );
+
+    let payment = format_payment("T2", "10.00", false);
+    let old_return = |id, original_id| {
+        format_return(id, original_id, "1.00").replace(
+            "<RtrdIntr",
+            "<OrgnlIntrBkSttlmDt>2020-01-01</OrgnlIntrBkSttlmDt><RtrdIntr",
+        )
+    };
+    for (hub, message, expected) in [
+        (&debtor, payment.clone(), "ACSC"),
+        (
+            &debtor,
+            quote_field(format_status_request("T2"), old_date),
+            "PDNG TM01",
+        ),
+        (
+            &debtor,
+            quote_field(format_status_request("T9"), old_date),
+            "PDNG TM01",
+        ),
+        (&creditor, old_return("R1", "T2"), "RJCT TM01"),
+        (&creditor, old_return("R2", "T9"), "RJCT TM01"),
+        (&debtor, add_uetr(payment), "ACSC"),
+        (&debtor, add_uetr(format_recall("C1", "T2")), "ACTC"),
+    ] {
+        assert_eq!(hub.post_message(&message).await, expected, "{message}");
+    }
+    let recall = creditor.wait_for_message("camt.056", "T2").await;
+    assert!(
+        recall.contains("<Assgnmt><Id>A</Id>") && !recall.contains(UETR),
+        "{recall}"
+    );
+    assert_balances(&devnet, ["999990.00", "1000010.00"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn payments_are_recalled_and_returned_once() {
     let devnet = start_devnet();
     let (mut debtor, mut creditor) = (

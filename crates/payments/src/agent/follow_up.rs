@@ -3,17 +3,18 @@
 use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
-use vatrena_payment_file::{Action, FollowUpFields, MessageType, ReasonCode, Refusal};
+use vatrena_payment_file::{Action, Document, FollowUpFields, MessageType, ReasonCode, Refusal};
 use vatrena_types::{
-    AccountId, BusinessDateError, Original, Outcome, PaymentDetails, PaymentId, SettlementReceipt,
+    AccountId, BusinessDateError, IdField, Original, Outcome, PaymentDetails, PaymentId,
+    SettlementReceipt, Transaction,
 };
 
 use super::{Agent, Finding, Inquiry};
 use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer};
 
 impl Agent<'_> {
-    /// Fails if the follow-ups among `inquiries` cannot be sent at the Unix time `now_ms`, whatever their originals.
-    pub(super) fn check_follow_ups(self, inquiries: &[Inquiry], now_ms: u64) -> Result<()> {
+    /// Fails if the follow-ups among `inquiries` cannot be sent, whatever their originals.
+    pub(super) fn check_follow_ups(self, inquiries: &[Inquiry]) -> Result<()> {
         let mut ids = HashSet::new();
         for inquiry in inquiries {
             let Action::FollowUp(fields) = &inquiry.reference.action else {
@@ -27,7 +28,7 @@ impl Agent<'_> {
             match self
                 .genesis
                 .get_rules()
-                .check_date(Some(fields.business_date), now_ms)
+                .check_date(Some(fields.business_date), self.now_ms)
             {
                 Ok(()) | Err(BusinessDateError::TooOld { .. }) => {}
                 Err(error) => bail!(error),
@@ -75,6 +76,12 @@ impl Agent<'_> {
             Ok((transfer, receipt)) => {
                 let payment = &mut row.payment;
                 payment.transfer = Some(transfer);
+                if !inquiry.is_about(&receipt.transaction) {
+                    payment.document =
+                        omit_added_ids(kind, (inquiry, fields), &receipt.transaction)
+                            .unwrap_or_default()
+                            .into();
+                }
                 payment.details.original = Some(Original::from_receipt(receipt));
                 payment.payee_member = match kind {
                     PaymentKind::Recall(_) => self.genesis.find_settling_member(transfer.payee),
@@ -98,13 +105,15 @@ impl Agent<'_> {
     ) -> Result<(Transfer, &'a SettlementReceipt), Refusal> {
         let refuse_original = |cause: &str| ReasonCode::NoOriginal.with_message(cause);
         let Finding::Found(receipt) = original else {
+            self.check_quoted_date(inquiry)?;
             return Err(refuse_original(
                 "this bank has no payment with these ids within the id window",
             ));
         };
+        self.check_quotation(inquiry, &receipt.transaction)?;
         let original = Transfer::from_transaction(&receipt.transaction)
             .filter(|_| receipt.proof.outcome == Outcome::Settled)
-            .ok_or_else(|| refuse_original("the original payment has not settled"))?;
+            .ok_or_else(|| refuse_original("the original payment is not known to have settled"))?;
         let (payer, payee) = match kind {
             PaymentKind::Recall(_) => (original.payer, original.payee),
             _ => (original.payee, original.payer),
@@ -116,7 +125,6 @@ impl Agent<'_> {
         let currency = currency.ok_or_else(|| {
             refuse_original("the original payment did not use this bank's settlement account")
         })?;
-        self.check_quoted_amount(&inquiry.reference, &receipt.transaction)?;
         let amount = match fields.amount {
             None => 0,
             Some((_, code)) if code != currency.code => {
@@ -140,4 +148,24 @@ impl Agent<'_> {
             receipt,
         ))
     }
+}
+
+/// A resending can add an id to a payment. The other bank knows only the ids of `original`, which has settled.
+fn omit_added_ids(
+    kind: PaymentKind,
+    (inquiry, fields): (&Inquiry, &FollowUpFields),
+    original: &Transaction,
+) -> Result<String> {
+    let mut added_fields = Vec::new();
+    for field in [IdField::Uetr, IdField::Reference] {
+        if inquiry
+            .reference
+            .ids
+            .parse_id(field)?
+            .is_some_and(|id| !original.has_claim(&inquiry.create_claim(id)))
+        {
+            added_fields.push(field);
+        }
+    }
+    Document::parse(kind.get_message_type(), &fields.document)?.omit_original_ids(&added_fields)
 }

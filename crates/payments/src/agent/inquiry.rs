@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use vatrena_payment_file::{
     Action, MessageType, PaymentSummary, ReasonCode, Reference, Refusal, TransferStatus,
+    is_equivalent_text,
 };
 use vatrena_types::{
     Claim, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt, Transaction,
@@ -28,7 +29,7 @@ pub struct Inquiry {
 pub enum Finding<T> {
     /// A transaction has all of its ids.
     Found(T),
-    /// One of its ids is proven to be unused.
+    /// Its first id is proven to be unused.
     Absent,
     /// Its ids are another payment's, or the bank may not read them.
     Foreign,
@@ -46,9 +47,11 @@ impl<T> Finding<T> {
 
 impl Inquiry {
     pub fn iter_claims(&self) -> impl Iterator<Item = Claim> {
-        self.ids
-            .iter()
-            .map(|id| Claim::from_id(self.namespace, self.member, id.clone()))
+        self.ids.iter().map(|id| self.create_claim(id.clone()))
+    }
+
+    pub(super) fn create_claim(&self, id: PaymentId) -> Claim {
+        Claim::from_id(self.namespace, self.member, id)
     }
 
     pub fn is_about(&self, transaction: &Transaction) -> bool {
@@ -79,12 +82,11 @@ impl Inquiry {
 
 impl Agent<'_> {
     /// Resolves the agents of `references`, the transactions of a message from this member. An error refuses the
-    /// whole message. `now_ms` is the Unix time.
+    /// whole message.
     pub fn create_inquiries(
         self,
         message_type: MessageType,
         references: Vec<Reference>,
-        now_ms: u64,
     ) -> Result<Vec<Inquiry>> {
         let create_inquiry = |(index, reference)| {
             self.create_inquiry(message_type, reference)
@@ -95,7 +97,7 @@ impl Agent<'_> {
             .enumerate()
             .map(create_inquiry)
             .collect::<Result<Vec<_>>>()?;
-        self.check_follow_ups(&inquiries, now_ms)?;
+        self.check_follow_ups(&inquiries)?;
         Ok(inquiries)
     }
 
@@ -136,11 +138,7 @@ impl Agent<'_> {
                 (debtor.context(cause)?, IdNamespace::Payment)
             }
         };
-        let mut ids = reference.ids.list_lookup_ids()?;
-        // The ledger finds a reservation by one id, and a repeated answer must find the same payment.
-        if matches!(reference.action, Action::Accept | Action::Reject(_)) {
-            ids.truncate(1);
-        }
+        let ids = reference.ids.list_lookup_ids()?;
         Ok(Inquiry {
             reference,
             member,
@@ -168,17 +166,70 @@ impl Agent<'_> {
         }
     }
 
+    /// Fails if what `inquiry` quotes shows that it means another payment than `transaction`, which has its ids.
+    /// A network with an id window lets a bank use an id again.
+    pub fn check_quotation(
+        self,
+        inquiry: &Inquiry,
+        transaction: &Transaction,
+    ) -> Result<(), Refusal> {
+        let reference = &inquiry.reference;
+        if reference.date != transaction.get_business_date() && transaction.is_version_6() {
+            self.check_quoted_date(inquiry)?;
+        }
+        let stated_id = reference
+            .ids
+            .end_to_end_id
+            .as_deref()
+            .filter(|&id| id != "NOTPROVIDED");
+        let own_id = transaction
+            .get_details()
+            .map(|details| &details.end_to_end_id)
+            .filter(|id| !id.is_empty());
+        if let Some((stated_id, own_id)) = stated_id.zip(own_id)
+            && self.genesis.get_rules().id_window_days.is_some()
+            && !is_equivalent_text(stated_id.as_bytes(), own_id.as_bytes())
+        {
+            return Err(ReasonCode::Narrative
+                .with_message("the payment with these ids has another EndToEndId"));
+        }
+        self.check_quoted_amount(reference, transaction)
+    }
+
+    /// Fails if the network may have forgotten the ids of a payment with the date that `inquiry` quotes.
+    pub(super) fn check_quoted_date(self, inquiry: &Inquiry) -> Result<(), Refusal> {
+        let horizon = self.get_horizon();
+        match inquiry.reference.date {
+            Some(date) if date < horizon => Err(ReasonCode::InvalidCutOffTime.with_message(format_args!(
+                "the network knows no payment of {date} with these ids, and forgets those before {horizon}; see the statement"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether the sender of `inquiry` is the bank that may send it about the transaction of `receipt`.
     pub fn is_concerned(self, inquiry: &Inquiry, receipt: &SettlementReceipt) -> bool {
         let transfer =
             PaymentKind::from_transaction(&receipt.transaction).map(|(_, transfer)| transfer);
         match inquiry.reference.action {
-            Action::Accept | Action::Reject(_) => transfer
-                .is_some_and(|transfer| self.is_own_account(transfer.payee, transfer.currency)),
+            Action::Accept | Action::Reject(_) => self.is_payee(&receipt.transaction),
             _ => {
                 inquiry.member == self.member
                     || transfer.is_some_and(|transfer| self.is_party(transfer))
             }
+        }
+    }
+
+    /// Returns what the report on `inquiry` quotes of its payment, `transaction`.
+    pub fn summarize_original(
+        self,
+        inquiry: &Inquiry,
+        transaction: &Transaction,
+    ) -> PaymentSummary {
+        let summary = self.summarize_payment(transaction);
+        PaymentSummary {
+            message: inquiry.reference.message.clone().or(summary.message),
+            ..summary
         }
     }
 
@@ -190,19 +241,29 @@ impl Agent<'_> {
         finding: Finding<(Transaction, Decision)>,
     ) -> (PaymentSummary, TransferStatus) {
         let stated = inquiry.summarize_reference();
-        let refusal = match finding {
-            Finding::Found((transaction, decision)) => match self.check_quoted_amount(&inquiry.reference, &transaction) {
-                Err(refusal) if matches!(inquiry.reference.action, Action::RequestStatus) => refusal,
-                _ => {
-                    let mut summary = self.summarize_payment(&transaction);
-                    summary.message = stated.message.or(summary.message);
-                    return (summary, decision.get_iso_status(self.genesis));
+        let refusal = match (finding, self.check_quoted_date(inquiry)) {
+            (Finding::Found((transaction, decision)), _) => {
+                match self.check_quotation(inquiry, &transaction) {
+                    Ok(()) => {
+                        return (
+                            self.summarize_original(inquiry, &transaction),
+                            decision.get_iso_status(self.genesis),
+                        );
+                    }
+                    Err(refusal) => refusal,
                 }
-            },
-            Finding::Absent => ReasonCode::NoOriginal.with_message(
-                "not received: no payment has these ids so far; that is no rejection, since an attempt may still arrive",
-            ),
-            Finding::Foreign => ReasonCode::Narrative.with_message(format_args!(
+            }
+            (_, Err(refusal)) => refusal,
+            (Finding::Absent, _) => {
+                let period = match self.genesis.get_rules().id_window_days {
+                    Some(_) => format!("dated from {} on ", self.get_horizon()),
+                    None => String::new(),
+                };
+                ReasonCode::NoOriginal.with_message(format_args!(
+                    "not received: no payment {period}has these ids so far; that is no rejection, since an attempt may still arrive"
+                ))
+            }
+            (Finding::Foreign, _) => ReasonCode::Narrative.with_message(format_args!(
                 "unknown: {} can read no payment of its own that has all of these ids",
                 self.get_name()
             )),

@@ -12,7 +12,7 @@ use vatrena_payment_file::{
     TransferIds,
 };
 use vatrena_types::{
-    AccountId, CurrencyCode, Directory, Genesis, RoutingId, Transaction, ValidatorIndex,
+    AccountId, CurrencyCode, Day, Directory, Genesis, RoutingId, Transaction, ValidatorIndex,
     format_amount,
 };
 
@@ -31,6 +31,8 @@ pub struct Agent<'a> {
     pub genesis: &'a Genesis,
     pub directory: &'a Directory,
     pub member: ValidatorIndex,
+    /// The Unix time.
+    pub now_ms: u64,
 }
 
 impl Agent<'_> {
@@ -46,13 +48,12 @@ impl Agent<'_> {
     }
 
     /// Plans the payments of a pacs.008 from this member, without a read. `payers` are its settlement accounts,
-    /// and `void_signer` is one of them. Fails if a row could get no final status. `now_ms` is the Unix time.
+    /// and `void_signer` is one of them. Fails if a row could get no final status.
     pub fn plan_transfers(
         self,
         mut file: PaymentFile,
         (payers, void_signer): (&HashMap<AccountId, Payer>, AccountId),
         options: FileOptions,
-        now_ms: u64,
     ) -> Result<Plan> {
         let rows = NamedRows::new(
             std::mem::take(&mut file.rows),
@@ -65,7 +66,7 @@ impl Agent<'_> {
             ..Accounts::default()
         };
         let rows = rows.resolve_rows(self.genesis, &accounts, Some(self.member));
-        let mut plan = Plan::new(file, rows, options, self.genesis, now_ms)?;
+        let mut plan = Plan::new(file, rows, options, self.genesis, self.now_ms)?;
         plan.assign_void_signer(self.member, void_signer);
         let mut problems = Problems::default();
         for row in &plan.rows {
@@ -87,6 +88,17 @@ impl Agent<'_> {
         }
         problems.into_result()?;
         Ok(plan)
+    }
+
+    /// Returns whether `transaction` pays to a settlement account of this member.
+    pub fn is_payee(self, transaction: &Transaction) -> bool {
+        Transfer::from_transaction(transaction)
+            .is_some_and(|transfer| self.is_own_account(transfer.payee, transfer.currency))
+    }
+
+    /// Returns the earliest business date that the network accepts.
+    pub fn get_horizon(self) -> Day {
+        self.genesis.get_rules().compute_horizon(self.now_ms)
     }
 
     fn is_party(self, transfer: Transfer) -> bool {

@@ -51,6 +51,7 @@ impl Banks {
             genesis: &self.network.genesis,
             directory: &self.directory,
             member: ValidatorIndex(index),
+            now_ms: NOW_MS,
         }
     }
 
@@ -83,7 +84,6 @@ impl Banks {
             file,
             (&payers, account),
             FileOptions::default(),
-            NOW_MS,
         )?;
         Ok(plan
             .rows
