@@ -211,7 +211,8 @@ impl Gateway {
                 feed: self
                     .bank
                     .client
-                    .read_feed(FeedSubject::from_partition(self.member, partition), cursor),
+                    .read_feed(FeedSubject::from_partition(self.member, partition), cursor)
+                    .without_signature_checks(),
                 partition,
                 receipts: VecDeque::new(),
                 cursor,

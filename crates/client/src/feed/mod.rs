@@ -36,6 +36,7 @@ const LARGE_PAGE_BYTES: usize = 8 << 10;
 pub struct FeedReader {
     client: Client,
     subject: FeedSubject,
+    checks_signatures: bool,
     cursor: FeedCursor,
     purpose: Purpose,
     /// The size of a page that the link is expected to deliver before a hedge.
@@ -53,6 +54,7 @@ impl Client {
         FeedReader {
             client: self.clone(),
             subject,
+            checks_signatures: true,
             cursor,
             purpose: Purpose::FirstPage,
             max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
@@ -69,6 +71,16 @@ impl Client {
 }
 
 impl FeedReader {
+    /// Skips the check of the entries' own signatures. Their contents and outcomes are proven all the same, since a
+    /// quorum has executed them. But a node can replace a signature, so such an entry may fail as an offline receipt.
+    #[must_use]
+    pub fn without_signature_checks(self) -> Self {
+        Self {
+            checks_signatures: false,
+            ..self
+        }
+    }
+
     /// Returns the position at which the next page starts.
     pub fn get_cursor(&self) -> FeedCursor {
         self.cursor
@@ -104,7 +116,7 @@ impl FeedReader {
             self.stream = Some(FeedStream::new(
                 self.client.get_group(),
                 page.validator_index,
-                self.subject,
+                (self.subject, self.checks_signatures),
                 self.cursor,
             ));
         }
@@ -144,7 +156,7 @@ impl FeedReader {
         deadline: Instant,
     ) -> Result<FeedPage, ReadError> {
         let (client, subject, start) = (&self.client, self.subject, self.cursor);
-        let context = &client.get_group().context;
+        let (context, checks_signatures) = (&client.get_group().context, self.checks_signatures);
         let request = &GetFeedRequest {
             start: Some(start.into()),
             minimum_height,
@@ -161,7 +173,8 @@ impl FeedReader {
             };
             let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
             let response = rpc_client.get_feed(request).await?.into_inner();
-            let page = verify_page(context, subject, start, response, node).await?;
+            let page =
+                verify_page(context, (subject, checks_signatures), start, response, node).await?;
             check_freshness(freshness, &page)?;
             Ok(Answer::Proven((page, max_bytes)))
         };

@@ -124,7 +124,7 @@ impl GetFeedResponse {
 
 pub(super) async fn verify_page(
     context: &Arc<GroupContext>,
-    subject: FeedSubject,
+    (subject, checks_signatures): (FeedSubject, bool),
     start: FeedCursor,
     response: GetFeedResponse,
     validator_index: NodeIndex,
@@ -152,9 +152,10 @@ pub(super) async fn verify_page(
     let first_group = groups.next().unwrap_or_default();
     let tasks = Vec::from_iter(groups.map(|group| {
         let context = context.clone();
-        tokio::spawn(async move { verify_entries(&context, group) })
+        tokio::spawn(async move { verify_entries(&context, group, checks_signatures) })
     }));
-    page.entries.extend(verify_entries(context, first_group)?);
+    page.entries
+        .extend(verify_entries(context, first_group, checks_signatures)?);
     for task in tasks {
         page.entries
             .extend(task.await.unwrap_or(Err(NodeError::NoAnswer))?);
@@ -184,6 +185,7 @@ fn verify_certificates(
 fn verify_entries(
     context: &GroupContext,
     entries: Vec<CertifiedEntry>,
+    checks_signatures: bool,
 ) -> Result<Vec<SettlementReceipt>, NodeError> {
     let mut receipts = Vec::with_capacity(entries.len());
     for (bytes, proof, certificate) in entries {
@@ -200,6 +202,7 @@ fn verify_entries(
     let checks = Vec::from_iter(
         receipts
             .iter()
+            .filter(|_| checks_signatures)
             .map(|receipt| receipt.transaction.get_signature_check()),
     );
     match checks.is_empty() || verify_signatures(&checks) {

@@ -36,10 +36,11 @@ pub(super) struct FeedStream {
 }
 
 impl FeedStream {
+    /// `feed` has the subject, and whether the entries' signatures are checked.
     pub fn new(
         group: &ClientGroup,
         node: NodeIndex,
-        subject: FeedSubject,
+        feed: (FeedSubject, bool),
         start: FeedCursor,
     ) -> Self {
         let (context, connection) = (
@@ -48,8 +49,7 @@ impl FeedStream {
         );
         let (sender, pages) = mpsc::channel(MAX_BUFFERED_PAGE_COUNT);
         let receiver = tokio::spawn(async move {
-            if let Err(error) = receive_pages(&context, &connection, subject, start, &sender).await
-            {
+            if let Err(error) = receive_pages(&context, &connection, feed, start, &sender).await {
                 _ = sender.send(Err(error)).await;
             }
         });
@@ -113,7 +113,7 @@ impl Drop for FeedStream {
 async fn receive_pages(
     context: &Arc<GroupContext>,
     connection: &Connection,
-    subject: FeedSubject,
+    (subject, checks_signatures): (FeedSubject, bool),
     mut next_start: FeedCursor,
     sender: &mpsc::Sender<Result<BufferedPage, NodeError>>,
 ) -> Result<(), NodeError> {
@@ -144,7 +144,14 @@ async fn receive_pages(
             .into();
         let entry_count = response.entries.len();
         let verification = tokio::spawn(async move {
-            let result = verify_page(&context, subject, start, response, node).await;
+            let result = verify_page(
+                &context,
+                (subject, checks_signatures),
+                start,
+                response,
+                node,
+            )
+            .await;
             // The page may have the signatures of the ended epoch, which is no fault of the node.
             if context.get_genesis().get_epoch() > epoch {
                 return Err(NodeError::Inconclusive(format!("epoch {epoch} has ended")));
