@@ -8,6 +8,9 @@ use crate::get_fast_quorum;
 
 /// An idle leader proposes an empty block this often.
 pub const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// It proposes the first one this long after the last batches. That is the ledger's window between
+/// checkpoints, so the block is one, and no balance waits for the next idle block.
+pub(crate) const CHECKPOINT_BLOCK_DELAY: Duration = Duration::from_millis(100);
 
 /// The least time between two complaints of one lane, for its owner and for the leader.
 pub(crate) const COMPLAINT_INTERVAL: Duration = Duration::from_millis(100);

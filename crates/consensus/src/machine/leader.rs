@@ -14,7 +14,7 @@ use super::{
 use crate::{
     BlameReason, Message, SignedAttestation, Urgency, VoteCertificate,
     availability::AvailabilityCertificate,
-    config::{IDLE_BLOCK_INTERVAL, Settings, select_vote_setting},
+    config::{CHECKPOINT_BLOCK_DELAY, IDLE_BLOCK_INTERVAL, Settings, select_vote_setting},
     setting_selector::{RoundOutcome, SettingSelector},
     vote_certificate::Rank,
 };
@@ -120,7 +120,7 @@ impl Consensus {
             return self.propose_block(&parent, round, concluded_poll);
         }
         self.start_poll();
-        if let Some(interval) = self.get_unpolled_block_interval()
+        if let Some(interval) = self.get_unpolled_block_interval(&parent)
             && self.clock.has_passed(proposed_at + interval)
         {
             self.propose_block(&parent, round, None);
@@ -128,7 +128,7 @@ impl Consensus {
     }
 
     /// Returns the time between blocks that conclude no poll, or `None` while a poll is open.
-    fn get_unpolled_block_interval(&self) -> Option<Duration> {
+    fn get_unpolled_block_interval(&self, parent: &BlockHeader) -> Option<Duration> {
         let polling = &self.view.leadership.as_ref()?.polling;
         if polling.iter_open_tallies().next().is_some() {
             None
@@ -140,6 +140,10 @@ impl Consensus {
             Some(self.settings.get_min_block_interval())
         } else if self.is_dated_ahead(&self.finality.tip) {
             Some(self.settings.get_ahead_block_interval())
+        } else if parent.iter_advanced_lanes().next().is_some()
+            && polling.candidates.get_due_time().is_none()
+        {
+            Some(CHECKPOINT_BLOCK_DELAY.max(self.settings.get_min_block_interval()))
         } else {
             Some(IDLE_BLOCK_INTERVAL)
         }

@@ -116,6 +116,21 @@ fn an_idle_leader_proposes_one_block_a_second_and_keeps_its_view() {
 }
 
 #[test]
+fn one_empty_block_follows_the_last_batches_after_a_checkpoint_window() {
+    let mut cluster = Cluster::start_loaded(4);
+    cluster.run_for(milliseconds(500));
+    cluster.active_lanes.clear();
+    cluster.run_for(milliseconds(800));
+    let stored_blocks = &cluster.get_validator(ValidatorIndex(0)).stored_blocks;
+    let [last, previous] = [0, 1].map(|index| stored_blocks.values().nth_back(index).unwrap());
+    assert_eq!(
+        [last, previous].map(|block| block.iter_advanced_lanes().next().is_some()),
+        [false, true]
+    );
+    assert!((100..120).contains(&(last.timestamp_ms - previous.timestamp_ms)));
+}
+
+#[test]
 fn back_off_ends_the_view_changes_on_links_that_are_slower_than_the_hop_allowance() {
     let mut cluster = Cluster::start_loaded(5);
     cluster.control_delay = milliseconds(50);
