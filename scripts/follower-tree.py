@@ -4,7 +4,7 @@
 It runs `vatrena-bench` with the validators and the load on the first cores, and the followers on
 the others. Each follower has two upstreams in the level above it, and the first level reads from
 validators. Compare the output with that for `--followers 0`. It fails on a violation, or if a
-follower is not current during the load. Each follower takes about 50 threads and 100 MB.
+follower is not current during the load. Each follower takes about 50 threads and 70 MB.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -30,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--followers", type=int, default=300)
     parser.add_argument("--fan-out", type=int, default=4, help="followers per node of a level")
-    parser.add_argument("--validators", type=int, default=8)
+    parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--validator-cores", type=int, default=8)
     parser.add_argument("--rate", type=int, default=1_000, help="payments a second")
     parser.add_argument("--duration-s", type=int, default=20)
@@ -58,12 +59,14 @@ def create_followers(arguments: argparse.Namespace, directory: Path) -> list[Pat
     """Write the followers' directories, and admit each follower at its upstreams."""
     network, fan_out = directory / "network", arguments.fan_out
     followers = [directory / f"follower-{index}" for index in range(arguments.followers)]
+    genesis = tomllib.loads((network / "genesis.toml").read_text())
+    names = [validator["name"] for validator in genesis["validator"]]
     keys: list[str] = []
     admitted_keys: dict[Path, list[str]] = {}
     for index, follower in enumerate(followers):
         if (parent := index // fan_out - 1) < 0:
             members = {index % arguments.validators, (index + 1) % arguments.validators}
-            upstreams = {network / f"validator-{member}": f"member-{member}" for member in members}
+            upstreams = {network / f"validator-{member}": names[member] for member in members}
         else:
             sibling = parent - parent % fan_out + (parent + 1) % fan_out
             upstreams = {
@@ -124,6 +127,8 @@ def run_network(arguments: argparse.Namespace, directory: Path) -> None:
         *(bench, "generate", "workloads/unshaped-16.toml", "--hosts", directory / "hosts.txt"),
         *("--dir", network, "--validators", arguments.validators, "--rate", arguments.rate),
         *("--duration-s", arguments.duration_s, "--with=accounts=10000", "--with=clients=200"),
+        # A follower's work at this rate is mostly per batch and per block.
+        *("--with=block_interval_ms=50", "--set=batch_interval_ms=50"),
     )
     followers = create_followers(arguments, directory)
     cores = sorted(os.sched_getaffinity(0))
@@ -137,9 +142,13 @@ def run_network(arguments: argparse.Namespace, directory: Path) -> None:
         )
     ]
     try:
-        for follower in followers:
+        for index, follower in enumerate(followers):
+            # A node starts further threads for each core that it may use.
+            own_cores = [
+                follower_cores[(index + offset) % len(follower_cores)] for offset in range(3)
+            ]
             node = (arguments.programs / "vatrena", "node", "--dir", follower)
-            processes.append(start_program(follower_cores, follower / "node.log", *node))
+            processes.append(start_program(own_cores, follower / "node.log", *node))
         statuses = sample_followers(arguments, start_time)
         if processes[0].wait() != 0:
             sys.exit((directory / "host.log").read_text())
