@@ -69,6 +69,8 @@ impl Throughput {
 pub struct Status {
     // Control thread.
     pub view: Gauge,
+    /// The control thread enters an epoch after the node, and views start again there.
+    view_epoch: Gauge,
     pub finalized_height: Gauge,
     pub finalized_timestamp_ms: Gauge,
     pub finalized_view: Gauge,
@@ -133,10 +135,40 @@ pub struct Status {
 }
 
 impl Status {
+    pub(crate) fn reset_view(&self, epoch: u64) {
+        self.view.set(0);
+        self.view_epoch.set(epoch);
+    }
+
+    /// Returns `None` while the control thread is in another epoch.
+    pub(crate) fn find_view(&self, epoch: u64) -> Option<u64> {
+        let is_in_epoch = || self.view_epoch.get() == epoch;
+        is_in_epoch()
+            .then(|| self.view.get())
+            .filter(|_| is_in_epoch())
+    }
+
     pub fn new(lane_count: usize) -> Self {
         Self {
             lanes: (0..lane_count).map(|_| LaneStatus::default()).collect(),
             ..Self::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn view_of_one_epoch_is_not_reported_for_another() {
+        let status = Status::new(1);
+        status.view.set(125);
+        assert_eq!(
+            (status.find_view(0), status.find_view(1)),
+            (Some(125), None)
+        );
+        status.reset_view(1);
+        assert_eq!((status.find_view(0), status.find_view(1)), (None, Some(0)));
     }
 }

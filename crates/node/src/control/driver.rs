@@ -124,6 +124,7 @@ impl Driver {
             &context.directory,
             context.status.clone(),
         )?;
+        context.status.reset_view(membership.get_epoch());
         let mesh_config = create_mesh_config(context, membership);
         let config = create_consensus_config(context, membership, &mesh_config);
         let mesh =
@@ -594,6 +595,7 @@ impl ControlIo for Host {
 
     fn record_epoch_entry(&mut self) {
         if let Some(membership) = self.next_membership.take() {
+            self.context.status.reset_view(membership.get_epoch());
             self.membership = membership;
         }
         (self.last_blame, self.boundary_finalized_at) = (None, None);

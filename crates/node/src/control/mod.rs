@@ -74,7 +74,7 @@ pub(crate) fn start_thread(context: Arc<ControlContext>, mut hooks: MeshHooks) -
 /// Returns when the epoch of `membership`, in which the node does not vote, has ended, or when the node stops.
 fn wait_for_epoch(context: &ControlContext, membership: &Membership) -> Result<()> {
     *context.status.control.lock() = None;
-    context.status.view.set(0);
+    context.status.reset_view(membership.get_epoch());
     let mut mark = InactiveMemberMark::find_missing_mark(&context.directory, membership)?;
     while !context.supervisor.is_stopping()
         && context.membership.get_value().get_epoch() == membership.get_epoch()

@@ -256,11 +256,16 @@ impl StatusCollector {
         // A follower knows only the view of its newest block.
         let is_in_epoch =
             Height(status.finalized_height.get()) >= epoch.get_first_proposed_height();
-        let view = (status.view.get()).max(if is_in_epoch {
-            status.finalized_view.get()
-        } else {
-            0
-        });
+        let first_view = membership.committee.get_first_view().unwrap_or(0);
+        let view = status
+            .find_view(membership.get_epoch())
+            .unwrap_or(0)
+            .max(first_view)
+            .max(if is_in_epoch {
+                status.finalized_view.get()
+            } else {
+                0
+            });
         let open_sync = find_oldest_sync(&context.directory.get_data_directory());
         let mut report = StatusReport {
             version: STATUS_VERSION,
