@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import itertools
 import json
 import random
 import subprocess
@@ -23,6 +24,7 @@ from .network import FIRST_FREE_PORT_OFFSET, LIES_FILE_NAME, MEMBERS, Network
 *_BANKS, _THIRD_BANK = MEMBERS
 _OPENING_BALANCE = 10**8
 _PARTITION_COUNT = 3
+_CUT_OFF_COUNT = 5
 
 
 class ClearingCampaign:
@@ -116,7 +118,14 @@ class ClearingCampaign:
         def run_command(*arguments: str) -> str:
             return self._network.require_success(*arguments, client=self._gateways[bank].client)
 
-        rows = csv.DictReader(run_command("statement", account).splitlines())
+        def read_statement(*options: str) -> list[dict[str, str]]:
+            return list(csv.DictReader(run_command("statement", account, *options).splitlines()))
+
+        rows = record.statement = read_statement()
+        times = sorted(set(self._random.choices([row["time"] for row in rows], k=_CUT_OFF_COUNT)))
+        for since, until in itertools.pairwise([None, *times, None]):
+            options = [f"--since={since}"] * bool(since) + [f"--until={until}"] * bool(until)
+            record.period_statements += read_statement(*options)
         record.entries = [Decimal(row["amount"]) for row in rows if row["type"] != "issue"]
         self._record.responses.append(run_command("statement", account, "--format=camt053"))
         fields = json.loads(run_command("balance", account, "--json"))

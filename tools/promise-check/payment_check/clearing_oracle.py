@@ -42,6 +42,9 @@ class BankRecord:
     """The messages that the hub has read with a cursor, while gateways and validators failed."""
     reread_inbox: list[str] = field(default_factory=list)
     partitions: list[list[str]] = field(default_factory=list)
+    statement: list[dict[str, str]] = field(default_factory=list)
+    period_statements: list[dict[str, str]] = field(default_factory=list)
+    """The rows of the statements of consecutive periods, with their running balances."""
     entries: list[Decimal] = field(default_factory=list)
     """The signed amounts in the statement of its settlement account."""
     opening_balance: Decimal = Decimal(0)
@@ -96,6 +99,8 @@ class ClearingOracle:
         expected = bank.opening_balance + sum(bank.entries), Decimal(0)
         message = f"{name} has the balance and reserved amount {actual}, expected {expected}"
         check_condition(actual == expected, "reconciliation", message)
+        message = f"{name}: the statements of the periods differ from the whole one"
+        check_condition(bank.period_statements == bank.statement, "reconciliation", message)
         first, second = (list(map(parse_items, xml)) for xml in (bank.inbox, bank.reread_inbox))
         message = f"{name} has read {len(first)} messages, and then {len(second)} that differ"
         check_condition(first == second, "inbox", message)

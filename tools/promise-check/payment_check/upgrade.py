@@ -236,7 +236,10 @@ class UpgradeCheck:
             self._send_instructions(f"on day {day}", random.sample(instructions, count))
         today = network.get_time().date()
         row = Row(_PAYERS[0], _PAYEE, "1.00", tx_id="AFTER-UPGRADE", date=today)
-        [answer] = send_instruction(network, Instruction(Channel.PAY, (row,)))
+        # Release 0.1.0 recorded no ids, so its network needs this statement about any payment.
+        has_no_ids = network.get_option("genesis.toml", "version") == 1
+        options = ("--unpaid-before-upgrade",) * has_no_ids
+        [answer] = send_instruction(network, Instruction(Channel.PAY, (row,), options))
         message = f"a new payment after the upgrade got {answer}"
         self._findings.check_condition(answer.status is Status.SETTLED, "progress", message)
 

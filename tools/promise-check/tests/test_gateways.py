@@ -56,6 +56,10 @@ def add_entry(record: ClearingRecord) -> None:
     record.banks[BANK].entries.append(Decimal("0.01"))
 
 
+def alter_opening_balance(record: ClearingRecord) -> None:
+    record.banks[BANK].period_statements[-1]["balance"] = "0.01"
+
+
 def test_true_record_has_no_violation(clearing_record: ClearingRecord) -> None:
     findings = ClearingOracle(clearing_record).check_record()
     assert findings.violations == []
@@ -73,6 +77,7 @@ def test_true_record_has_no_violation(clearing_record: ClearingRecord) -> None:
         (deliver_twice, "delivery"),
         (alter_deliveries, "content"),
         (remove_partitions, "inbox"),
+        (alter_opening_balance, "reconciliation"),
         (add_entry, "reconciliation"),
     ],
 )
