@@ -48,6 +48,31 @@ def _encode_list(elements: Iterable[bytes]) -> bytes:
     return encode_integer(len(encoded), 4) + b"".join(encoded)
 
 
+def _encode_subject(request: ledger_pb2.GetFeedRequest) -> bytes:
+    if request.account:
+        return b"\1" + encode_name(request.account)
+    member = encode_integer(request.member, 2)
+    if request.partition_count > 1:
+        return b"\2" + member + bytes([request.partition_index, request.partition_count])
+    return b"\0" + member
+
+
+def _is_in_partition(position: Position, request: ledger_pb2.GetFeedRequest) -> bool:
+    """Apply the rule for entries that are no part of an instant payment, return or recall."""
+    return sum(position) % 65_536 % max(request.partition_count, 1) == request.partition_index
+
+
+def _complete_proofs(page: ledger_pb2.GetFeedResponse) -> None:
+    """Append to each proof of a streamed page the bytes that it shares with the previous one."""
+    previous = b""
+    for entry, shared_size in zip(page.entries, page.shared_proof_bytes, strict=False):
+        require_condition(
+            shared_size <= len(previous),
+            f"a proof shares {shared_size} bytes with one of {len(previous)}",
+        )
+        previous = entry.proof = entry.proof + previous[len(previous) - shared_size :]
+
+
 class AssertionChecker:
     def __init__(self, history: History) -> None:
         self._history = history
@@ -70,12 +95,8 @@ class AssertionChecker:
         """Require that the page has exactly the replay's entries, and that those are asserted."""
         request = ledger_pb2.GetFeedRequest.FromString(event.request)
         response = ledger_pb2.GetFeedResponse.FromString(event.response)
-        subject = request.account or request.member
-        encoded_subject = (
-            b"\1" + encode_name(request.account)
-            if request.account
-            else b"\0" + encode_integer(request.member, 2)
-        )
+        subject, encoded_subject = request.account or request.member, _encode_subject(request)
+        _complete_proofs(response)
         require_condition(bool(response.ranges), "a page has no range")
         start, feed, expected = convert_cursor(request.start), self._feeds[subject], list[Entry]()
         for item in response.ranges:
@@ -88,8 +109,9 @@ class AssertionChecker:
                 bisect.bisect_left(feed, p, key=lambda e: e.position) for p in (start, end)
             )
             prefix = _FEED_RANGE + encoded_subject + _encode_position(start) + _encode_position(end)
-            self._verify_range(item, prefix, [entry.position for entry in feed[first:last]])
-            expected += feed[first:last]
+            entries = [e for e in feed[first:last] if _is_in_partition(e.position, request)]
+            self._verify_range(item, prefix, [entry.position for entry in entries])
+            expected += entries
             start = end
         height = response.ranges[-1].height
         require_condition(
@@ -108,6 +130,7 @@ class AssertionChecker:
         )
         self._history.findings.counts["feed pages"] += 1
         self._history.findings.counts["feed entries"] += len(actual)
+        self._history.findings.counts["streamed pages"] += event.method == "FollowFeed"
 
     def _verify_range(
         self, item: ledger_pb2.FeedRange, prefix: bytes, positions: list[Position]

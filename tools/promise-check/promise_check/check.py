@@ -28,6 +28,7 @@ _REQUIRED_COUNTS = [
     "account proofs",
     "lookups",
     "feed entries",
+    "streamed pages",
     "signed absences",
     "library calls",
     "cli calls",

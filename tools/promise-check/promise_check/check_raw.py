@@ -75,7 +75,7 @@ class RawChecker:
             self._check_account(event)
         elif event.method == "GetSettlement":
             self._check_lookup(event)
-        elif event.method == "GetFeed":
+        elif event.method in ("GetFeed", "FollowFeed"):
             self._assertions.check_page(event)
         else:
             self._check_head(event)

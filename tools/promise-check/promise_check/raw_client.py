@@ -165,6 +165,25 @@ class RawClient:
         self._writer.write_event(LogRead(validator, request.from_height, request.content, items))
         return items
 
+    def follow_feed(
+        self, validator: int, request: ledger_pb2.GetFeedRequest, timeout_s: float
+    ) -> None:
+        """Record the pages that a stream delivers within `timeout_s`, and advance `request`."""
+        stream = self._streams.get(validator)
+        if stream is None:
+            return
+        with (
+            contextlib.suppress(*_TRANSPORT_ERRORS),
+            stream.connection.open_stream(
+                "FollowFeed", [request], ledger_pb2.GetFeedResponse, timeout_s
+            ) as pages,
+        ):
+            for page in pages:
+                messages = request.SerializeToString(), page.SerializeToString()
+                self._writer.write_event(UnaryRead(validator, "FollowFeed", *messages))
+                if page.ranges:
+                    request.start.CopyFrom(page.ranges[-1].end)
+
     def _send_pending(self, pending: _PendingTransaction, copy_count: int) -> None:
         pinned = pending.pinned_validator
         validators = self.choose_validators(copy_count) if pinned is None else [pinned]

@@ -19,6 +19,7 @@ from .wallet import OPENING_BALANCE, Wallet
 _WHOLE_LOG_CONTENTS = ["LOG_CONTENT_HEADERS", "LOG_CONTENT_TRANSACTIONS", "LOG_CONTENT_OUTCOMES"]
 _NONCE_BYTES = 16
 _FEED_INTERVAL_S = 0.1
+_FEED_STREAM_DURATION_S = 1.0
 _READ_TIMEOUT_S = 1.0
 _READ_INTERVAL_S = 0.02
 _READER_THREADS = 2
@@ -53,7 +54,8 @@ class RawTraffic:
         }
 
     def run_until(self, end_time_s: float, rate: float) -> None:
-        readers = [self._read_state] * _READER_THREADS + [self._read_log, self._read_feeds]
+        readers = [self._read_state] * _READER_THREADS
+        readers += [self._read_log, self._read_feeds, self._stream_feeds]
         with ThreadPoolExecutor(len(readers)) as executor:
             futures = [executor.submit(reader, end_time_s) for reader in readers]
             self._send_competing_voids(self._payers[-1])
@@ -212,6 +214,18 @@ class RawTraffic:
             for validator in self._client.choose_validators(1):
                 self._client.call_method(validator, method, request, _READ_TIMEOUT_S)
             time.sleep(_READ_INTERVAL_S)
+
+    def _stream_feeds(self, end_time_s: float) -> None:
+        """Stream the feed of member 0 and a partition of it in turns, at changing validators."""
+        requests = [
+            ledger_pb2.GetFeedRequest(member=0),
+            ledger_pb2.GetFeedRequest(member=0, partition_index=1, partition_count=3),
+        ]
+        while time.time() < end_time_s:
+            for request in requests:
+                for validator in self._client.choose_validators(1):
+                    self._client.follow_feed(validator, request, _FEED_STREAM_DURATION_S)
+            time.sleep(_FEED_INTERVAL_S)
 
     def _read_feeds(self, end_time_s: float) -> None:
         """Follow the feeds of member 0 and of some accounts, at another validator for each page."""

@@ -62,7 +62,7 @@ class SettlementExpected(Event):
 
 @dataclass(frozen=True)
 class UnaryRead(Event):
-    """A gRPC call that succeeded, with its encoded protobuf messages."""
+    """A gRPC call that succeeded, or one page of a feed's stream, with its protobuf messages."""
 
     validator: int
     method: str

@@ -159,6 +159,17 @@ def test_incomplete_feed_pages_are_reported(record: EditedRecord) -> None:
     record.assert_violation("P3", "are not the replay's", "invalid vatrena/4/assertion signature")
 
 
+def test_gap_between_streamed_pages_is_reported(record: EditedRecord) -> None:
+    parse = ledger_pb2.GetFeedResponse.FromString
+    read = record.find_last(
+        UnaryRead, lambda e: e.method == "FollowFeed" and parse(e.response).entries
+    )
+    request = ledger_pb2.GetFeedRequest.FromString(read.request)
+    request.start.Clear()
+    record.change_event(read, request=request.SerializeToString())
+    record.assert_violation("P3", "invalid vatrena/4/assertion signature")
+
+
 def test_certificate_of_another_epoch_is_reported(record: EditedRecord) -> None:
     ref = record.blocks[0].header.ref
     statement = b"".join(map(encode_integer, (ref.view, ref.round, ref.height))) + ref.hash
