@@ -81,8 +81,8 @@ class ClearingOracle:
             self._findings.counts[name.strip()] += 1
         for key, exchanges in groups.items():
             check = _PaymentCheck(exchanges, self._deliveries[key], self._findings)
-            for bank, amount in check.check_payment():
-                self._unexplained_entries[bank][amount] -= 1
+            for name, amount in check.check_payment():
+                self._unexplained_entries[name][amount] -= 1
         unknown_keys = self._deliveries.keys() - groups.keys()
         self._findings.check_condition(not unknown_keys, "delivery", f"nobody sent {unknown_keys}")
         self._findings.check_condition(not self._record.leaks, "privacy", str(self._record.leaks))

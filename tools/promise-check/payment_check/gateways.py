@@ -62,12 +62,13 @@ class Gateways:
         """Start each instance that does not run. One that has exited unasked is an error."""
         for port, process in self._processes.items():
             if process.poll() is not None:
-                log = (self.directory / f"{port}.log").read_text()[-1000:]
-                raise RuntimeError(f"{self.client} has exited with {process.returncode}: {log}")
+                text = (self.directory / f"{port}.log").read_text()[-1000:]
+                raise RuntimeError(f"{self.client} has exited with {process.returncode}: {text}")
         for port in set(self.ports) - self._processes.keys():
+            config_path = self.directory / f"{port}.toml"
             with (self.directory / f"{port}.log").open("ab") as log:
                 self._processes[port] = subprocess.Popen(
-                    [self._network.program, "gateway", "--config", self.directory / f"{port}.toml"],
+                    [self._network.program, "gateway", "--config", config_path],
                     env=self._network.build_environment(),
                     stdout=log,
                     stderr=log,

@@ -7,7 +7,7 @@ import random
 import threading
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
@@ -28,6 +28,9 @@ _ANSWERS = [[_ACCEPTANCE], [], [_REJECTION], [_ACCEPTANCE, _REJECTION], *[[_ACCE
 _LATE_DELAY_RANGE_S = (5.5, 7.5)
 _ACCEPTANCE_AGES_S = (0, 0, 0, 0, 5, 6.8, 60, -60)
 """How long before its sending the debtor's bank has accepted an instant payment."""
+
+_Call = tuple[str, str, *tuple[Transfer, ...]]
+"""The posting bank, the message, and the payment of each of its transactions."""
 
 
 def _get_time() -> datetime.datetime:
@@ -57,8 +60,10 @@ class HubTraffic:
             finally:
                 self._stops_sending.set()
                 self._stops_reading.set()
-            for future in (*readers, *self._answers):
-                future.result()
+            for reader in readers:
+                reader.result()
+            for answer in self._answers:
+                answer.result()
 
     def _follow_inbox(self, bank: str) -> None:
         cursor = ""
@@ -90,7 +95,8 @@ class HubTraffic:
             count = self._random.choice([1, 1, 1, self._random.randint(2, _MAX_BATCH_SIZE)])
             transfers = [self._build_transfer(debtor) for _ in range(count)]
             xml, transfer = messages.format_payment(*transfers), transfers[0]
-            calls = [(debtor, xml, *transfers)] * self._random.choice([1, 1, 2])
+            payment: _Call = (debtor, xml, *transfers)
+            calls = [payment] * self._random.choice([1, 1, 2])
             calls.append((debtor, messages.format_status_request(transfer), transfer))
             status = self._post_concurrently(calls)[0]
             self._repeat_payment(transfer)
@@ -143,7 +149,7 @@ class HubTraffic:
         returns = [messages.format_return(transfer, f"R-{item}", item, "FOCR") for item in amounts]
         self._post_concurrently([(transfer.creditor_bank, xml, transfer) for xml in returns] * 2)
 
-    def _post_concurrently(self, calls: list[tuple[str, str, *tuple[Transfer, ...]]]) -> list[str]:
+    def _post_concurrently(self, calls: Sequence[_Call]) -> list[str]:
         futures = [self._calls.submit(self._post_message, *call) for call in calls]
         return [future.result() for future in futures]
 

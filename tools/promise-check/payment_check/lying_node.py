@@ -100,7 +100,7 @@ class ReceiptStore:
 def _list_ids(transaction: bytes) -> set[object]:
     """Return the ids of `transaction` and of its original, without their member or namespace."""
     decoded = vatrena.Transaction.decode_bytes(transaction)
-    originals = filter(None, [decoded.details and decoded.details.original])
+    originals = filter(None, [decoded.details.original if decoded.details else None])
     details = [decoded.details, *(_decode_original(data).details for data in originals)]
     return {payment_id for item in details if item for payment_id in item.list_ids()}
 
