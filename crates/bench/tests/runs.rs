@@ -353,7 +353,7 @@ fn instant_payments_are_answered_or_time_out_while_a_validator_restarts() {
     fixture.write_file("instant.toml", &format!("{SMALL_WORKLOAD}{suffix}"));
     fixture.run_command(
         "run instant.toml --dir run --report report.json --with traffic.payment_ids=2 \
-         --with traffic.overdraft_percent=5 --with audit=[0]",
+         --with traffic.overdraft_percent=5 --with traffic.feed_partitions=[2] --with audit=[0]",
         0,
     );
     let report = fixture.read_report();

@@ -16,7 +16,7 @@ use crate::{
     claims::BlockClaims,
     prefetcher::Prefetcher,
     receive_item,
-    signatures::{PendingCheck, SignatureChecker},
+    signatures::{PendingCheck, SignatureChecker, skip_check},
 };
 
 /// A chunk ends with the batch that reaches this size, so it holds less than 2 MiB of batches.
@@ -118,36 +118,35 @@ fn send_block(
         return Ok(false);
     };
     let claims = BlockClaims::from_header(&context.get_genesis(), &header);
-    let (mut outcomes, mut sent_count) = (None, 0);
+    let (mut outcomes, mut sent_count) = (read_certified_outcomes(shared, &header)?, 0);
     let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
         let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());
         let ordinals = sent_count..sent_count + transactions().count();
         sent_count = ordinals.end;
-        let id_check = if transactions().any(Transaction::has_ids) {
-            if outcomes.is_none() {
-                outcomes = wait_for_outcomes(context, shared, &header)?;
+        let has_ids = transactions().any(Transaction::has_ids);
+        if has_ids && outcomes.is_none() {
+            outcomes = wait_for_outcomes(context, shared, &header)?;
+        }
+        let certified = outcomes
+            .as_ref()
+            .and_then(|outcomes| outcomes.get(ordinals));
+        let id_check = has_ids.then(|| match certified {
+            Some(outcomes) => IdCheck::Certified(outcomes.to_vec()),
+            None => {
+                let (reply_sender, reply) = crossbeam_channel::bounded(1);
+                // The receiver is gone only when the node stops.
+                _ = workers
+                    .searches
+                    .send((claims.create_search(transactions()), reply_sender));
+                IdCheck::Search(reply)
             }
-            Some(
-                match outcomes
-                    .as_ref()
-                    .and_then(|outcomes| outcomes.get(ordinals))
-                {
-                    Some(outcomes) => IdCheck::Certified(outcomes.to_vec()),
-                    None => {
-                        let search = claims.create_search(transactions());
-                        let (reply_sender, reply) = crossbeam_channel::bounded(1);
-                        // The receiver is gone only when the node stops.
-                        _ = workers.searches.send((search, reply_sender));
-                        IdCheck::Search(reply)
-                    }
-                },
-            )
-        } else {
-            None
-        };
+        });
         let chunk = Chunk {
             block: header.clone(),
-            signature_checks: workers.checker.start_checks(&batches),
+            signature_checks: match certified {
+                Some(outcomes) => vec![skip_check(&batches, outcomes)],
+                None => workers.checker.start_checks(&batches),
+            },
             batches,
             id_check,
             ends_block,

@@ -34,9 +34,24 @@ pub struct CheckedBatch {
     forged_indexes: Vec<usize>,
     /// The valid certificates of the originals that returns and recalls carry.
     certificate_digests: Vec<IdDigest>,
+    /// Whether `forged_indexes` may include correctly signed transactions, since no signature was verified.
+    is_replayed: bool,
 }
 
 impl CheckedBatch {
+    /// Takes the verdicts from certified `outcomes`. A wrong key has no effect, whether or not it has signed.
+    fn from_outcomes(batch: Arc<Batch>, outcomes: &[Outcome]) -> Self {
+        let indexes = (0..)
+            .zip(outcomes)
+            .filter(|(_, outcome)| **outcome == Outcome::WrongKey);
+        Self {
+            batch,
+            forged_indexes: indexes.map(|(index, _)| index).collect(),
+            certificate_digests: Vec::new(),
+            is_replayed: true,
+        }
+    }
+
     pub fn get_batch(&self) -> &Batch {
         &self.batch
     }
@@ -98,6 +113,7 @@ pub fn check_batches(batches: Vec<Arc<Batch>>, committee: &Committee) -> Vec<Che
                 .collect(),
             forged_indexes: ordinals.map(|ordinal| ordinal - start).collect(),
             batch,
+            is_replayed: false,
         }
     };
     batches.into_iter().map(create_checked).collect()
@@ -110,7 +126,7 @@ pub fn report_forgeries(
     checked: &CheckedBatch,
 ) {
     let (id, forged_count) = (checked.batch.get_id(), checked.get_forged_count());
-    if forged_count > 0 {
+    if forged_count > 0 && !checked.is_replayed {
         tracing::warn!(batch = ?id, forged_count, "the owner of a lane signed a batch with an invalid transaction");
         let (lane, timestamp_ms) = (id.lane, block.timestamp_ms);
         bulk.push_or_drop(BulkInput::Forgery { lane, timestamp_ms }, 0);
@@ -119,6 +135,20 @@ pub fn report_forgeries(
 
 /// Delivers the batches of one job.
 pub type PendingCheck = Receiver<Vec<CheckedBatch>>;
+
+/// Replaces the check of `batches` if this node has stored their certified `outcomes`. That saves half of a replay.
+pub fn skip_check(batches: &[Arc<Batch>], mut outcomes: &[Outcome]) -> PendingCheck {
+    let create_checked = |batch: &Arc<Batch>| {
+        let own_outcomes = outcomes.split_off(..batch.get_transactions().len());
+        CheckedBatch::from_outcomes(
+            batch.clone(),
+            own_outcomes.expect("each transaction has an outcome"),
+        )
+    };
+    let (reply, check) = crossbeam_channel::bounded(1);
+    _ = reply.send(batches.iter().map(create_checked).collect());
+    check
+}
 
 struct Job {
     batches: Vec<Arc<Batch>>,

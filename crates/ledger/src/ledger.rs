@@ -20,7 +20,7 @@ use crate::versions::ChangeLog;
 use crate::{AccountIndex, AccountState, IdClaim, UsedIds, Workers, operations};
 
 /// The accounts of this many transactions fit the L1 cache.
-const PREFETCH_TRANSACTIONS: usize = 32;
+pub(crate) const PREFETCH_TRANSACTIONS: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LedgerError {
@@ -139,7 +139,7 @@ impl Ledger {
     }
 
     pub fn count_accounts(&self) -> usize {
-        self.accounts.len() - self.reservations.page_count
+        self.accounts.len() - self.reservations.count_pages()
     }
 
     /// Returns the accounts, and the pages of reservations, in order of creation.
@@ -206,6 +206,7 @@ impl Ledger {
         let mut outcomes = outcomes.iter().copied();
         for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
             self.prefetch_accounts(group);
+            self.prefetch_ids(group, used_ids);
             executions.extend(group.iter().map(|transaction| {
                 self.execute_or_replay(transaction, timestamp_ms, used_ids, outcomes.next())
             }));
@@ -452,6 +453,16 @@ impl Ledger {
         accounts
             .step_by(2)
             .for_each(AccountState::prefetch_sequences);
+    }
+
+    /// Like [`Self::prefetch_accounts`], for the ids of `group` and the reservations that it names.
+    fn prefetch_ids(&self, group: &[Transaction], used_ids: &UsedIds) {
+        for &digest in group.iter().flat_map(Transaction::get_id_digests) {
+            std::hint::black_box(used_ids.get_claim(digest));
+        }
+        if self.reservations.count_pages() > 0 {
+            self.prefetch_reservations(group);
+        }
     }
 
     pub(crate) fn get_account(&self, index: AccountIndex) -> &AccountState {

@@ -24,10 +24,14 @@ impl Ledger {
     /// Call it before the first transaction of a block, also of an empty one. It ends the reservations whose
     /// deadline is before `timestamp_ms`. A repeated call for the same block has no effect.
     pub fn begin_block(&mut self, height: Height, timestamp_ms: u64) {
-        if std::mem::replace(&mut self.block.height, height) != height {
-            self.block.reservation_count = 0;
+        if std::mem::replace(&mut self.block.height, height) == height {
+            return;
         }
-        while let Some(slot) = self.reservations.find_expired(timestamp_ms) {
+        self.block.reservation_count = 0;
+        for slot in self
+            .reservations
+            .take_expired_slots(&self.accounts, timestamp_ms)
+        {
             let reservation = release_funds(self, slot);
             record_resolution(self, &reservation, Outcome::TimedOut, None);
         }

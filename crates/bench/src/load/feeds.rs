@@ -31,8 +31,8 @@ pub async fn run_feed_readers(context: Arc<LoadContext>) {
 
 /// Records the entries of all partitions of one feed in log order, so the history check also shows that the
 /// partitions are disjoint and complete.
-struct MergedFeed {
-    history: FeedHistory,
+pub struct MergedFeed {
+    pub history: FeedHistory,
     /// By partition.
     cursors: Vec<FeedCursor>,
     /// Those beyond the cursor of some partition, by position and partition.
@@ -40,7 +40,7 @@ struct MergedFeed {
 }
 
 impl MergedFeed {
-    fn add_page(&mut self, partition: FeedPartition, page: &FeedPage) {
+    pub fn add_page(&mut self, partition: FeedPartition, page: &FeedPage) {
         for entry in &page.entries {
             // The replay expects the first copy of each payment. A later copy with ids is a duplicate.
             if let Some(payment) = describe_payment(&entry.transaction)
@@ -64,7 +64,11 @@ impl MergedFeed {
     }
 }
 
-async fn follow_feed(context: Arc<LoadContext>, index: usize) {
+/// Returns a client for each partition of the feed of reader `index`, and the record that they share.
+pub fn create_readers(
+    context: &LoadContext,
+    index: usize,
+) -> (Vec<(Client, FeedSubject)>, Arc<Mutex<MergedFeed>>) {
     let workload = &context.plan.workload;
     let owner = FeedOwner::select_for_reader(index, workload.validators, workload.accounts);
     let subjects = match owner {
@@ -90,16 +94,36 @@ async fn follow_feed(context: Arc<LoadContext>, index: usize) {
     }));
     // The partitions are read from different validators.
     let stride = (workload.validators / subjects.len()).max(1);
-    let readers = JoinSet::from_iter(subjects.into_iter().enumerate().map(
-        |(partition_index, subject)| {
-            let group = create_client_group(&context.genesis, workload.seed, index);
-            let client = create_client(
+    let create_reader = |(partition_index, subject)| {
+        let group = create_client_group(
+            &context.genesis,
+            workload.seed,
+            workload.select_member(index),
+        );
+        (
+            create_client(
                 &group,
                 (index + partition_index * stride) % workload.validators,
-            );
-            follow_subject(context.clone(), client, subject, feed.clone())
-        },
-    ));
+            ),
+            subject,
+        )
+    };
+    (
+        subjects
+            .into_iter()
+            .enumerate()
+            .map(create_reader)
+            .collect(),
+        feed,
+    )
+}
+
+async fn follow_feed(context: Arc<LoadContext>, index: usize) {
+    let (readers, feed) = create_readers(&context, index);
+    let readers = readers
+        .into_iter()
+        .map(|(client, subject)| follow_subject(context.clone(), client, subject, feed.clone()));
+    let readers = JoinSet::from_iter(readers);
     readers.join_all().await;
     let history = feed.lock().history.clone();
     context.records.lock().history.record_feed(history);

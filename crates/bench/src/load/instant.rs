@@ -7,21 +7,20 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout_at};
-use vatrena_client::{FeedPage, SubmitError};
+use vatrena_client::{Client, FeedPage, SubmitError};
 use vatrena_types::{
     FeedCursor, FeedSubject, Operation, ReasonCode, ReservationKey, SettlementReceipt,
-    ValidatorIndex,
 };
 
-use super::clients::create_client;
+use super::feeds::{MergedFeed, create_readers};
 use super::signing::{PaymentSigner, get_submit_time};
 use super::{LoadContext, LoadStatistics, RECEIPT_TIMEOUT, build_runtime, describe_payment};
-use crate::history::{FeedHistory, FeedOwner, PaymentRecord, Verdict};
-use crate::identity::create_client_group;
+use crate::history::{PaymentRecord, Verdict};
 use crate::random::{Stream, create_generator};
 use crate::workload::InstantTraffic;
 
@@ -38,10 +37,10 @@ struct BankContext {
     deadline: Instant,
 }
 
+/// The reader of one partition of a member's feed. A payment and its resolution are in the same one.
 struct Bank {
     context: Arc<BankContext>,
     member: usize,
-    history: FeedHistory,
     /// The reservations in the feed that have no resolution yet.
     open_count: u64,
     /// The time in the run of the last entry's block, or the end of the phases if that is later.
@@ -71,7 +70,7 @@ pub fn start_banks(
                 .clock
                 .get_remaining((load.run_duration + RECEIPT_TIMEOUT).as_secs_f64()),
     });
-    let runtime = build_runtime("bank", core_count.min(members.len()))?;
+    let runtime = build_runtime("bank", core_count)?;
     let banks = runtime.spawn(async move {
         let banks = members
             .into_iter()
@@ -82,23 +81,31 @@ pub fn start_banks(
 }
 
 async fn run_bank(context: Arc<BankContext>, member: usize) {
-    let load = context.load.clone();
-    let client = create_client(
-        &create_client_group(&load.genesis, load.plan.workload.seed, member),
-        member,
-    );
-    let mut bank = Bank {
-        context,
-        member,
-        history: FeedHistory::new(FeedOwner::Member(member as u32)),
-        open_count: 0,
-        idle_since_s: load.run_duration.as_secs_f64(),
-    };
-    let deadline = bank.context.deadline;
-    // This reveals whether the member's own validator has slow links.
+    let (readers, feed) = create_readers(&context.load, member);
+    let readers = readers.into_iter().map(|(client, subject)| {
+        let bank = Bank {
+            context: context.clone(),
+            member,
+            open_count: 0,
+            idle_since_s: context.load.run_duration.as_secs_f64(),
+        };
+        follow_partition(bank, client, subject, feed.clone())
+    });
+    JoinSet::from_iter(readers).join_all().await;
+    let history = feed.lock().history.clone();
+    context.load.records.lock().history.record_feed(history);
+}
+
+async fn follow_partition(
+    mut bank: Bank,
+    client: Client,
+    subject: FeedSubject,
+    feed: Arc<Mutex<MergedFeed>>,
+) {
+    let (load, deadline) = (bank.context.load.clone(), bank.context.deadline);
+    // This reveals whether the preferred validator has slow links.
     _ = timeout_at(deadline, client.connect()).await;
     sleep(load.clock.get_remaining(0.0)).await;
-    let subject = FeedSubject::Member(ValidatorIndex::from_usize(member));
     let mut reader = client.read_feed(subject, FeedCursor::default());
     while let Ok(result) = timeout_at(deadline, reader.wait_for_page()).await {
         let Ok(page) = result else {
@@ -110,11 +117,11 @@ async fn run_bank(context: Arc<BankContext>, member: usize) {
             continue;
         };
         bank.handle_page(&page);
+        feed.lock().add_page(subject.get_partition(), &page);
         if bank.is_finished(&page) {
             break;
         }
     }
-    load.records.lock().history.record_feed(bank.history);
 }
 
 impl Bank {
@@ -130,7 +137,6 @@ impl Bank {
         for &(entry, payment) in &payments {
             self.handle_entry(entry, payment);
         }
-        self.history.next_height = page.next_cursor.height.0;
         let statistics = &mut self.context.load.records.lock().statistics;
         statistics.counters.add_count("feed_pages", 1);
         statistics
@@ -146,8 +152,6 @@ impl Bank {
             &entry.proof.header,
             Verdict::from_outcome(entry.proof.outcome),
         );
-        self.history
-            .record_entry(&payment, header.height.0, verdict);
         self.idle_since_s = self.idle_since_s.max(
             self.context
                 .load
