@@ -26,7 +26,7 @@ use crate::client_state::{SequenceStep, StateFile};
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
 use crate::output::{UsageError, format_timestamp, warn_on_error};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ConnectionArguments {
     /// The client configuration
     #[arg(long, value_name = "FILE", env = "VATRENA_CONFIG", default_value = CLIENT_CONFIG_NAME)]

@@ -152,6 +152,30 @@ fn instant_payments_end_once_and_are_returned_once() {
 }
 
 #[test]
+fn id_that_a_resending_adds_leads_to_the_final_state() {
+    const UETR: &str = "--uetr 8a562c67-ca16-48ba-b074-65581be6f011";
+    let devnet = Devnet::start(1);
+    run_steps(
+        &devnet,
+        &[
+            (&(format_reserve("A", 10) + " --no-wait"), 4, "pending"),
+            ("payment accept --from alice --reference A", 0, "settled"),
+            (
+                &format!("{} {UETR}", format_reserve("A", 10)),
+                0,
+                "nothing was done twice",
+            ),
+            (&format!("lookup --from alice {UETR}"), 0, "settled"),
+            (
+                &format!("payment return --from alice {UETR} --reason FOCR --id R"),
+                0,
+                "returns 10.00",
+            ),
+        ],
+    );
+}
+
+#[test]
 fn largest_payment_can_be_returned() {
     let devnet = Devnet::start(1);
     let remittance = "x".repeat(65_200);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Genesis, Outcome, Role,
+    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Genesis, Height, Outcome, Role,
     Transaction, ValidatorIndex, decode,
 };
 
@@ -14,6 +14,9 @@ use crate::{AccountState, Ledger, members, readiness};
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Network {
     genesis: Option<Arc<Genesis>>,
+    /// The epochs that this ledger has ended, oldest first, each with its last height. It has no certificate of those
+    /// changes, so `genesis` then lacks its history.
+    ended_epochs: Vec<(Height, Arc<Genesis>)>,
     /// With the network that it leads to.
     approved: Option<Arc<(Change, Genesis)>>,
 }
@@ -21,6 +24,16 @@ pub(crate) struct Network {
 impl Network {
     pub fn get_genesis(&self) -> Option<&Genesis> {
         self.genesis.as_deref()
+    }
+
+    /// Returns the network as it was in the block at `height`. Call it only after [`Ledger::set_network`].
+    pub fn find_epoch(&self, height: Height) -> &Genesis {
+        let ended = self
+            .ended_epochs
+            .iter()
+            .find(|(last_height, _)| height <= *last_height);
+        let genesis = ended.map(|(_, genesis)| genesis).or(self.genesis.as_ref());
+        genesis.expect("the network is set").find_epoch(height)
     }
 
     pub fn is_active_member(&self, member: ValidatorIndex) -> bool {
@@ -56,6 +69,12 @@ impl Ledger {
         let (change, mut genesis) = Arc::unwrap_or_clone(approved);
         let previous = self.network.get_genesis().expect("a change was approved");
         genesis.apply_boundary(previous, &change, boundary);
+        self.network.ended_epochs.extend(
+            self.network
+                .genesis
+                .take()
+                .map(|previous| (boundary.height, previous)),
+        );
         self.set_network(&genesis);
         let select_name = |name| match change.substitutes_name(name) {
             true => genesis.resolve_name(name),

@@ -125,11 +125,14 @@ fn check_authenticity(
     let last_day = Day::from_timestamp_ms(header.timestamp_ms)
         .add_days(rules.id_window_days.unwrap_or(u16::MAX));
     let is_in_window = Day::from_timestamp_ms(timestamp_ms) <= last_day
-        && genesis.remembers_follow_ups(header, timestamp_ms);
+        && rules.remembers_follow_ups(header, timestamp_ms, |height| {
+            ledger.network.find_epoch(height)
+        });
     check_condition(is_in_window, Outcome::OriginalTooOld)?;
     match Some(header.height) < rules.activation_height {
         true => check_condition(
-            state.is_certified && original.has_current_signers(genesis),
+            state.is_certified
+                && original.has_current_signers(ledger.network.find_epoch(header.height), genesis),
             Outcome::OriginalTooOld,
         ),
         false => check_condition(state.is_known, Outcome::UnknownOriginal),

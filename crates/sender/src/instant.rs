@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use vatrena_client::{ReadError, Settled};
-use vatrena_payments::Payment;
+use vatrena_payments::{Decision, Payment};
 use vatrena_types::{
     AccountId, Claim, Day, Digest, FollowUp, MessageSigner, Operation, Outcome, ReasonCode,
     ReservationKey, SettlementReceipt, Transaction, ValidatorIndex,
@@ -64,6 +64,20 @@ pub struct Answer {
 }
 
 impl Sender {
+    /// Sets whether sending an instant payment waits for its final state, which is the default. If not, the status
+    /// is `Reserved` while the payee can answer.
+    #[must_use]
+    pub fn with_resolution_wait(mut self, waits_for_resolutions: bool) -> Self {
+        self.waits_for_resolutions = waits_for_resolutions;
+        self
+    }
+
+    /// Returns the present status of the payment in the answer to a lookup.
+    pub async fn decide_current_status(&self, mut settled: Settled) -> Result<Decision, ReadError> {
+        self.look_up_resolutions(&mut settled).await?;
+        Ok(self.decide_stored_transaction(&settled))
+    }
+
     /// Passes the next `entries` of the payers' feed, from a position before the payments in flight. From the
     /// first call on, an instant payment needs no lookup of its resolution.
     pub fn record_feed_entries(&self, entries: &[SettlementReceipt]) {
@@ -90,6 +104,17 @@ impl Sender {
         for reservation in
             list_reservations(settled, |transaction| payment.may_be_paid_by(transaction))
         {
+            if !self.waits_for_resolutions {
+                let resolution = Box::pin(
+                    self.client
+                        .get_follow_up(&reservation, FollowUp::Resolution),
+                )
+                .await;
+                settled
+                    .holders
+                    .extend(resolution.map_err(SendError::Unresolved)?);
+                continue;
+            }
             let rules = self.get_genesis().get_rules();
             let timeout = Duration::from_millis(rules.get_instant_timeout_ms()) + FEED_TIMEOUT;
             if let Some(mut waiter) =

@@ -78,6 +78,7 @@ pub struct Sender {
     /// A wait for a resolution lasts seconds, so it must not delay lookups.
     pub(crate) resolution_permits: Arc<Semaphore>,
     pub(crate) waiters: Arc<ResolutionWaiters>,
+    pub(crate) waits_for_resolutions: bool,
     is_unpaid_before_upgrade: bool,
 }
 
@@ -89,6 +90,7 @@ impl Sender {
             resolution_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
             waiters: Arc::default(),
             client,
+            waits_for_resolutions: true,
             is_unpaid_before_upgrade: false,
         }
     }

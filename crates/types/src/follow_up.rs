@@ -5,9 +5,9 @@ use std::{fmt, io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Committee, Day, Digest, Genesis, IdDigest, Operation, ProtocolVersion, ResultCertificate,
-    ResultHeader, Rules, SettlementProof, SettlementReceipt, StatementScope, Transaction,
-    TransactionBody, ValidatorIndex, encoding::to_io_error,
+    Committee, Day, Digest, Genesis, Height, IdDigest, Operation, ProtocolVersion,
+    ResultCertificate, ResultHeader, Rules, SettlementProof, SettlementReceipt, StatementScope,
+    Transaction, TransactionBody, ValidatorIndex, encoding::to_io_error,
 };
 
 /// A later event of a payment, which a lookup finds by the payment's transaction id.
@@ -97,8 +97,8 @@ impl Original {
     }
 
     /// Returns whether more signers of the certificate than `genesis` tolerates faults still vote with their keys.
-    pub fn has_current_signers(&self, genesis: &Genesis) -> bool {
-        let epoch = genesis.find_epoch(self.proof.header.height);
+    /// `epoch` is the network as it was in the original's block.
+    pub fn has_current_signers(&self, epoch: &Genesis, genesis: &Genesis) -> bool {
         let has_current_key = |&&(member, _): &&(ValidatorIndex, _)| {
             let get_key = |genesis: &Genesis| {
                 genesis
@@ -178,16 +178,27 @@ impl Genesis {
     /// Returns whether a block of this epoch with `timestamp_ms` has every return, recall and refusal of a payment
     /// that settled in the block with `header`. Otherwise, a lookup that finds none proves nothing.
     pub fn remembers_follow_ups(&self, header: &ResultHeader, timestamp_ms: u64) -> bool {
-        let rules = self.get_rules();
+        self.get_rules()
+            .remembers_follow_ups(header, timestamp_ms, |height| self.find_epoch(height))
+    }
+}
+
+impl Rules {
+    /// Like [`Genesis::remembers_follow_ups`]. `find_epoch` returns the network as it was in a block.
+    pub fn remembers_follow_ups<'a>(
+        self,
+        header: &ResultHeader,
+        timestamp_ms: u64,
+        find_epoch: impl FnOnce(Height) -> &'a Genesis,
+    ) -> bool {
         // No follow-up precedes the activation, or has a date before its horizon.
         let first_height = header
             .height
-            .max(rules.activation_height.unwrap_or_default());
-        let first_date = self
-            .find_epoch(first_height)
+            .max(self.activation_height.unwrap_or_default());
+        let first_date = find_epoch(first_height)
             .get_rules()
             .compute_block_date(header.timestamp_ms);
-        first_date >= rules.compute_horizon(timestamp_ms)
+        first_date >= self.compute_horizon(timestamp_ms)
     }
 }
 

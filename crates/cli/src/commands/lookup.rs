@@ -74,7 +74,10 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             arguments.json,
         ));
     };
-    let decision = session.get_sender().decide_stored_transaction(&settled);
+    let decision = session
+        .get_sender()
+        .decide_current_status(settled.clone())
+        .await?;
     let mut output = describe_decision(&session.genesis, &decision);
     let receipt = match (decision.status, &decision.receipt) {
         (Status::Settled, Some(holder)) => holder,

@@ -262,7 +262,7 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
 }
 
 /// Sends `payment`, which has ids, and describes its status.
-async fn send_payment(
+pub async fn send_payment(
     session: &Session,
     sender: &Sender,
     arguments: &TransactionArguments,

@@ -3,20 +3,24 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use vatrena_node::signals::StopSignals;
+use vatrena_payments::{Payment, PaymentKind, Rejection, Status, Transfer};
+use vatrena_sender::{Answer, SendError};
 use vatrena_types::{
-    Account, AccountId, Claim, Day, FollowUp, Movement, Operation, Original, Outcome,
-    PaymentDetails, PaymentId, ReasonCode, Reference, ReservationKey, Role, SettlementReceipt,
-    Uetr, ValidatorIndex,
+    Account, AccountId, Claim, Original, Outcome, PaymentDetails, PaymentId, ReasonCode, Reference,
+    ReservationKey, Role, SettlementReceipt, Uetr, ValidatorIndex,
 };
 
+use super::pay::send_payment;
 use crate::describe::describe_settlement;
-use crate::output::{Exit, print_diagnostic};
+use crate::output::Exit;
 use crate::output_file::check_writable;
+use crate::payment_status::{StatusOutput, describe_failure, print_status};
 use crate::session::{
-    BusinessDateArguments, ConnectionArguments, Instruction, Session, check_amount_syntax,
-    parse_amount_argument,
+    BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax, parse_amount_argument,
 };
-use crate::transact_with_ids::{Attempt, Executed, report_attempt, send_with_id};
+use crate::transact::TransactionArguments;
+use crate::transact_with_ids::{Executed, report_attempt};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,7 +39,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[group(required = true)]
 struct IdArguments {
     /// The payment's UETR
     #[arg(long, value_name = "UUID", value_parser = Uetr::parse_input)]
@@ -133,70 +137,79 @@ pub async fn run_command(command: Command) -> Result<Exit> {
         .iter()
         .try_for_each(|path| check_writable(path))?;
     let session = &Session::open_config(&payment.connection)?;
-    let attempt = match &command {
+    let output = match &command {
         Command::Reserve(arguments) => reserve_funds(session, arguments).await,
-        Command::Accept(_) => answer_payment(session, payment, None).await,
+        Command::Accept(_) => return answer_payment(session, payment, None).await,
         Command::Reject(arguments) => {
-            answer_payment(session, payment, Some(arguments.reason)).await
+            return answer_payment(session, payment, Some(arguments.reason)).await;
         }
-        Command::Return(arguments) => {
+        Command::Return(ReturnArguments { follow_up, amount }) => {
             send_follow_up(
                 session,
-                &arguments.follow_up,
-                FollowUp::Return,
-                arguments.amount.as_deref(),
+                follow_up,
+                PaymentKind::Return(follow_up.reason),
+                amount.as_deref(),
             )
             .await
         }
         Command::Recall(arguments) => {
-            send_follow_up(session, arguments, FollowUp::Recall, None).await
+            send_follow_up(
+                session,
+                arguments,
+                PaymentKind::Recall(arguments.reason),
+                None,
+            )
+            .await
         }
         Command::RefuseRecall(arguments) => {
-            send_follow_up(session, arguments, FollowUp::RecallRefusal, None).await
+            send_follow_up(
+                session,
+                arguments,
+                PaymentKind::RecallRefusal(arguments.reason),
+                None,
+            )
+            .await
         }
     };
-    Ok(report_attempt(
-        session,
-        attempt?,
-        payment.receipt.as_deref(),
-        payment.json,
-    ))
+    Ok(print_status(output?, payment.json))
 }
 
-async fn reserve_funds(session: &Session, arguments: &ReserveArguments) -> Result<Attempt> {
+async fn reserve_funds(session: &Session, arguments: &ReserveArguments) -> Result<StatusOutput> {
     let PaymentArguments { from, id, .. } = &arguments.payment;
-    let currency = session.get_currency(&session.load_signer(*from).await?.0)?;
-    let operation = Operation::Reserve {
+    let (account, key) = session.load_signer(*from).await?;
+    let currency = session.get_currency(&account)?;
+    let transfer = Transfer {
+        payer: *from,
         payee: arguments.to,
         currency: currency.code,
         amount: parse_amount_argument(&arguments.amount, currency)?,
-        accepted_at_ms: None,
     };
     let details = PaymentDetails {
+        member: get_member(&account)?,
         uetr: id.uetr,
         reference: id.reference.clone(),
         business_date: arguments.date.business_date,
         ..PaymentDetails::default()
     };
-    let mut attempt =
-        send_operation(session, *from, operation, details, &arguments.remittance).await?;
-    if let Ok(Executed { receipt, .. }) = &mut attempt
-        && receipt.proof.outcome == Outcome::Reserved
-    {
-        let (client, reserve) = (session.get_reader(), &receipt.transaction);
-        let resolution = match arguments.no_wait {
-            true => client.get_follow_up(reserve, FollowUp::Resolution).await,
-            false => client.wait_for_resolution(reserve).await.map(Some),
-        };
-        match resolution {
-            Ok(Some(resolution)) => *receipt = resolution,
-            Ok(None) => {}
-            Err(error) => print_diagnostic(format_args!(
-                "the final state is unknown, so repeat the command: {error}"
-            )),
-        }
-    }
-    Ok(attempt)
+    let payment = Payment {
+        kind: PaymentKind::Instant {
+            accepted_at_ms: None,
+        },
+        ..Payment::new(transfer, details, &arguments.remittance)
+    };
+    let sender = session
+        .get_sender()
+        .clone()
+        .with_resolution_wait(!arguments.no_wait);
+    let sender = sender.with_unpaid_before_upgrade(arguments.date.unpaid_before_upgrade);
+    send_payment(
+        session,
+        &sender,
+        &arguments.payment.to_transaction_arguments(),
+        &payment,
+        &key,
+    )
+    .await
 }
 
 /// Accepts the payment, or with a `reason` rejects it. The result is the payment's final state, whichever
@@ -204,125 +217,141 @@ async fn reserve_funds(session: &Session, arguments: &ReserveArguments) -> Resul
 async fn answer_payment(
     session: &Session,
     arguments: &PaymentArguments,
-    reason: Option<ReasonCode>,
-) -> Result<Attempt> {
-    let receipt = find_payment(session, arguments).await?;
-    let reserve = &receipt.transaction;
-    let (Some(payment), Some(movement)) = (
-        ReservationKey::from_transaction(reserve),
-        reserve.get_body().get_movement(),
+    rejection: Option<ReasonCode>,
+) -> Result<Exit> {
+    let mut receipt = find_payment(session, arguments).await?;
+    let reserve = receipt.transaction.clone();
+    let (Some(payment), Some(transfer)) = (
+        ReservationKey::from_transaction(&reserve),
+        Transfer::from_transaction(&reserve),
     ) else {
         bail!(
             "this is not an instant payment: {}",
             describe_settlement(&session.genesis, &receipt)
         );
     };
-    if receipt.proof.outcome != Outcome::Reserved {
-        return Ok(Ok(Executed {
-            receipt,
-            is_repeated: false,
-        }));
+    if receipt.proof.outcome == Outcome::Reserved {
+        let (account, key) = session.load_signer(transfer.payee).await?;
+        let answer = Answer {
+            member: get_member(&account)?,
+            payee: transfer.payee,
+            payment,
+            rejection,
+        };
+        let resolve_payment = async {
+            session.get_sender().send_answer(answer, &key).await?;
+            session
+                .get_reader()
+                .wait_for_resolution(&reserve)
+                .await
+                .map_err(SendError::Unresolved)
+        };
+        let mut signals = StopSignals::install_handlers()?;
+        let result = tokio::select! {
+            result = resolve_payment => result.map_err(|error| (error.to_string(), error.may_be_sent())),
+            () = signals.wait_for_signal() => Err(("interrupted".to_owned(), true)),
+        };
+        match result {
+            Ok(resolution) => receipt = resolution,
+            Err((cause, may_be_sent)) => {
+                return Ok(print_status(
+                    describe_failure(&cause, may_be_sent, None, "the same arguments"),
+                    arguments.json,
+                ));
+            }
+        }
     }
-    let operation = match reason {
-        Some(reason) => Operation::Reject { payment, reason },
-        None => Operation::Accept { payment },
-    };
-    let now_ms = session.get_reader().get_ledger_time_ms();
-    let business_date: Day = session.genesis.get_rules().compute_block_date(now_ms);
-    let details = PaymentDetails {
-        uetr: Some(Uetr::from_random_bytes(rand::random())),
-        business_date: Some(business_date),
-        ..PaymentDetails::default()
-    };
-    if let Err(output) =
-        send_operation(session, movement.destination, operation, details, "").await?
-    {
-        return Ok(Err(output));
-    }
-    let resolution = session.get_reader().wait_for_resolution(reserve).await;
-    let resolution = resolution
-        .inspect_err(|error| print_diagnostic(format_args!("the final state is unknown: {error}")));
-    Ok(Ok(Executed {
-        receipt: resolution.unwrap_or(receipt),
+    let executed = Executed {
+        receipt,
         is_repeated: false,
-    }))
+    };
+    Ok(report_attempt(
+        session,
+        Ok(executed),
+        arguments.receipt.as_deref(),
+        arguments.json,
+    ))
 }
 
 async fn send_follow_up(
     session: &Session,
     arguments: &FollowUpArguments,
-    kind: FollowUp,
+    kind: PaymentKind,
     amount: Option<&str>,
-) -> Result<Attempt> {
+) -> Result<StatusOutput> {
     let receipt = find_payment(session, &arguments.payment).await?;
-    let (body, reason) = (receipt.transaction.get_body(), arguments.reason);
-    let (Outcome::Settled, Some(movement), Some(currency)) = (
+    let (Outcome::Settled, Some(original)) = (
         receipt.proof.outcome,
-        body.get_movement(),
-        body.operation.get_currency(),
+        Transfer::from_transaction(&receipt.transaction),
     ) else {
         bail!(
             "the payment has not settled: {}",
             describe_settlement(&session.genesis, &receipt)
         );
     };
-    let Movement {
-        source: payer,
-        destination: payee,
-        ..
-    } = movement;
-    let (signer, operation) = match kind {
-        FollowUp::Recall => (payer, Operation::Recall { payee, reason }),
-        FollowUp::RecallRefusal => (payee, Operation::RefuseRecall { payer, reason }),
-        _ => {
-            let definition = session
-                .genesis
-                .find_currency(currency)
-                .context("the payment's currency is unknown")?;
-            let amount = amount.map_or(Ok(movement.amount), |text| {
-                parse_amount_argument(text, definition)
-            })?;
-            (
-                payee,
-                Operation::Return {
-                    payee: payer,
-                    currency,
-                    amount,
-                    reason,
-                },
-            )
-        }
+    let currency = session
+        .genesis
+        .find_currency(original.currency)
+        .context("the payment's currency is unknown")?;
+    let reversed = Transfer {
+        payer: original.payee,
+        payee: original.payer,
+        ..original
     };
+    let transfer = match (kind, amount) {
+        (PaymentKind::Recall(_), _) => Transfer {
+            amount: 0,
+            ..original
+        },
+        (PaymentKind::RecallRefusal(_), _) => Transfer {
+            amount: 0,
+            ..reversed
+        },
+        (_, Some(text)) => Transfer {
+            amount: parse_amount_argument(text, currency)?,
+            ..reversed
+        },
+        (_, None) => reversed,
+    };
+    let (account, key) = session.load_signer(transfer.payer).await?;
     let details = PaymentDetails {
+        namespace: kind.get_namespace(),
+        member: get_member(&account)?,
         reference: Some(arguments.message_id.clone()),
         business_date: arguments.date.business_date,
         original: Some(Original::from_receipt(&receipt)),
         ..PaymentDetails::default()
     };
-    send_operation(session, signer, operation, details, "").await
+    let payment = Payment {
+        kind,
+        ..Payment::new(transfer, details, "")
+    };
+    // No release before 0.6.0 has sent one.
+    let sender = session
+        .get_sender()
+        .clone()
+        .with_unpaid_before_upgrade(true);
+    send_payment(
+        session,
+        &sender,
+        &arguments.payment.to_transaction_arguments(),
+        &payment,
+        &key,
+    )
+    .await
 }
 
-/// Completes `details` with the signer's member and the operation's namespace.
-async fn send_operation(
-    session: &Session,
-    signer: AccountId,
-    operation: Operation,
-    details: PaymentDetails,
-    remittance: &str,
-) -> Result<Attempt> {
-    let (account, key) = session.load_signer(signer).await?;
-    let details = PaymentDetails {
-        member: get_member(&account)?,
-        namespace: operation.get_namespace().unwrap_or_default(),
-        ..details
-    };
-    let instruction = Instruction {
-        payer: signer,
-        operation,
-        details: Some(&details),
-        remittance: remittance.as_bytes(),
-    };
-    send_with_id(session, instruction, &key).await
+impl PaymentArguments {
+    fn to_transaction_arguments(&self) -> TransactionArguments {
+        TransactionArguments {
+            connection: self.connection.clone(),
+            sequence: None,
+            deadline: None,
+            receipt: self.receipt.clone(),
+            json: self.json,
+            omits_new_key: false,
+        }
+    }
 }
 
 fn get_member(account: &Account) -> Result<ValidatorIndex> {
@@ -362,9 +391,17 @@ async fn find_payment(
         .get_reader()
         .get_settlement_by_claim(claim.clone())
         .await?;
-    let receipt = settled
-        .with_context(|| format!("no payment of {from} has {claim}"))?
-        .receipt;
+    let settled = settled.with_context(|| format!("no payment of {from} has {claim}"))?;
+    let decision = session.get_sender().decide_current_status(settled).await?;
+    let receipt = match (decision.status, &decision.receipt) {
+        (Status::Withheld(_) | Status::Rejected(Rejection::Duplicate), _) | (_, None) => {
+            bail!(
+                "{claim} names no executed payment: {}",
+                decision.describe_cause(&session.genesis)
+            )
+        }
+        (_, Some(receipt)) => receipt.clone(),
+    };
     let payer = receipt.transaction.get_body().payer;
     ensure!(
         named_member.is_some() || payer == *from,

@@ -6,7 +6,7 @@ use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
     ChangeAction, Day, Digest, Height, Operation, Original, Outcome, PaymentDetails,
     ProtocolVersion, ReasonCode, ResultHeader, SettlementProof, SettlementReceipt, Transaction,
-    Uetr, VersionedAction, hash_batch_results, hash_result,
+    TransactionBody, Uetr, VersionedAction, hash_batch_results, hash_result,
 };
 
 use crate::{SIGNING_KEY, create_body, create_ledger, get_account, parse_currency};
@@ -272,4 +272,84 @@ fn raised_window_does_not_bring_back_a_payment_whose_return_is_forgotten() {
     );
     let execution = ledger.execute_transaction(&transaction, today.get_start_ms(), &mut used_ids);
     assert_eq!(execution.outcome, Outcome::OriginalTooOld);
+}
+
+/// Nodes would otherwise compute different outcomes, depending on when they were started.
+#[test]
+fn ledger_that_crosses_a_boundary_knows_the_earlier_epoch_like_a_restarted_one() {
+    let (mut network, mut used_ids) = (
+        TestNetwork::with_payment_ids(3, Some(2)),
+        UsedIds::default(),
+    );
+    let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
+    let mut sequences = 1..;
+    let mut execute_as_member = |ledger: &mut Ledger, name: &str, operation, remittance: &[u8]| {
+        let body = TransactionBody {
+            key: derive_key(name).get_public_key(),
+            ..create_body(name, sequences.next().unwrap(), operation)
+        };
+        let transaction = Transaction::sign_body(body, remittance, &SIGNING_KEY).unwrap();
+        assert_eq!(
+            ledger
+                .execute_transaction(&transaction, 1, &mut UsedIds::default())
+                .outcome,
+            Outcome::Settled
+        );
+    };
+    for name in ["alice", "bob"] {
+        let (account, key) = (parse_account(name), crate::derive_public_key(name));
+        execute_as_member(
+            &mut ledger,
+            "member-0",
+            Operation::OpenAccount {
+                account,
+                currency: parse_currency("EUR"),
+                key,
+            },
+            &[],
+        );
+    }
+    let payment = sign_operation(
+        &ledger,
+        ("alice", 1),
+        create_reserve("bob", 5, None),
+        None,
+        Some(DAY),
+    );
+    let original =
+        Original::from_receipt(&prove_settlement(&network, &payment, 5, DAY.get_start_ms()));
+
+    let (today, actions) = (
+        DAY.add_days(3),
+        vec![VersionedAction::SetIdWindow { days: None }.into()],
+    );
+    network.apply_change(actions, Height(10), today.get_start_ms());
+    let certified = network.genesis.get_last_change().unwrap();
+    for name in ["member-0", "member-1"] {
+        execute_as_member(
+            &mut ledger,
+            name,
+            certified.change.select_operation(),
+            &vatrena_types::encode(&certified.change),
+        );
+    }
+    ledger.begin_epoch(&certified.boundary);
+    let mut restarted = Ledger::from_accounts(ledger.get_accounts().to_vec()).unwrap();
+    restarted.set_network(&network.genesis);
+    for (serial, ledger) in [(1, &mut ledger), (2, &mut restarted)] {
+        let transaction = sign_operation(
+            ledger,
+            ("bob", serial),
+            create_return("alice", 5),
+            Some(original.clone()),
+            Some(today),
+        );
+        let execution =
+            ledger.execute_transaction(&transaction, today.get_start_ms(), &mut used_ids);
+        assert_eq!(
+            execution.outcome,
+            Outcome::OriginalTooOld,
+            "ledger {serial}"
+        );
+    }
 }
