@@ -67,6 +67,8 @@ struct Statistics {
     latencies: [Histogram<u64>; 3],
     /// For each bank and payment, whether it has settled and how often it was delivered.
     payments: [Vec<(bool, u8)>; 2],
+    /// The final statuses that have arrived within the measured seconds.
+    settled_count: u64,
     failure_counts: HashMap<String, u64>,
 }
 
@@ -175,6 +177,13 @@ impl Run {
         ) {
             let mut statistics = self.statistics.lock();
             statistics.payments[bank.index][serial as usize].0 = true;
+            let measured_s = self
+                .started_at
+                .elapsed()
+                .as_secs()
+                .checked_sub(self.options.warmup_s);
+            statistics.settled_count +=
+                u64::from(measured_s.is_some_and(|seconds| seconds < self.options.duration_s));
             self.record_latency(&mut statistics, 0, scheduled_at);
         }
     }
@@ -316,6 +325,7 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
             latencies: [(); 3].map(|()| histogram.clone()),
             payments: [(); 2]
                 .map(|()| vec![(false, 0); (rate * (warmup + duration).as_secs()) as usize]),
+            settled_count: 0,
             failure_counts: HashMap::default(),
         }),
         started_at: Instant::now(),
@@ -359,7 +369,7 @@ pub async fn run_load(options: GatewayOptions) -> Result<Value> {
     let [status, delivery, library] = statistics.latencies.each_ref().map(summarize_latencies);
     Ok(json!({
         "offered_per_s": rate,
-        "settled_per_s": statistics.latencies[0].len() / 2 / duration.as_secs(),
+        "settled_per_s": statistics.settled_count / 2 / duration.as_secs(),
         "final_status": status,
         "delivery": delivery,
         "library": library,

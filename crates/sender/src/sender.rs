@@ -16,6 +16,8 @@ use crate::window::SubmissionWindow;
 
 /// The client's queue of reads is bounded, and refuses the excess.
 pub(crate) const MAX_READS_IN_FLIGHT: usize = 128;
+/// A token signs in at most this many sessions. Further signers wait here, where they block no thread.
+const MAX_CONCURRENT_SIGNATURES: usize = 32;
 /// A transaction stays valid for this long after its timeout, which allows for clock differences.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
@@ -75,6 +77,7 @@ pub struct Sender {
     pub(crate) client: Client,
     window: Arc<SubmissionWindow>,
     lookup_permits: Arc<Semaphore>,
+    signature_permits: Arc<Semaphore>,
     /// A wait for a resolution lasts seconds, so it must not delay lookups.
     pub(crate) resolution_permits: Arc<Semaphore>,
     pub(crate) waiters: Arc<ResolutionWaiters>,
@@ -87,6 +90,7 @@ impl Sender {
         Self {
             window: SubmissionWindow::new(client.get_timeout()).into(),
             lookup_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
+            signature_permits: Semaphore::new(MAX_CONCURRENT_SIGNATURES).into(),
             resolution_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
             waiters: Arc::default(),
             client,
@@ -321,7 +325,9 @@ impl Sender {
             .acquire_permit()
             .await
             .ok_or(SendError::Stalled)?;
+        let signature_permit = self.signature_permits.acquire().await;
         let transaction = sign_transaction(self.create_attempt(self.compute_default_expiry_ms()))?;
+        drop(signature_permit);
         let result = self
             .client
             .submit(transaction.clone())
