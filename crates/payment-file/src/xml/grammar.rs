@@ -8,7 +8,9 @@ use jiff::civil::Date;
 use regex::Regex;
 
 use super::Element;
+use crate::pacs002::MAX_ID_CHARS;
 use crate::problems::quote_cell;
+use crate::row::normalize_text;
 
 const TIME_PATTERN: &str = r"([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9](\.[0-9]+)?";
 const DATE_PATTERN: &str = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
@@ -172,7 +174,7 @@ impl Type {
     }
 }
 
-/// Checks `root`, the child of a `Document` of `message_name`. It trims each value that is not free text.
+/// Checks `root`, the child of a `Document` of `message_name`. It normalizes each value that is not free text.
 pub fn check_message(root: &mut Element, message_name: &str) -> Result<(), Violation> {
     check_element(root, TypeIndex::from_message_name(message_name))
 }
@@ -213,10 +215,7 @@ fn check_content(element: &mut Element, element_type: &Type) -> Result<(), Viola
         element.attributes.len() == usize::from(is_amount),
         "has an unexpected attribute",
     )?;
-    if !matches!(element_type, Type::Text { .. }) && element.text.trim().len() < element.text.len()
-    {
-        element.text = element.text.trim().into();
-    }
+    normalize_value(element, element_type);
     match element_type {
         Type::Sequence(_) | Type::Choice(_) | Type::Any if !element.text.is_empty() => {
             Err(Violation::new("has text, expected elements"))
@@ -249,6 +248,15 @@ fn check_content(element: &mut Element, element_type: &Type) -> Result<(), Viola
                 quote_cell(&element.text)
             ))
         }),
+    }
+}
+
+/// The receiving hub must see an id or a code as the gateway has read it. Only free text stays as it is.
+fn normalize_value(element: &mut Element, element_type: &Type) {
+    let trimmed = element.text.trim();
+    let is_free_text = matches!(*element_type, Type::Text { max_chars, .. } if max_chars > MAX_ID_CHARS || trimmed.is_empty());
+    if !is_free_text && (trimmed.len() < element.text.len() || !trimmed.is_ascii()) {
+        element.text = normalize_text(trimmed).into();
     }
 }
 

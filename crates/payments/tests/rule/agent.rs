@@ -159,6 +159,22 @@ fn each_transaction_is_forwarded_whole_with_its_own_totals() {
 }
 
 #[test]
+fn codes_and_ids_are_forwarded_as_the_gateway_reads_them() {
+    let banks = Banks::new();
+    let pad_values = |text: &str| {
+        text.replace(">INST<", "> INST<")
+            .replace(">T1<", ">T1\u{a0}<")
+    };
+    let mut payment = banks
+        .plan_payments("08", &[HEADER, &pad_values(TRANSACTION)].concat())
+        .unwrap()
+        .remove(0);
+    assert!(banks.deliver_payment(&payment).contains(TRANSACTION));
+    payment.document = pad_values(&payment.document).into();
+    assert!(banks.deliver_payment(&payment).contains(TRANSACTION));
+}
+
+#[test]
 fn other_versions_are_converted_without_a_loss() {
     let banks = Banks::new();
     let older = TRANSACTION
