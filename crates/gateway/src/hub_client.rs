@@ -40,6 +40,7 @@ pub struct MessagePage {
 pub struct IncomingMessage {
     #[serde(rename = "type")]
     pub message_type: String,
+    pub is_instant: bool,
     pub xml: String,
 }
 

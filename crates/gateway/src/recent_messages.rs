@@ -32,7 +32,12 @@ impl Entry {
                 separator,
                 r#"{"type":""#,
                 message.message_type.get_name(),
-                r#"","xml":"#,
+                if receipt.transaction.is_instant_payment() {
+                    r#"","is_instant":true"#
+                } else {
+                    r#"","is_instant":false"#
+                },
+                r#","xml":"#,
             ] {
                 json.extend(part.as_bytes());
             }

@@ -154,6 +154,10 @@ impl Hub {
                 .into_iter()
                 .find(|other| other.get_name() == message.message_type);
             validate_message(message_type.unwrap(), &message.xml).unwrap();
+            assert_eq!(
+                message.is_instant,
+                message.xml.contains(">INST<") || message.message_type == "pacs.002"
+            );
         }
         page.messages
     }
