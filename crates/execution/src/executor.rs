@@ -1,6 +1,10 @@
 //! The thread that applies the log to the ledger.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::Result;
 use crossbeam_channel::Receiver;
@@ -293,6 +297,9 @@ impl Executor {
                     .map(|(_, leaf)| BYTES_PER_CHANGE + leaf.get_page_bytes())
                     .sum::<usize>();
             }
+            self.shared
+                .unhashed_checkpoint_count
+                .fetch_add(1, Ordering::Relaxed);
             self.state_hasher.try_push(
                 StateInput::Checkpoint {
                     block,

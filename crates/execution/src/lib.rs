@@ -40,7 +40,10 @@ mod tests;
 
 use std::{
     fs::File,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize},
+    },
 };
 
 use anyhow::{Context as _, Result};
@@ -90,6 +93,7 @@ struct Shared {
     /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
     workers: Workers,
+    unhashed_checkpoint_count: AtomicUsize,
     snapshot_versions: Mutex<SnapshotVersions>,
     certified_state: RwLock<CertifiedState>,
     certified_state_height: watch::Sender<Height>,
@@ -178,6 +182,7 @@ pub fn start_threads(
         needs_result_records: AtomicBool::new(false),
         executed_bytes: Mutex::new(vec![0; membership.genesis.count_volume_holders()]),
         workers,
+        unhashed_checkpoint_count: AtomicUsize::new(0),
         snapshot_versions: Mutex::default(),
         certified_state: RwLock::new(CertifiedState::new(tree, certificate)),
         certified_state_height: watch::Sender::new(height),

@@ -6,17 +6,24 @@
 //!
 //! The locks are taken in the order of the snapshot's versions, the certified state, and the ledger.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+};
 
 use anyhow::Result;
 use vatrena_ledger::{
-    AccountIndex, AccountState, Ledger, StateTree, TreeUpdate, create_state_header,
+    AccountIndex, AccountState, Ledger, StateTree, TreeUpdate, Workers, create_state_header,
 };
 use vatrena_replica::certification::Input;
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{AccountProof, BlockHeader, Day, Digest, StateCertificate, merkle::MerklePath};
 
 use super::{ExecutionContext, Shared, snapshot::SnapshotScheduler};
+
+/// A smaller checkpoint takes under 50 ms on one thread. Unless hashing lags, that is no reason to wake the workers,
+/// which compete with the threads that vote.
+const MIN_PARALLEL_CHANGE_COUNT: usize = 24_576;
 
 type Changes = Vec<(AccountIndex, AccountState)>;
 
@@ -97,11 +104,19 @@ impl Shared {
 
     /// Returns the root after `changes`.
     fn hash_checkpoint(&self, changes: &Changes) -> Digest {
+        let is_lagging = self
+            .unhashed_checkpoint_count
+            .fetch_sub(1, Ordering::Relaxed)
+            > 1;
+        let workers = match is_lagging || changes.len() >= MIN_PARALLEL_CHANGE_COUNT {
+            true => &self.workers,
+            false => &Workers::default(),
+        };
         let mut update = self
             .certified_state
             .read()
             .tree
-            .compute_update(changes, &self.workers);
+            .compute_update(changes, workers);
         let mut state = self.certified_state.write();
         state.tree.swap_nodes(&mut update);
         state.undos.push(update);

@@ -14,6 +14,8 @@ const GROUP_ACCOUNT_COUNT: usize = 512;
 const PART_NODE_COUNT: usize = 32_768;
 /// A worker takes at least this many changes, and hashes them up to the roots of subtrees of [`SUBTREE_DEPTH`].
 const PART_CHANGE_COUNT: usize = 4_096;
+/// Four threads hash faster than the executor executes, even if no two changes share a subtree.
+const MAX_PART_COUNT: usize = 4;
 const SUBTREE_DEPTH: usize = 12;
 
 type Change = (AccountIndex, AccountState);
@@ -220,8 +222,9 @@ fn compute_width(leaf_count: u32, depth: usize) -> u32 {
 
 /// Splits `changes` into parts that share no subtree.
 fn split_changes(mut changes: &[Change]) -> impl Iterator<Item = &[Change]> {
+    let min_length = PART_CHANGE_COUNT.max(changes.len().div_ceil(MAX_PART_COUNT));
     std::iter::from_fn(move || {
-        let (last_index, _) = changes.get(PART_CHANGE_COUNT).or(changes.last())?;
+        let (last_index, _) = changes.get(min_length).or(changes.last())?;
         let length = changes
             .partition_point(|(index, _)| index >> SUBTREE_DEPTH <= last_index >> SUBTREE_DEPTH);
         changes.split_off(..length)
