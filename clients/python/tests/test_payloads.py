@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -16,6 +17,7 @@ from vatrena import (
     Genesis,
     Keyring,
     MissingKeyError,
+    Pay,
     PaymentDetails,
     SecretKey,
     Transaction,
@@ -77,9 +79,10 @@ def test_payment_is_readable_at_two_members_and_repeatable_after_a_rotation(
     details = PaymentDetails(0, reference="R-1", attributes=(Attribute("purpose", "Secret"),))
     identities: list[dict[str, Any]] = [{"sequence": 1}, {"details": details}]
     payment = {"payer": "alice", "payee": "bob", "amount": "1.00", "currency": "EUR"}
+    idle_client = create_client("submitter")
+    idle_client.get_head_height()
     for is_repeated in (False, True):
         with create_client("submitter") as client:
-            client.get_head_height()
             for identity in identities:
                 result = client.send_payment(key, remittance="Secret", **payment, **identity)
                 assert (result.is_settled, result.is_repeated) == (True, is_repeated)
@@ -94,9 +97,14 @@ def test_payment_is_readable_at_two_members_and_repeatable_after_a_rotation(
                 run_command(f"change approve change.toml --member {name} --output {name}.approval")
             run_command("change submit change.toml member-0.approval member-1.approval")
 
+    # Neither a new client nor an idle one has seen the change.
+    time.sleep(10)
+    for client in (create_client("submitter"), idle_client):
+        with client:
+            operation = Pay("member-1.EUR", "EUR", 1)
+            signed = client.sign_operation(key, "alice", 0, operation, b"Secret", details=details)
+        assert bytes.fromhex(new_key.split("=")[1])[:4] in signed.encode_bytes()
     with create_client("submitter") as client:
-        client.get_head_height()
-        assert client.genesis.get_encryption_key(1).hex() in new_key
         client.send_payment(key, sequence=2, remittance="Rotated", **payment)
     assert "Rotated" in run_command("statement bob")
     genesis = Genesis.load_file(devnet / "genesis.toml")

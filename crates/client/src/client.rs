@@ -141,6 +141,7 @@ impl Client {
     }
 
     pub(crate) fn record_timestamp(&self, timestamp_ms: u64) {
+        self.confirm_epoch(timestamp_ms);
         (self.0.latest_timestamp_ms).fetch_max(timestamp_ms, Ordering::AcqRel);
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct GroupContext {
     pub credential: Option<Credential>,
     pub keyring: Arc<Keyring>,
     pub account_members: MemberCache,
+    /// A Unix time at which the latest known epoch was still in force.
+    pub epoch_confirmed_at_ms: AtomicU64,
     /// `None` for a member that is not active. It is never locked together with `policy`.
     endpoints: RwLock<Vec<Option<Arc<Endpoint>>>>,
     pub commit_certificates: CertificateCache<CommitVote>,
@@ -106,6 +108,7 @@ impl GroupContext {
             credential,
             keyring,
             account_members: MemberCache::default(),
+            epoch_confirmed_at_ms: AtomicU64::new(0),
             endpoints: RwLock::default(),
         };
         context.enter_latest_epoch();

@@ -1,9 +1,14 @@
 //! Encrypts the payload of a payment to the members of its two accounts.
 
+use std::sync::atomic::Ordering;
+
 use vatrena_payload::{Encryptor, Payload, PayloadError};
 use vatrena_types::{AccountId, PaymentDetails, ValidatorIndex};
 
-use crate::{Client, ReadError};
+use crate::{Client, ReadError, clock::get_unix_time_ms};
+
+/// How long after a rotation a payload may still be encrypted to the previous key.
+const MAX_EPOCH_AGE_MS: u64 = 10_000;
 
 /// A payload was not encrypted, so its payment was not sent.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +20,21 @@ pub enum EncryptionError {
 }
 
 impl Client {
+    /// Records the timestamp of a verified block. While there is a recent one, [`Self::encrypt_payload`] needs no read.
+    pub fn confirm_epoch(&self, timestamp_ms: u64) {
+        let confirmed_at_ms = &self.get_group().context.epoch_confirmed_at_ms;
+        confirmed_at_ms.fetch_max(timestamp_ms.min(get_unix_time_ms()), Ordering::Relaxed);
+    }
+
+    fn has_recent_epoch(&self) -> bool {
+        let confirmed_at_ms = self
+            .get_group()
+            .context
+            .epoch_confirmed_at_ms
+            .load(Ordering::Relaxed);
+        get_unix_time_ms() <= confirmed_at_ms + MAX_EPOCH_AGE_MS
+    }
+
     /// Returns the encryptor for one payload from `member` to `other_member`, in the latest known epoch.
     pub fn create_encryptor(
         &self,
@@ -40,15 +60,15 @@ impl Client {
     ) -> Result<Option<PaymentDetails>, EncryptionError> {
         let is_supported = || self.get_group().get_genesis().get_rules().has_payment_ids();
         let follow_changes = || async {
-            Box::pin(self.get_head_height())
+            Box::pin(self.find_current_height(self.compute_deadline()))
                 .await
                 .map_err(EncryptionError::Read)
         };
         if payload.is_empty() {
             return Ok(None);
         }
-        // Only a current block shows that the client has not missed the activation.
-        if !is_supported() {
+        // Only a current block shows that the client has not missed the activation, or a rotation.
+        if !is_supported() || !self.has_recent_epoch() {
             follow_changes().await?;
             if !is_supported() {
                 return Ok(None);

@@ -151,26 +151,7 @@ impl<'a> Binding<'a> {
         member: ValidatorIndex,
         business_date: Option<Day>,
     ) -> Result<Payment> {
-        Ok(self.create_keyed_payment(member, business_date, self.select_digest_key(member)?))
-    }
-
-    /// Returns the binding that a release before 0.6.0 may have made at `member`, if it has another id than
-    /// [`Self::create_payment`]. It must only be looked up.
-    pub fn create_legacy_payment(
-        &self,
-        member: ValidatorIndex,
-        business_date: Option<Day>,
-    ) -> Option<Payment> {
-        (!self.has_batch_id() && legacy::is_upgraded_network(self.genesis))
-            .then(|| self.create_keyed_payment(member, business_date, None))
-    }
-
-    fn create_keyed_payment(
-        &self,
-        member: ValidatorIndex,
-        business_date: Option<Day>,
-        key: Option<DigestKey>,
-    ) -> Payment {
+        let key = self.select_digest_key(member)?;
         let reference = match &self.kind {
             BindingKind::Rows(batch_id) | BindingKind::Batch(batch_id) => {
                 derive_batch_reference(batch_id)
@@ -189,11 +170,11 @@ impl<'a> Binding<'a> {
                 .map(|title| format!("{TITLE_PREFIX}{title}")),
         );
         text.extend(key.map(|key| format!("{KEY_PREFIX}{}", key.compute_fingerprint())));
-        Payment {
+        Ok(Payment {
             remittance: text.into(),
             details: details.into(),
             ..Payment::default()
-        }
+        })
     }
 
     fn format_title(&self, key: Option<DigestKey>) -> Option<String> {

@@ -61,14 +61,6 @@ pub(crate) fn is_reservation(transaction: &Transaction) -> bool {
     transaction.get_body().operation == Operation::ReserveId
 }
 
-/// Returns whether a release before 0.6.0 can have run the network.
-pub(crate) fn is_upgraded_network(genesis: &Genesis) -> bool {
-    !genesis
-        .find_epoch(vatrena_types::Height(0))
-        .get_rules()
-        .has_payment_ids()
-}
-
 /// Returns whether release 0.1.0 or 0.2.0 can have run the network.
 pub fn may_lack_ids(genesis: &Genesis) -> bool {
     genesis.version < FIRST_VERSION_WITH_ALL_IDS

@@ -183,14 +183,8 @@ impl Sender {
         );
         for (member, signer) in signers {
             let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
-            let mut answer = None;
-            if let Some(payment) = binding.create_legacy_payment(member, date) {
-                answer = self.request_binding(&payment, signer, true).await?;
-            }
-            if answer.is_none() {
-                let payment = binding.create_payment(member, date)?;
-                answer = self.request_binding(&payment, signer, is_read_only).await?;
-            }
+            let payment = binding.create_payment(member, date)?;
+            let answer = self.request_binding(&payment, signer, is_read_only).await?;
             let state = answer.as_ref().map_or(BindingState::Unbound, |settled| {
                 BindingState::from_answer(&settled.receipt, &settled.holders)
             });

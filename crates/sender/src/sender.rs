@@ -335,6 +335,10 @@ impl Sender {
             .await
             .cloned();
         permit.record_completion(result.is_ok());
+        if let Ok(settled) = &result {
+            self.client
+                .confirm_epoch(settled.receipt.proof.header.timestamp_ms);
+        }
         Ok((transaction, result?))
     }
 

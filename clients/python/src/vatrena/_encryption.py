@@ -18,6 +18,8 @@ from .v1 import ledger_pb2
 
 _MAX_CACHED_ACCOUNTS = 1 << 16
 _RETRY_PAUSE_S = 0.2
+# How long after a rotation a payload may still be encrypted to the previous key.
+_MAX_EPOCH_AGE_S = 10
 
 
 class Encryptor:
@@ -40,7 +42,8 @@ class Encryptor:
             return None
         other_account = operation.payer if isinstance(operation, RefuseRecall) else operation.payee
         try:
-            if self._pool.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
+            is_recent = time.time() <= self._pool.epoch_confirmed_at_s + _MAX_EPOCH_AGE_S
+            if not is_recent or self._pool.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
                 self._refresh_genesis()
                 if self._pool.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
                     return None

@@ -298,4 +298,5 @@ def _verify_receipt(
         verify_certificate(certificate, proof.header, pool.genesis)
         certificates[proof.header] = certificate
         pool.raise_high_water_mark(proof.header.height)
+        pool.confirm_epoch(proof.header.timestamp_ms)
     return SettlementReceipt(transaction, proof, certificate)

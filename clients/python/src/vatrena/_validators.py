@@ -78,6 +78,8 @@ class ValidatorPool:
         self.last_error = "no validator was asked"
         # The latest verified block time, for a log that is dated ahead.
         self.log_timestamp_ms = 0
+        # A Unix time at which the epoch of `genesis` was still in force.
+        self.epoch_confirmed_at_s = 0.0
         # Whether the current attempt follows a failed one, and has only the rest of the timeout.
         self._is_partial_retry = False
         # Whether the validator of the current attempt has begun to send its answer.
@@ -283,6 +285,12 @@ class ValidatorPool:
 
     def raise_log_timestamp(self, timestamp_ms: int) -> None:
         self.log_timestamp_ms = max(self.log_timestamp_ms, timestamp_ms)
+        self.confirm_epoch(timestamp_ms)
+
+    def confirm_epoch(self, timestamp_ms: int) -> None:
+        """Record the timestamp of a verified block."""
+        time_s = min(timestamp_ms / 1000, time.time())
+        self.epoch_confirmed_at_s = max(self.epoch_confirmed_at_s, time_s)
 
     def get_log_time_ms(self) -> float:
         return max(time.time() * 1000, self.log_timestamp_ms)

@@ -135,7 +135,12 @@ def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
 
 
 def verify_quorum(
-    domain: str, signatures: Sequence[ValidatorSignature], statements: list[bytes], genesis: Genesis, *, is_unanimous: bool = False
+    domain: str,
+    signatures: Sequence[ValidatorSignature],
+    statements: list[bytes],
+    genesis: Genesis,
+    *,
+    is_unanimous: bool = False,
 ) -> None:
     """Check that exactly a quorum of distinct validators, or all, have signed a statement each."""
     quorum = len(genesis.list_active_members()) if is_unanimous else genesis.get_quorum()

@@ -30,7 +30,10 @@ class HeadProof:
         verify_quorum(
             "vatrena/6/head-bound",
             [ValidatorSignature(entry.signer, entry.signature) for entry in self.signatures],
-            [root + encode_value(entry.height, U64) + bytes([self.is_immediate]) for entry in self.signatures],
+            [
+                root + encode_value(entry.height, U64) + bytes([self.is_immediate])
+                for entry in self.signatures
+            ],
             genesis,
             is_unanimous=self.is_immediate,
         )

@@ -186,3 +186,48 @@ fn a_resending_is_the_same_payment_after_a_rotation_and_another_payload_is_not()
         .assert_exit(1);
     network.assert_credits(&[]);
 }
+
+#[tokio::test]
+async fn a_client_with_an_outdated_genesis_file_encrypts_to_the_current_key() {
+    let devnet = crate::harness::Devnet::start(1);
+    let genesis = vatrena_types::Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let mut keyring = vatrena_client::Keyring::default();
+    keyring
+        .add_pem(&devnet.read_file("keys/member-0.keyring"))
+        .unwrap();
+    let new_key = devnet
+        .run_command("member new-encryption-key")
+        .assert_exit(0)
+        .stdout;
+    let (directory, options) = (
+        devnet.get_directory(),
+        format!("--encryption-key {}", new_key.trim()),
+    );
+    submit_change(
+        directory,
+        &prepare_change(
+            directory,
+            &options,
+            &[("member-0", "client.toml".to_owned())],
+        ),
+    );
+
+    let client = vatrena_client::ClientGroup::new(&genesis)
+        .with_keyring(keyring)
+        .create_client(Default::default());
+    let payload = vatrena_client::Payload {
+        details: &Default::default(),
+        remittance: b"Rent",
+        document: "",
+    };
+    // A settlement account needs no lookup, by which the client would learn of the change.
+    let payee = ("member-0.EUR".parse().unwrap(), None);
+    let details = client
+        .encrypt_payload("alice".parse().unwrap(), payee, payload)
+        .await
+        .unwrap()
+        .unwrap();
+    let key: vatrena_types::EncryptionKey =
+        new_key.trim().split_once('=').unwrap().1.parse().unwrap();
+    assert_eq!(details.sealed_payload[1..5], key.0[..4]);
+}

@@ -445,3 +445,24 @@ async fn new_client_accepts_no_absence_from_before_the_newest_block() {
         .await;
     assert!(settled.unwrap().is_some());
 }
+
+#[tokio::test]
+async fn a_minority_cannot_redirect_a_payload_to_another_member() {
+    let mock = MockNetwork::start(5, &[Behavior::NameWrongMember; 2]).await;
+    let (client, payee) = (mock.create_client(), parse_account("bob"));
+    assert_eq!(
+        client.find_account_member(payee).await.unwrap(),
+        Some(vatrena_types::ValidatorIndex(0))
+    );
+
+    mock.kill_validator(4);
+    let options = ClientOptions {
+        timeout: Duration::from_secs(1),
+        ..ClientOptions::default()
+    };
+    mock.create_group()
+        .create_client(options)
+        .find_account_member(payee)
+        .await
+        .unwrap_err();
+}

@@ -59,6 +59,8 @@ pub enum Behavior {
     /// Like [`Self::ServeLastCopy`], without the holders.
     OmitHolders,
     OmitCertificates,
+    /// States member 1 as the holder of every account, which is member 0.
+    NameWrongMember,
     ForgeCertificates,
     WithholdSettlements,
     /// Denies settlements and accounts, and skips the first block of a log read.

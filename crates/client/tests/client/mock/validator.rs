@@ -461,7 +461,12 @@ impl Ledger for MockValidator {
         &self,
         request: Request<vatrena_client::proto::GetAccountMembersRequest>,
     ) -> Result<Response<vatrena_client::proto::GetAccountMembersResponse>, Status> {
-        let members = vec![0; request.get_ref().names.len()];
+        // The false answer arrives first.
+        let is_lying = self.get_behavior() == Behavior::NameWrongMember;
+        if !is_lying {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        let members = vec![i32::from(is_lying); request.get_ref().names.len()];
         Ok(Response::new(
             vatrena_client::proto::GetAccountMembersResponse { members },
         ))
