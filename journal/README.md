@@ -51,6 +51,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Certificates of results, and where execution resumes](result-certificates.md)
 - [Small receipts, and who sends the certificate](receipts.md)
 - [Payment ids](payment-ids.md)
+- [Confidential payloads](confidential-payloads.md)
 - [The ledger decides a payment's identity](ids-in-the-ledger.md)
 - [A payment's status follows from receipts](payment-status-from-receipts.md)
 - [Generated sequences take random steps](generated-sequences.md)
@@ -82,6 +83,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [What a lookup and a proven balance cost](reads.md)
 - [One proof of freshness](freshness-lease.md)
 - [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
+- [Statements of past periods](statements.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation
