@@ -82,6 +82,9 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Why readers of the whole log fell behind](log-reader.md)
 - [What a lookup and a proven balance cost](reads.md)
 - [One proof of freshness](freshness-lease.md)
+- [A proven, current balance in 100 ms](current-balances.md)
+- [Pushing the log to followers](follower-subscriptions.md)
+- [Feeds that keep up](feed-streams.md)
 - [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
 - [Statements of past periods](statements.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)

@@ -1,0 +1,30 @@
+# Pushing the log to followers
+
+## The problem
+
+A follower asked for the next headers, then for their bodies, and then for their certificates. Each request added a round trip R to the age of its state, so it lost its lease L from about R = L/4.
+[The entry on the lease](freshness-lease.md#the-round-trip-of-a-follower) shows that only R < L is necessary.
+
+## Decision
+
+Each of the three protocols has a subscription, which the follower repeats every second and the upstream forgets after five. The existing requests repair whatever is lost, so a subscription has no acknowledgement, and no state on disk.
+
+| Option | Result |
+|---|---|
+| One new channel that pushes whole blocks | Rejected. It would repeat the verification, the quotas and the serving budget of three machines |
+| Requests for future heights | Rejected. A body's digest is unknown before its header |
+| **Pushes that arrive as answers of the existing protocols** | Chosen. A pushed batch is an answer with a reserved ticket, in the uplink's lowest class, so it takes nothing from validators |
+| Bodies from every upstream | Doubles the traffic. Headers and certificates are small, so they do come from all |
+| Bodies pushed at every distance | One upstream would carry the whole log, and a near follower gains only its short round trip. Bodies are pushed from 200 ms on, and only while the follower is within six round trips of the head |
+
+An upstream that pushes fewer than half of the batches is replaced. Meanwhile it costs a quarter of a round trip more than fetching did.
+
+## Results
+
+| Test | Before | After |
+|---|---|---|
+| `follower_stays_current_at_a_round_trip_of_two_thirds_of_the_lease`, in virtual time with the real bulk planes | Expected failure | Passes |
+| Real nodes under payments, with R = 11 s and L = 24 s | No read within 60 s | Current in every sample from 60 to 85 s after the delay began |
+
+The first test now finalizes its block one round trip after the connection, since a subscription needs half of that to arrive. A model that wrote none of the change found it as strict as before.
+The three pushes were not measured apart. [followers.md](../docs/followers.md#figures) has the tree of followers.
