@@ -69,4 +69,5 @@ A signer can grind reservations into one partition, so the search of another one
 A reader of 4,600 entries a second takes 16 µs per entry, of which about 60% are signatures: the payer's, and 66 per block on two certificates. The payer's signature is not part of a transaction's id, so without that
 check a node could deliver a receipt that fails offline. `main-feeds` has 370,000 entries a second, so its readers need 6 quiet cores. A run on 64 hosts with all 80 readers on one host of 4 cores was limited by that host.
 
-A first feed of 20,000 entries on a link of 25 Mbit/s took 12 s with `vatrena feed`, and 0.6 s without pacing. Python read it in 0.74 s with single calls and in 0.48 s as a stream. One run each.
+A first feed of 20,000 entries on a link of 25 Mbit/s took 12.3 s with `vatrena feed`, against 14.4 s with 0.5.0, and 0.6 s against 1.3 s without pacing. A read up to the present still has one page in flight.
+Python read it in 0.74 s with single calls and in 0.48 s as a stream. One run each.

@@ -24,7 +24,7 @@ An upstream that pushes fewer than half of the batches is replaced. Meanwhile it
 | Test | Before | After |
 |---|---|---|
 | `follower_stays_current_at_a_round_trip_of_two_thirds_of_the_lease`, in virtual time with the real bulk planes | Expected failure | Passes |
-| Real nodes under payments, with R = 11 s and L = 24 s | No read within 60 s | Current in every sample from 60 to 85 s after the delay began |
+| Real nodes under payments, with R = 11 s and L = 24 s | No read within 60 s, in the earlier entry's run | Current in every sample from 60 to 85 s after the delay began |
 
 The first test now finalizes its block one round trip after the connection, since a subscription needs half of that to arrive. A model that wrote none of the change found it as strict as before.
 The three pushes were not measured apart. [followers.md](../docs/followers.md#figures) has the tree of followers.

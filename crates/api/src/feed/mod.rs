@@ -44,7 +44,7 @@ const PAGE_TRANSFER_DURATION: Duration = Duration::from_secs(1);
 /// future blocks, and half as many at a time.
 const PREPARED_BLOCK_COUNT: u64 = 8;
 /// A page that has waited this long for those signatures also requests an assertion of its own.
-const PREPARED_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const PREPARED_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// Reads the consecutive pages of one request.
 struct PageReader {
