@@ -73,7 +73,7 @@ fn adjust_totals(root: &mut Element, message_type: MessageType) {
     };
     header.children.retain_mut(|child| {
         match (child.name.as_str(), &amount) {
-            ("NbOfTxs", _) => child.text = "1".into(),
+            ("NbOfTxs", _) => "1".clone_into(&mut child.text),
             ("CtrlSum", None) => return false,
             ("CtrlSum", Some(amount)) => child.text.clone_from(&amount.text),
             ("TtlIntrBkSttlmAmt" | "TtlRtrdIntrBkSttlmAmt", Some(amount)) => {

@@ -213,7 +213,7 @@ impl FileReader<'_> {
     /// Reads the open element `name`, which is the header `header_name` or is inside it, and applies its
     /// fields at every depth. Fails if a message is hidden in it.
     fn check_transport_header(&mut self, header_name: &str, name: &str) -> Result<()> {
-        let mut text = compact_str::CompactString::default();
+        let mut text = String::new();
         while let Some(element) = self.xml.read_content(&mut text)? {
             match element.name.as_str() {
                 // The header of another message, to which this one refers.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use compact_str::CompactString;
 use quick_xml::escape::{escape, partial_escape};
 
 /// Only the prefix `xml` may be bound to it.
@@ -12,10 +11,10 @@ const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
 pub struct Element {
     /// `None` if it is that of the parent.
     pub namespace: Option<Arc<str>>,
-    pub name: CompactString,
+    pub name: String,
     pub attributes: Vec<Attribute>,
     /// Empty if there are children.
-    pub text: CompactString,
+    pub text: String,
     pub children: Vec<Element>,
 }
 
@@ -30,7 +29,7 @@ pub struct Attribute {
 impl Element {
     pub fn new(name: &str) -> Self {
         Self {
-            name: name.into(),
+            name: name.to_owned(),
             ..Self::default()
         }
     }
@@ -43,7 +42,7 @@ impl Element {
     }
 
     /// Returns nested elements with the slash-separated names in `path`, the innermost of which has `text`.
-    pub fn create_leaf(path: &str, text: impl Into<CompactString>) -> Self {
+    pub fn create_leaf(path: &str, text: impl Into<String>) -> Self {
         match path.split_once('/') {
             Some((name, rest)) => Self::create_group(name, [Self::create_leaf(rest, text)]),
             None => Self {
@@ -130,7 +129,7 @@ impl Element {
             }
         }
         output.push('>');
-        output.push_str(&partial_escape(self.text.as_str()));
+        output.push_str(&partial_escape(&self.text));
         self.write_children(output);
         output.push_str("</");
         output.push_str(&self.name);

@@ -256,7 +256,7 @@ fn normalize_value(element: &mut Element, element_type: &Type) {
     let trimmed = element.text.trim();
     let is_free_text = matches!(*element_type, Type::Text { max_chars, .. } if max_chars > MAX_ID_CHARS || trimmed.is_empty());
     if !is_free_text && (trimmed.len() < element.text.len() || !trimmed.is_ascii()) {
-        element.text = normalize_text(trimmed).into();
+        element.text = normalize_text(trimmed);
     }
 }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use compact_str::CompactString;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
 use quick_xml::name::ResolveResult;
@@ -32,7 +31,7 @@ pub struct Tag {
     pub line: u64,
     /// Empty if the element is in no namespace.
     pub namespace: Arc<str>,
-    pub name: CompactString,
+    pub name: String,
     attributes: Vec<Attribute>,
 }
 
@@ -62,7 +61,7 @@ impl<'a> XmlReader<'a> {
 
     /// Returns the next child of the open element, or `None` at that element's end.
     pub fn read_child(&mut self) -> Result<Option<Tag>> {
-        let mut text = CompactString::default();
+        let mut text = String::new();
         let child = self.read_content(&mut text)?;
         check_is_blank(&text)?;
         Ok(child)
@@ -115,12 +114,6 @@ impl<'a> XmlReader<'a> {
                 ..Element::default()
             };
             self.read_children(&mut child, &tag.namespace, path_bytes, budget)?;
-            // Most elements have one child, and only a leaf keeps its text.
-            if parent.children.is_empty() {
-                parent.children.reserve_exact(1);
-            }
-            check_is_blank(&parent.text)?;
-            parent.text.clear();
             parent.children.push(child);
         }
         if !parent.children.is_empty() {
@@ -130,7 +123,7 @@ impl<'a> XmlReader<'a> {
     }
 
     /// Appends character data to `text` until a child starts, or until the open element ends.
-    pub fn read_content(&mut self, text: &mut CompactString) -> Result<Option<Tag>> {
+    pub fn read_content(&mut self, text: &mut String) -> Result<Option<Tag>> {
         loop {
             let line = self.get_line();
             let event = self.reader.read_event();
@@ -185,7 +178,7 @@ impl<'a> XmlReader<'a> {
         Ok(Tag {
             line,
             namespace: self.namespace.clone(),
-            name: name.into_inner().into(),
+            name: name.into_inner().to_owned(),
             attributes: self.read_attributes(start)?,
         })
     }
@@ -235,7 +228,7 @@ impl Budget<'_> {
     }
 }
 
-fn append_text(text: &mut CompactString, content: &str) -> Result<()> {
+fn append_text(text: &mut String, content: &str) -> Result<()> {
     ensure!(
         text.len() + content.len() <= MAX_SUBTREE_BYTES,
         "an element has more than {MAX_SUBTREE_BYTES} bytes of text"
