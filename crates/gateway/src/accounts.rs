@@ -140,15 +140,21 @@ impl Gateway {
         Ok(snapshot)
     }
 
-    /// Reads the key only after its rotation.
+    /// Reads the key only after its rotation. A token must sign, so that its failure shows before a payment does.
     fn load_signer(&self, account: &Account) -> Result<Signer> {
         let known = self
             .get_snapshot()
             .ok()
             .and_then(|snapshot| snapshot.keys.get(&account.id).cloned());
-        match known.filter(|signer| signer.get_public_key() == account.key) {
-            Some(signer) => Ok(signer),
-            None => block_in_place(|| (self.bank.load_key)(account.id, account.key)).map(Signer),
+        let signer = match known.filter(|signer| signer.get_public_key() == account.key) {
+            Some(signer) => signer,
+            None => Signer(block_in_place(|| {
+                (self.bank.load_key)(account.id, account.key)
+            })?),
+        };
+        if signer.0.is_in_token() {
+            signer.try_sign_message("vatrena/4/key-check", &[])?;
         }
+        Ok(signer)
     }
 }

@@ -36,6 +36,14 @@ fn key_signs_again_after_its_login_or_its_session_has_ended() {
     module.open_ro_session(slot).unwrap().logout().unwrap();
     key.try_sign_message("test", b"after a logout").unwrap();
 
+    std::thread::scope(|scope| {
+        for _ in 0..40 {
+            scope.spawn(|| {
+                (0..10).for_each(|_| _ = key.try_sign_message("test", b"concurrently").unwrap())
+            });
+        }
+    });
+
     close_token_sessions();
     let session = module.open_ro_session(slot).unwrap();
     // Closing the last session has ended the login.
