@@ -173,6 +173,69 @@ fn damaged_objects_a_lost_store_and_a_lost_disk_are_replaced_from_the_peers_stor
     cluster.assert_passes_audit(FIRST);
 }
 
+/// Returns a network whose first validator is stopped, and has lost a log that its store has.
+fn lose_sealed_log() -> Cluster {
+    let mut cluster = start_with_directories(3);
+    cluster.send_payments(10);
+    for name in cluster.list_validators() {
+        cluster.wait_for_report(&name, "a sealed block", |report| {
+            report.store.as_ref().unwrap().sealed_height > 0
+        });
+    }
+    delete_data(&mut cluster);
+    cluster
+}
+
+#[test]
+fn report_for_a_recovery_does_not_omit_the_blocks_of_the_store() {
+    let cluster = lose_sealed_log();
+    let output = cluster.run_command("recovery inspect --dir validator-0 --output first.report");
+    assert!(
+        !output.stdout.contains("has no header"),
+        "the report omits the sealed blocks: {}",
+        output.stdout
+    );
+    output.assert_exit(1).assert_contains("vatrena restore");
+    cluster
+        .run_command("restore --dir validator-0")
+        .assert_exit(0);
+    cluster
+        .run_command("recovery inspect --dir validator-0 --output first.report")
+        .assert_exit(0)
+        .assert_contains("headers up to block");
+}
+
+#[test]
+fn restore_refuses_the_store_of_another_validator() {
+    let cluster = lose_sealed_log();
+    cluster.edit_config(FIRST, |config| {
+        config.store.as_mut().unwrap().location = "../store-validator-1".into();
+    });
+    let output = cluster.run_command("restore --dir validator-0");
+    assert!(
+        output.stderr.contains("belongs to validator 1"),
+        "another validator's store was restored: {}{}",
+        output.stdout,
+        output.stderr
+    );
+}
+
+#[test]
+fn validator_that_exceeds_its_budget_during_an_outage_evicts_afterwards() {
+    let mut cluster = start_with_directories(3);
+    let [mounted, unmounted] =
+        ["store-validator-0", "unmounted"].map(|name| cluster.get_path(name));
+    fs::rename(&mounted, &unmounted).unwrap();
+    // These payments take twice the budget.
+    (0..20).for_each(|_| cluster.send_payments(400));
+    _ = fs::remove_dir_all(&mounted);
+    fs::rename(&unmounted, &mounted).unwrap();
+    cluster.wait_for_report(FIRST, "free space", |report| {
+        report.get_finding(FindingCode::DiskSpace).is_none()
+    });
+    cluster.assert_serves_payments(FIRST);
+}
+
 #[test]
 #[ignore = "takes about two minutes"]
 fn validators_write_ten_times_their_budget_with_kills_and_outages() {

@@ -129,8 +129,12 @@ pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
 ) -> Result<SnapshotScheduler> {
-    let disk_budget = context.log.get_disk_budget();
-    let directory = disk_budget.limit_path(context.directory.get_snapshot_directory());
+    let path = context.directory.get_snapshot_directory();
+    // A node with an object store frees its space by eviction, which needs a new snapshot.
+    let directory = match context.log.get_sealed_log() {
+        Some(_) => path.into(),
+        None => context.log.get_disk_budget().limit_path(path),
+    };
     let (writer, snapshots) = crossbeam_channel::bounded(1);
     let (shared, is_writing) = (shared.clone(), Arc::new(AtomicBool::new(false)));
     let last_height = shared.results.get_certified_height();

@@ -89,7 +89,7 @@ pub use segment::MAX_RECORD_BYTES;
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
 pub use tier::{
     ObjectClient, PutMode, RestoreSummary, SealedLog, TierConfig, TierReport, TierWorker,
-    initialize_store, restore_node,
+    initialize_store, inspect_store, restore_node,
 };
 pub use wal::Wal;
 

@@ -81,6 +81,7 @@ pub fn run_command(command: Command) -> Result<Exit> {
 }
 
 fn write_report(directory: &Path, output: &Path, verify_gib: u32) -> Result<()> {
+    vatrena_node::recovery::check_store_coverage(directory)?;
     let report = inspect_node(
         directory.into(),
         read_member(directory)?,

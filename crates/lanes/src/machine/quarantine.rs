@@ -20,8 +20,12 @@ impl<L: Copy> Lanes<L> {
 
     /// Returns the location of a stored batch above the assembled blocks.
     pub(super) fn find_location(&self, id: &BatchId) -> Option<L> {
-        let quarantined = || self.quarantined.get(id).map(|(_, location)| *location);
-        self.lanes[id.lane].get_location(id).or_else(quarantined)
+        let lane = &self.lanes[id.lane];
+        // The segment of an assembled batch may have been evicted, and only a read by height finds it then.
+        let quarantined = (self.quarantined.get(id))
+            .filter(|_| id.height > lane.progress.assembled_height)
+            .map(|(_, location)| *location);
+        lane.get_location(id).or(quarantined)
     }
 
     /// Moves the batch for which assembly waits from the quarantine to its lane, and returns whether it did.

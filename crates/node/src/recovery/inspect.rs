@@ -1,6 +1,6 @@
 //! Summarizes a stopped node in a [`Report`]. It modifies no file.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use vatrena_consensus::{VoteCertificate, WalRecord};
 use vatrena_recovery::{
     BlockCertificate, MemberDirectory, Report, iter_sample_heights, list_batches,
@@ -57,6 +57,18 @@ pub fn inspect_node(
     inspection.add_result_certificates()?;
     inspection.add_earlier_recoveries()?;
     Ok(inspection.report)
+}
+
+/// Fails if the object store of the node in `directory` may have blocks that its report would omit.
+pub fn check_store_coverage(directory: &std::path::Path) -> Result<()> {
+    let sealed_height = crate::store::read_sealed_height(&crate::config::NodeDirectory(directory.into()))
+        .context("the store may have the only copy of a payment; if it is lost for good, remove [store] from node.toml")?;
+    let local_height = StoredLog::open(&NodeFiles(directory.into()))?.assembled_height;
+    ensure!(
+        sealed_height <= local_height,
+        "the store has the blocks up to {sealed_height}, but data/ only those up to {local_height}; rename data/, run `vatrena restore`, and repeat this command"
+    );
+    Ok(())
 }
 
 struct Inspection<'a> {

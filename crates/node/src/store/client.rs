@@ -58,18 +58,18 @@ impl std::fmt::Debug for StoreClient {
 }
 
 impl StoreClient {
-    /// It does not access the store.
+    /// It does not access the store. `link` has the budget, and the receive window of each connection.
     pub fn new(
         node_directory: &Path,
         config: &StoreConfig,
-        budget: LinkBudget,
+        link: (LinkBudget, Option<usize>),
         supervisor: Supervisor,
     ) -> Result<Self> {
         let (location, store): (_, Arc<dyn ObjectStore>) =
             match config.location.strip_prefix(S3_SCHEME) {
                 Some(path) => {
                     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                    let store = build_s3_store(node_directory, config, bucket, budget)?;
+                    let store = build_s3_store(node_directory, config, bucket, link)?;
                     (
                         config.location.clone(),
                         Arc::new(PrefixStore::new(store, ObjectPath::parse(prefix)?)),
@@ -148,7 +148,7 @@ fn build_s3_store(
     node_directory: &Path,
     config: &StoreConfig,
     bucket: &str,
-    budget: LinkBudget,
+    (budget, window_bytes): (LinkBudget, Option<usize>),
 ) -> Result<AmazonS3> {
     let mut builder = match &config.credentials_file {
         Some(path) => {
@@ -186,7 +186,7 @@ fn build_s3_store(
             retry_timeout: BASE_TIMEOUT / 2,
             ..RetryConfig::default()
         })
-        .with_http_connector(PacedHttpClient::new(budget, BASE_TIMEOUT)?)
+        .with_http_connector(PacedHttpClient::new(budget, window_bytes, BASE_TIMEOUT)?)
         .build()?)
 }
 

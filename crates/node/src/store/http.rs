@@ -40,7 +40,11 @@ pub(super) struct PacedHttpClient(
 
 impl PacedHttpClient {
     /// A request fails when no byte has moved for `idle_timeout`.
-    pub fn new(budget: LinkBudget, idle_timeout: Duration) -> anyhow::Result<Self> {
+    pub fn new(
+        budget: LinkBudget,
+        window_bytes: Option<usize>,
+        idle_timeout: Duration,
+    ) -> anyhow::Result<Self> {
         let mut roots = rustls::RootCertStore::empty();
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         let tls_config = rustls::ClientConfig::builder_with_provider(
@@ -53,7 +57,10 @@ impl PacedHttpClient {
             .with_tls_config(tls_config)
             .https_or_http()
             .enable_http1();
-        let mut connector = TimeoutConnector::new(builder.wrap_connector(PacedConnector(budget)));
+        let mut connector = TimeoutConnector::new(builder.wrap_connector(PacedConnector {
+            budget,
+            window_bytes,
+        }));
         connector.set_connect_timeout(Some(idle_timeout));
         connector.set_read_timeout(Some(idle_timeout));
         connector.set_write_timeout(Some(idle_timeout));
@@ -82,7 +89,10 @@ impl HttpService for PacedHttpClient {
 }
 
 #[derive(Clone, Debug)]
-struct PacedConnector(LinkBudget);
+struct PacedConnector {
+    budget: LinkBudget,
+    window_bytes: Option<usize>,
+}
 
 impl Service<Uri> for PacedConnector {
     type Response = PacedConnection;
@@ -94,9 +104,10 @@ impl Service<Uri> for PacedConnector {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let (budget, mut connector) = (self.0.clone(), connect::HttpConnector::new());
+        let (budget, mut connector) = (self.budget.clone(), connect::HttpConnector::new());
         connector.enforce_http(false);
         connector.set_nodelay(true);
+        connector.set_recv_buffer_size(self.window_bytes);
         Box::pin(async move {
             let stream = connector
                 .call(uri)

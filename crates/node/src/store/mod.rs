@@ -15,7 +15,7 @@ use vatrena_network::{ClientClass, Direction, LinkBudget};
 use vatrena_replica::Membership;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{FinalizedLog, Manifest, RestoreSummary, SealedLog, TierWorker};
-use vatrena_types::{Digest, Height};
+use vatrena_types::{Digest, Height, ValidatorIndex};
 
 use self::client::StoreClient;
 pub use self::config::StoreConfig;
@@ -25,6 +25,10 @@ use crate::{
 };
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// A server fills a connection's receive window at once, however slowly the node reads. So that window is what
+/// the link carries in this time.
+const RECEIVE_WINDOW_TIME: Duration = Duration::from_millis(5);
+const MIN_RECEIVE_WINDOW_BYTES: usize = 32 << 10;
 /// The share of `bulk_mbit_s` that a command uses, since another node may vote over the same link.
 const COMMAND_LINK_SHARE: f64 = 0.8;
 
@@ -39,7 +43,12 @@ fn create_sealed_log(
     let Some(store) = &config.store else {
         return Ok(None);
     };
-    let client = StoreClient::new(&directory.0, store, budget.clone(), supervisor.clone())
+    let window_bytes = (config.has_remote_peers() && !store.separate_link).then(|| {
+        let window_bytes = RECEIVE_WINDOW_TIME.as_secs_f64() * config.get_link_bytes_per_second();
+        MIN_RECEIVE_WINDOW_BYTES.max(window_bytes as usize)
+    });
+    let link = (budget.clone(), window_bytes);
+    let client = StoreClient::new(&directory.0, store, link, supervisor.clone())
         .with_context(|| format!("cannot use the store {}", store.location))?;
     Ok(Some(SealedLog::open(
         directory.get_data_directory(),
@@ -114,9 +123,36 @@ pub fn initialize_store(directory: &NodeDirectory) -> Result<bool> {
 
 /// See [`vatrena_storage::restore_node`].
 pub fn restore_node(directory: &NodeDirectory) -> Result<RestoreSummary> {
+    let (_, writer) = run_command(directory, vatrena_storage::inspect_store)?;
+    if let (Some(writer), Some(member)) = (writer, find_member(directory)?) {
+        ensure!(
+            writer == member,
+            "the store belongs to validator {writer}, and this node is validator {member}; correct `store.location`"
+        );
+    }
     run_command(directory, |sealed_log| {
         vatrena_storage::restore_node(directory.get_data_directory(), sealed_log)
     })
+}
+
+/// Returns the validator whose key the node has, if the genesis file shows that.
+fn find_member(directory: &NodeDirectory) -> Result<Option<ValidatorIndex>> {
+    let genesis = read_genesis(&directory.get_genesis_path())?;
+    // A key that a change has introduced is unknown before the restore.
+    Ok(crate::identity::read_node_key(directory, &genesis)
+        .ok()
+        .and_then(|(member, _)| member))
+}
+
+/// Returns the height up to which the node's store has the log. It is 0 without a store.
+pub(crate) fn read_sealed_height(directory: &NodeDirectory) -> Result<Height> {
+    if NodeConfig::read_file(&directory.get_config_path())?
+        .store
+        .is_none()
+    {
+        return Ok(Height(0));
+    }
+    Ok(run_command(directory, vatrena_storage::inspect_store)?.0)
 }
 
 /// Attaches the sealed log to `log` and starts the thread, if the node has a store. That seals nothing before the

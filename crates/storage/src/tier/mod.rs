@@ -27,7 +27,7 @@ mod worker;
 pub(crate) use self::checkpoint::TierState;
 pub use self::policy::TierConfig;
 pub use self::remote_store::{ObjectClient, PutMode};
-pub use self::restore::{RestoreSummary, initialize_store, restore_node};
+pub use self::restore::{RestoreSummary, initialize_store, inspect_store, restore_node};
 pub use self::sealed_log::SealedLog;
 pub(crate) use self::summary::FileSummary;
 pub use self::worker::{TierReport, TierWorker};

@@ -103,9 +103,15 @@ impl RemoteStore {
         }
     }
 
+    /// Replaces only a damaged identity, since a write that has timed out may arrive after a later one.
     pub fn write_identity(&self, identity: Identity) -> Result<()> {
-        self.upload_object(IDENTITY_NAME, &encode_value(&identity), PutMode::Overwrite)
-            .map(drop)
+        let contents = encode_value(&identity);
+        if !self.upload_object(IDENTITY_NAME, &contents, PutMode::Create)?
+            && self.read_identity()?.is_none()
+        {
+            self.upload_object(IDENTITY_NAME, &contents, PutMode::Overwrite)?;
+        }
+        Ok(())
     }
 
     /// Returns the id of the store if it is the expected one, and records whether it is available.

@@ -1,7 +1,7 @@
 //! The offline operations: giving a store its identity, and building a data directory from a store.
 
 use serde::Serialize;
-use vatrena_types::Height;
+use vatrena_types::{Height, ValidatorIndex};
 
 use super::backup::read_backup;
 use super::checkpoint::{self, BackupRef, TierState};
@@ -29,6 +29,15 @@ pub fn initialize_store(sealed_log: &SealedLog) -> Result<bool> {
         })?;
     }
     sealed_log.check_store().map(|()| is_new)
+}
+
+/// Returns the height up to which the store has the log, and the validator that has written it.
+pub fn inspect_store(sealed_log: &SealedLog) -> Result<(Height, Option<ValidatorIndex>)> {
+    sealed_log.check_store()?;
+    let (_, newest) = checkpoint::read_newest(&sealed_log.store)?;
+    Ok(newest.map_or((Height(0), None), |newest| {
+        (newest.contents.get_sealed_height(), newest.member)
+    }))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

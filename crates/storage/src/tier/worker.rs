@@ -305,7 +305,10 @@ impl TierWorker {
             if self.has_connected && newest.writer_id != self.writer_id {
                 return Err(store.create_unavailable("another node writes to it; give each node a store of its own, and restart this one"));
             } else if let Some(member) = newest.member.filter(|&member| {
-                Some(member) != self.config.member && self.state.store_id.is_none()
+                // A restored validator with a new key learns its index only from the log.
+                self.config
+                    .member
+                    .map_or(self.state.store_id.is_none(), |own| own != member)
             }) {
                 return Err(store.create_unavailable(format!("it belongs to validator {member}")));
             }

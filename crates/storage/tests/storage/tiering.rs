@@ -260,3 +260,56 @@ fn an_unordered_batch_outlives_the_eviction_of_its_segment() {
         [location]
     );
 }
+
+/// Every write times out, and reaches the store only with [`Self::deliver_writes`].
+#[derive(Debug, Default)]
+struct DelayingClient {
+    store: Arc<MemoryStore>,
+    writes: Mutex<Vec<(String, Bytes, PutMode)>>,
+}
+
+impl DelayingClient {
+    fn deliver_writes(&self) {
+        for (name, contents, mode) in self.writes.lock().drain(..) {
+            _ = self.store.put_object(&name, contents, mode);
+        }
+    }
+}
+
+impl ObjectClient for DelayingClient {
+    fn get_location(&self) -> &str {
+        self.store.get_location()
+    }
+
+    fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> io::Result<()> {
+        self.writes.lock().push((name.to_owned(), contents, mode));
+        Err(ErrorKind::TimedOut.into())
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.store.read_object(name, range)
+    }
+
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.store.list_objects(directory)
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.store.delete_object(name)
+    }
+}
+
+#[test]
+fn late_write_of_a_failed_initialization_keeps_the_identity() {
+    let blocks = create_chain(0);
+    let disk = create_disk(&blocks);
+    cover_blocks(&disk, &blocks);
+    let client = Arc::new(DelayingClient::default());
+    let sealed_log = SealedLog::open(disk.get_path("/data"), client.clone(), Digest::ZERO).unwrap();
+    initialize_store(&sealed_log).unwrap_err();
+    drop(sealed_log);
+    assert_evicts_blocks(&disk, &client.store, &blocks);
+    client.deliver_writes();
+    let node = open_node(&disk, &client.store).unwrap();
+    assert!(node.has_blocks(&blocks));
+}
