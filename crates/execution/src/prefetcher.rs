@@ -44,7 +44,7 @@ impl Prefetcher {
         Ok(prefetcher)
     }
 
-    /// Yields one item for each batch of `block`, in the order of [`BlockHeader::iter_batches`].
+    /// Yields one item for each batch of `block`, in the order of its `iter_batches`.
     pub fn iter_batches(&self, block: &BlockHeader) -> impl Iterator<Item = Option<Arc<Batch>>> {
         let mut positions = block.iter_batches();
         let mut pending_jobs = VecDeque::<Receiver<Batches>>::new();
