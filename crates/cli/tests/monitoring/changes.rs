@@ -87,7 +87,7 @@ fn suspended_member_reports_its_name_and_its_suspension() {
 #[test]
 #[ignore = "needs chromium and chromedriver"]
 fn start_of_an_epoch_counts_only_the_validator_that_is_down() {
-    // With Δ = 500 ms, start-up waits 10 s for the absent validator.
+    // With Δ = 500 ms, the first commit of the epoch takes a second without the absent validator.
     let mut cluster = Cluster::create_monitored(6, 500);
     cluster.start_validators();
     cluster.wait_until_healthy();
@@ -97,15 +97,20 @@ fn start_of_an_epoch_counts_only_the_validator_that_is_down() {
     cluster.stop_node("validator-4", Signal::KILL);
     std::thread::scope(|scope| {
         scope.spawn(|| submit_change(&cluster.get_path(""), &submit));
-        cluster.wait_for_report("validator-0", "the start-up of epoch 1", |report| {
+        cluster.wait_for_report("validator-0", "the first commit of epoch 1", |report| {
             let has_alarm = report.get_finding(Code::ToleranceExceeded).is_some();
             assert!(report.epoch == 0 || !has_alarm, "{:?}", report.tolerance);
-            report.epoch == 1 && report.members[4].state == MemberState::Down
+            assert_ne!(
+                report.get_phase(),
+                Some(vatrena_node::control::Phase::Starting)
+            );
+            report.epoch == 1
+                && !report.is_entering_epoch
+                && report.members[4].state == MemberState::Down
         });
-        crate::harness::wait_until("the page shows the start-up with one fault", || {
+        crate::harness::wait_until("the page shows one fault", || {
             let text = browser.read_text("main");
-            text.contains("This node is starting")
-                && text.contains("1 faulty, 2 tolerated: 1 more may fail")
+            text.contains("1 faulty, 2 tolerated: 1 more may fail")
         });
     });
 }
