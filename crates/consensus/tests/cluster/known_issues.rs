@@ -248,6 +248,16 @@ fn assert_traffic_at_most_doubles(fails_polls: bool) {
     );
 }
 
+/// E2: only the leader has a quorum's statements of the approval, so no one else accepts its boundary block.
+#[test]
+#[should_panic(expected = "a correct leader was replaced")]
+fn execution_that_lags_at_a_change_replaces_no_leader() {
+    let mut cluster = start_settled_cluster(5);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
+    cluster.apply_input(leader, Input::ChangeApproved(vatrena_types::Digest::ZERO));
+    assert_leader_stays(&mut cluster, view);
+}
+
 /// Beyond the fault model: the quorum is in a state that the network had, with f validators crashed.
 #[test]
 #[should_panic(expected = "fork at height")]
