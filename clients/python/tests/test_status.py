@@ -1,14 +1,16 @@
 """The status table, on the vectors that the Rust library generates."""
 
 import json
+from dataclasses import replace
 from datetime import timedelta
 from typing import Any
 
 import pytest
 from conftest import REPOSITORY
 
-from vatrena import Outcome, Settlement, SettlementReceipt, Transaction
+from vatrena import Outcome, Pay, Settlement, SettlementReceipt, Transaction
 from vatrena._details_codec import EPOCH
+from vatrena._similarity import may_be_paid_by
 from vatrena.certificate import ResultCertificate, ResultHeader
 from vatrena.merkle import MerklePath
 from vatrena.outcome import SettlementProof
@@ -51,3 +53,17 @@ def test_status_equals_that_of_the_rust_library(case: dict[str, Any]) -> None:
         else "withheld"
     )
     assert status == case["status"]
+
+
+def test_a_settlement_account_may_stand_for_a_customers_account() -> None:
+    transactions = map(decode_transaction, range(len(VECTORS["transactions"])))
+    payment = next(each for each in transactions if isinstance(each.body.operation, Pay))
+
+    def create_payment(payer: str, payee: str, amount: int) -> Transaction:
+        operation = Pay(payee=payee, currency="EUR", amount=amount)
+        return replace(payment, body=replace(payment.body, payer=payer, operation=operation))
+
+    between_agents = create_payment("bank-a.EUR", "bank-b.EUR", 7)
+    assert may_be_paid_by(create_payment("alice", "bob", 7), between_agents)
+    assert not may_be_paid_by(create_payment("alice", "bob", 8), between_agents)
+    assert not may_be_paid_by(create_payment("bank-a.EUR", "bank-c.EUR", 7), between_agents)

@@ -32,6 +32,24 @@ impl Transfer {
         PaymentKind::from_transaction(transaction).map(|(_, transfer)| transfer)
     }
 
+    /// Returns whether one message can yield both transfers: settlement between agents replaces a customer's
+    /// account by that of its bank, whose name ends with the currency.
+    fn may_be_settled_by(self, other: Self) -> bool {
+        let is_bank = |account: AccountId| {
+            account
+                .as_str()
+                .rsplit_once('.')
+                .is_some_and(|(_, suffix)| suffix == self.currency.as_str())
+        };
+        let may_match = |own, other| own == other || is_bank(own) != is_bank(other);
+        (self.currency, self.amount) == (other.currency, other.amount)
+            && [self, other]
+                .iter()
+                .any(|transfer| is_bank(transfer.payer) && is_bank(transfer.payee))
+            && may_match(self.payer, other.payer)
+            && may_match(self.payee, other.payee)
+    }
+
     pub fn to_operation(self) -> Operation {
         Operation::Pay {
             payee: self.payee,
@@ -255,7 +273,13 @@ impl Payment {
 
     /// Returns whether `transaction` could be this payment, if it has settled.
     pub fn may_be_paid_by(&self, transaction: &Transaction) -> bool {
-        self.transfer.is_none() || self.has_same_transfer(transaction)
+        let Some(own) = self.transfer else {
+            return true;
+        };
+        let other = Transfer::from_transaction(transaction)
+            .filter(|_| transaction.get_original().is_none());
+        self.has_same_transfer(transaction)
+            || other.is_some_and(|other| own.may_be_settled_by(other))
     }
 
     /// Returns whether `transaction` moves or reserves the same amount between the same accounts, and follows

@@ -21,6 +21,21 @@ def has_same_transfer(own: Transaction, other: Transaction) -> bool:
     return transfer is not None and transfer == _describe_transfer(other)
 
 
+def may_be_paid_by(own: Transaction, other: Transaction) -> bool:
+    """Settlement between agents replaces a customer's account by one like `bank-a.EUR`."""
+    first, second = own.body.operation, other.body.operation
+    if not (isinstance(first, Pay | Reserve) and isinstance(second, Pay | Reserve)):
+        return has_same_transfer(own, other)
+    suffix = f".{first.currency}"
+    accounts = (own.body.payer, first.payee), (other.body.payer, second.payee)
+    if not any(payer.endswith(suffix) and payee.endswith(suffix) for payer, payee in accounts):
+        return has_same_transfer(own, other)
+    return (first.currency, first.amount) == (second.currency, second.amount) and all(
+        left == right or left.endswith(suffix) != right.endswith(suffix)
+        for left, right in zip(*accounts, strict=True)
+    )
+
+
 def _describe_transfer(transaction: Transaction) -> object:
     """Return what `transaction` does, in one phase or in two, or `None` if it does nothing."""
     payer, operation = transaction.body.payer, transaction.body.operation

@@ -10,7 +10,7 @@ from datetime import date, timedelta
 
 from ._details_codec import convert_to_day
 from ._input import normalize_remittance
-from ._similarity import has_same_content, has_same_period, has_same_transfer
+from ._similarity import has_same_content, has_same_period, has_same_transfer, may_be_paid_by
 from .errors import VerificationError, WithheldError
 from .outcome import Outcome
 from .payment import PaymentDetails, PaymentId, canonicalize_id
@@ -156,7 +156,7 @@ def compute_status(
         ):
             return _report_receipt(submitted, holder)
     for holder in paying_holders:
-        if isinstance(submitted.body.operation, Void) or has_same_transfer(
+        if isinstance(submitted.body.operation, Void) or may_be_paid_by(
             submitted, holder.transaction
         ):
             return _create_similarity_error(holder, "new ids")

@@ -2,7 +2,8 @@
 
 use vatrena_payment_file::{MessageType, ReadOptions, Request, validate_message};
 use vatrena_payments::{
-    Agent, Attempt, Delivery, FileOptions, Payer, Payment, Rejection, Status, StatusContext,
+    Agent, Attempt, Delivery, FileOptions, Payer, Payment, PaymentKind, Rejection, Status,
+    StatusContext, Transfer, Withholding,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
 use vatrena_types::{
@@ -283,6 +284,69 @@ fn a_payload_that_contradicts_the_ledger_is_never_forwarded() {
                 && !xml.contains("Köln"),
             "{xml}"
         );
+    }
+}
+
+#[test]
+fn the_same_payment_between_the_customers_accounts_is_withheld() {
+    let between_agents = Payment {
+        kind: PaymentKind::Credit,
+        ..Banks::new().create_payment()
+    };
+    let transfer = between_agents.transfer.unwrap();
+    let [alice, bob, other_bank] = ["alice", "bob", "member-2.EUR"].map(parse_account);
+    let context = StatusContext {
+        horizon: Day::MIN,
+        genesis_version: 5,
+    };
+    let withheld = Status::Withheld(Withholding::SimilarPayment);
+    for (transfer, expected) in [
+        (
+            Transfer {
+                payer: alice,
+                payee: bob,
+                ..transfer
+            },
+            withheld,
+        ),
+        (
+            Transfer {
+                payee: bob,
+                ..transfer
+            },
+            withheld,
+        ),
+        (
+            Transfer {
+                payer: alice,
+                payee: bob,
+                amount: 1,
+                ..transfer
+            },
+            Status::Rejected(Rejection::Duplicate),
+        ),
+        (
+            Transfer {
+                payee: other_bank,
+                ..transfer
+            },
+            Status::Rejected(Rejection::Duplicate),
+        ),
+    ] {
+        let mut other = Payment {
+            transfer: Some(transfer),
+            is_payee_derived: false,
+            ..between_agents.clone()
+        };
+        other.details.creditor_agent = None;
+        for [first, second] in [[&between_agents, &other], [&other, &between_agents]] {
+            let decision = second.compute_status(
+                &execute_payment(first, Outcome::Settled, true),
+                &[],
+                context,
+            );
+            assert_eq!(decision.unwrap().status, expected, "{transfer:?}");
+        }
     }
 }
 
