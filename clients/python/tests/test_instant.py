@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import REPOSITORY
+from conftest import REPOSITORY, run_devnet
 
 from vatrena import (
     Accept,
@@ -237,3 +237,21 @@ def test_client_reads_every_state_of_an_instant_payment(binary: str, devnet: Pat
             if block.height == entries[-1].position.height:
                 break
         assert outcomes == [Outcome.SETTLED, Outcome.DECLINED]
+
+
+def test_payment_of_an_earlier_release_is_found_and_returned(binary: str, tmp_path: Path) -> None:
+    archive = REPOSITORY / "crates/cli/tests/fixtures/0.2.0/paid-files.tar.gz"
+    subprocess.run(
+        ["tar", "--extract", "--no-same-owner", "--file", archive], cwd=tmp_path, check=True
+    )
+    with (
+        run_devnet(binary, tmp_path, validator_count=2),
+        Client(tmp_path / "genesis.toml") as client,
+    ):
+        receipt = client.find_payment("member-0", "RT-1")
+        assert receipt
+        payment = receipt.transaction.body.operation
+        assert isinstance(payment, Pay)
+        key = SecretKey.load_file(tmp_path / f"keys/{payment.payee}.key")
+        assert client.find_follow_up(receipt, FollowUp.RETURN) is None
+        assert client.return_payment(key, receipt, reference="R", reason="FOCR").is_settled

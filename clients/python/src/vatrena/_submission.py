@@ -274,7 +274,8 @@ def _verify_answer(
     own = _verify_receipt(pool, event, submitted, certificates)
     holders = [_verify_receipt(pool, holder, None, certificates) for holder in event.holders]
     answer, header = Answer(own, holders), own.proof.header
-    if holders or own.transaction is not submitted:
+    # A lookup without `submitted` may return any transaction, also one with ids in an older format.
+    if holders or (submitted and own.transaction is not submitted):
         epoch, day = pool.genesis.find_epoch(header.height), convert_to_day(header.timestamp_ms)
         answer.check_relations(submitted or own.transaction, epoch.compute_id_horizon(day))
     return answer
