@@ -48,6 +48,8 @@ So do the [defects that were only suspected](suspected-defects.md).
 ## Ledger and payments
 
 - [Executing 150,000 payments a second in half a core](executor.md)
+- [One copy of the state, and snapshots without a pause](one-copy-of-the-state.md)
+- [Instant payments and returns](clearing-rules.md)
 - [Certificates of results, and where execution resumes](result-certificates.md)
 - [Small receipts, and who sends the certificate](receipts.md)
 - [Payment ids](payment-ids.md)

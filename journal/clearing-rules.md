@@ -39,3 +39,18 @@ The Python client first treated `reserved` in each call by itself, and two calls
 
 Another one: the certifier stored a block's batches without its resolutions. Every read from memory was right, so only the test of a
 state transfer found it, when the wiped node refused its peers' records.
+
+The worst was a divergence. A ledger that crosses a boundary builds the next epoch from the approved change, which has no certificate and so no history. A restarted one gets the history from its genesis.
+`find_epoch` then returned the present epoch on the first and the true one on the second, so an old return was `unknown_original` on one node and `original_too_old` on another. An independent test saw only the
+wrong reason. It was first dismissed, since a unit test that set the genesis directly passed. The ledger now keeps the epochs that it ends, and a test compares the two ways.
+
+## The instant workload
+
+The debtor's final status is taken from its bank's feed, as a gateway does. A lookup per payment would have measured 75,000 long polls a second instead. Any load process submits for any bank, so a payment carries its scheduled time.
+
+| Run | Final status p50, p99 | Result |
+|---|---|---|
+| `local-instant` at 23cc5eb0, before feeds were streamed; 15,000 a second on a shared machine at 98% | 815, 1,421 ms after the warm-up | No violation; every payment ended |
+| `main-instant` at b370334d; 75,000 a second on 64 hosts with a mean steal of 16% | 10.3, 31.8 s | No violation. Execution lagged by 1 s, the load processes were short of CPU, and 19% timed out |
+
+Both miss the target of 800 ms. The busiest banks have since been split into partitions, which has not been measured on hosts.

@@ -52,7 +52,7 @@ order of creation: 20 levels in flat arrays, with no pointers. The price is that
 
 Proofs need the tree of the last *certified* checkpoint while the next one is hashed. Undo logs in one tree would block
 readers during hashing, and copy-on-write pages would all be dirty at these rates. Neither was built. A second tree costs
-64 MB, and follows by copying the changed nodes.
+64 MB, and follows by copying the changed nodes. [A later design](one-copy-of-the-state.md) has one tree after all.
 
 A pure 500 ms rule made a balance read after a payment on an idle network wait for the next empty block, up to a second.
 So a block that follows at most four transactions is a checkpoint too.

@@ -2,7 +2,7 @@
 """Times the start of a stopped validator of a network of one, and the execution of its whole log.
 
     vatrena-bench run workloads/replay.toml --dir DIRECTORY --report report.json
-    taskset -c 0-7 scripts/measure-replay.py target/release/vatrena DIRECTORY/validator-0 report.json
+    scripts/measure-replay.py target/release/vatrena DIRECTORY/validator-0 report.json
 
 It deletes the node's results, indexes and snapshots, unless `--from-snapshot` is given.
 """
@@ -48,18 +48,28 @@ def measure_node(process: subprocess.Popen[str], address: str, count: int) -> No
         raise SystemExit("the node has exited")
     os.set_blocking(process.stderr.fileno(), False)
     started_at = time.monotonic()
-    start_mib, initial_seconds = read_memory_mib(process.pid, "VmRSS"), read_thread_seconds(process.pid)
+    start_mib, initial_seconds = (
+        read_memory_mib(process.pid, "VmRSS"),
+        read_thread_seconds(process.pid),
+    )
     print(f"start {started_at - launched_at:.1f} s, {start_mib} MiB")
     status = read_status(address)
     last_height = max(status["finalized"]["height"], status["assembled"]["height"])
     while read_status(address)["executed"]["height"] < last_height:
         time.sleep(POLL_INTERVAL_S)
     elapsed_s, seconds = time.monotonic() - started_at, read_thread_seconds(process.pid)
-    costs_us = {name: 1e6 * (total - initial_seconds.get(name, 0)) / count for name, total in seconds.items()}
+    costs_us = {
+        name: 1e6 * (total - initial_seconds.get(name, 0)) / count
+        for name, total in seconds.items()
+    }
     ranking = sorted(costs_us.items(), key=lambda item: -item[1])
-    print("µs per transaction:", ", ".join(f"{name} {cost:.2f}" for name, cost in ranking if cost >= 0.02))
+    print(
+        "µs per transaction:",
+        ", ".join(f"{name} {cost:.2f}" for name, cost in ranking if cost >= 0.02),
+    )
     rate = count / elapsed_s
-    print(f"peak {read_memory_mib(process.pid, 'VmHWM')} MiB; {count} transactions, {rate:.0f} per second")
+    peak_mib = read_memory_mib(process.pid, "VmHWM")
+    print(f"peak {peak_mib} MiB; {count} transactions, {rate:.0f} per second")
 
 
 def main() -> None:
@@ -76,7 +86,11 @@ def main() -> None:
     command = [arguments.program, "node", "--dir", arguments.directory]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
-            measure_node(process, config["operator_listen"], json.loads(arguments.report.read_text())["committed"])
+            measure_node(
+                process,
+                config["operator_listen"],
+                json.loads(arguments.report.read_text())["committed"],
+            )
         finally:
             process.terminate()
 
