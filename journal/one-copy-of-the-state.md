@@ -44,4 +44,16 @@ priority, and the executor needs its results in order. Eight workers that woke f
 A replay after a restart no longer verifies signatures at all, since it has the certified outcomes.
 
 **Moving the result trees, postings and index entries off the executor was not built.** In its profile they are 8%, 7% and 10%. The next block needs the index entries, and the postings need the ledger's lock, so only the first could overlap with execution.
-Most of the rest is cache misses on accounts, reservations and ids. Huge pages for those tables are the next thing to try.
+Most of the rest is cache misses on accounts, reservations and ids.
+
+## Where a catch-up stands
+
+With all 32 cores and a load average near 40, the `executor` thread is the limit. These are three runs each at 4161c57e; the earlier design was not run under these conditions.
+
+| Case | Payments a second | `executor`, µs per payment | Peak MiB |
+|---|---|---|---|
+| Every signature is verified | 688,000 to 779,000 | 1.27 to 1.44 | 740 to 759 |
+| The same with `MIMALLOC_ALLOW_THP=1 MIMALLOC_ALLOW_LARGE_OS_PAGES=1`, alternating | 824,000 to 946,000 | 1.04 to 1.20 | 909 to 965 |
+| The results and indexes are stored, so no signature is verified | 917,000 to 947,000 | 1.05 to 1.08 | 580 to 646 |
+
+Huge pages thus gain about a fifth, for 200 MiB. They stay off, since their effect on latency and on a long run's memory is unmeasured. Advising them for the accounts and the tree alone is the next thing to try.
