@@ -26,6 +26,23 @@ In `vatrena-simulator leaders --validators 32 --outages 60`, the first version l
   An adversary that votes until it is elected still wins its share of the terms.
 - **It shortened a wait that safety needs.** Clipping stalls to the start of a deadline also clipped the stall from which a recovery computes its drain time. A review found it.
 
+## Saturated hosts
+
+On a quiet machine with 32 cores, `local-64-crash` and `local-64-byzantine` saturate the CPU at their Δ of 50 ms, and fail under both designs. Three alternating runs each, with h at least half of the quorum's round trip:
+
+| Workload | Rules | Commit p50 in s | View changes |
+|---|---|---|---|
+| `local-64-crash` | Measured allowances | 5.9, 3.7, 2.7 | 4, 2, 4 |
+| | Fixed deadlines | Not recorded, not recorded, 3.2 | 13, 13, 14 |
+| `local-64-byzantine` | Measured allowances | 21.5, 20.6, 15.3 | 1, 4, 3 |
+| | Fixed deadlines | 17.3, 16.2, 18.4 | 11, 14, 10 |
+
+So the fixed deadlines replaced leaders until the back-off had raised h, at first always for complaints. Half of a round trip is the median hop, and a deadline must cover the tail.
+h is now at least the whole round trip, as it was before. That change was not measured with real processes.
+
+In one run each, `restart-storm` failed with a settlement after 7.0 s and 16 view changes. `tight-links` passed, and so did its variants `-crash`, `-byzantine` and `-silent`, with longest commits of 173, 713, 540 and 995 ms.
+`local-byzantine` for 150 s at Δ = 100 ms had a commit p99 of 133 ms, a longest wait of 662 ms, and replaced only its equivocating leader.
+
 ## Rejected
 
 **The drain** committed the blocks in flight before a departed leader was blamed. It was expected to save a block interval, gained nothing, and cost 70 ms on noisy hosts. The commit "Replace the measured deadlines and the election view" has it.

@@ -70,6 +70,7 @@ impl BackOff {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct RoundTrips {
     /// Within which a quorum answers. Byzantine validators cannot raise it above that of a correct peer.
+    /// All of it counts for one hop, since deadlines must cover the tail of the delays on loaded hosts.
     pub quorum: Duration,
     /// A Byzantine leader can raise it, so it counts only for the two hops that cross that link.
     pub leader: Duration,
@@ -93,7 +94,7 @@ impl Timeouts {
     ) -> Self {
         let hop = back_off
             .compute_hop(settings.hop, settings.delta, settings.fault_limit, now)
-            .max(round_trips.quorum / 2);
+            .max(round_trips.quorum.min(settings.delta));
         let delivery_timeout = settings.block_interval + 4 * hop + round_trips.leader.max(2 * hop);
         Self {
             hop: hop.min(settings.delta),

@@ -159,7 +159,7 @@ impl World {
         let hop = (delta * 2 / 5)
             .mul_f64(doublings.exp2())
             .min(delta * limit_factor)
-            .max(scenario.get_max_probe_delay());
+            .max(delta.min(2 * scenario.get_max_probe_delay()));
         let interval = Duration::from_millis(scenario.parameters.block_interval_ms);
         let sync = scenario.max_sync_latency;
         let commit = interval + 6 * hop + 2 * delta;
