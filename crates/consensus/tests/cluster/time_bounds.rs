@@ -3,7 +3,7 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use vatrena_consensus::{BlameReason, Config, Message, Phase};
+use vatrena_consensus::{BlameReason, Config, Input, Message, Phase};
 use vatrena_types::{Parameters, ValidatorIndex};
 
 use crate::harness::{Cluster, milliseconds};
@@ -162,4 +162,36 @@ fn leader_resigns_once_its_corrected_clock_shows_a_proposal_to_be_stale() {
             && !reasons.contains(&BlameReason::NoProgress),
         "the blames of view {view} are {reasons:?}"
     );
+}
+
+/// Loaded hosts have a long round trip to every peer, and single messages take several times as long.
+#[test]
+fn late_proposals_replace_no_leader_if_a_quorum_is_slow_to_answer_the_probes() {
+    for (round_trip_ms, keeps_leader) in [(90, true), (10, false)] {
+        let mut cluster = start_settled_cluster(5);
+        let view = cluster.get_view();
+        for index in cluster.list_validators() {
+            for peer in cluster
+                .list_validators()
+                .into_iter()
+                .filter(|peer| *peer != index)
+            {
+                let round_trip = Some(milliseconds(round_trip_ms));
+                cluster.apply_input(index, Input::LinkMeasured { peer, round_trip });
+            }
+        }
+        // The delay grows too slowly for a silence.
+        let mut delay = Duration::ZERO;
+        cluster.filter = Box::new(move |_, _, message| {
+            let is_proposal = matches!(message, Message::Proposal { .. });
+            delay = (delay + milliseconds(is_proposal.into())).min(milliseconds(250));
+            Some(delay * u32::from(is_proposal))
+        });
+        cluster.run_for(milliseconds(10_000));
+        assert_eq!(
+            cluster.get_view() == view,
+            keeps_leader,
+            "round trips of {round_trip_ms} ms"
+        );
+    }
 }
