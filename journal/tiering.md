@@ -27,6 +27,10 @@ The simulated nodes with a store now have a budget of 32 MiB and a minimum of 6.
 The simulator then found a bug. A node lost a local segment that was already sealed. Its reads fell back on the store, so nothing was repaired, and it counted as faulty for ever.
 A sealed record no longer counts as lost.
 
+**A volume that filled during an outage** stopped the node at each start, before `tiering` had uploaded anything. The start now seals and evicts first, while nothing else writes.
+That alone passed its test, but failed an independent reproduction: an eviction writes too, and the manifest's reserve of 64 KiB covers only commits. So a larger reserve is released for it,
+and allocated again even if the store is still down. Pausing the batch writer instead of exiting would avoid the restart, but every other writer would need the same pause.
+
 ## Measurements
 
 In one run of `validators_write_ten_times_their_budget_with_kills_and_outages`, three validators with budgets of 32 MiB each stored 352 MB of payments in directories, with 11 kills and

@@ -237,6 +237,54 @@ fn validator_that_exceeds_its_budget_during_an_outage_evicts_afterwards() {
 }
 
 #[test]
+#[ignore = "needs a user namespace"]
+fn validator_whose_volume_filled_during_an_outage_evicts_at_its_next_start() {
+    let mut cluster = start_with_directories(3);
+    cluster.stop_node(FIRST, Signal::TERM);
+    cluster.edit_config(FIRST, |config| {
+        (
+            config.disk_budget_mib,
+            config.min_free_disk_mib,
+            config.snapshot_interval_blocks,
+        ) = (None, Some(4), 16);
+    });
+    let [mounted, unmounted] =
+        ["store-validator-0", "unmounted"].map(|name| cluster.get_path(name));
+    fs::rename(&mounted, &unmounted).unwrap();
+    // The volume exists only in this namespace, so one script has all starts. The filler takes its last
+    // bytes, and the second start fails, since the store is still down.
+    let script = "mv validator-0/data seed && mkdir validator-0/data && mount -t tmpfs -o size=40m tmpfs validator-0/data \
+        && cp -a seed/. validator-0/data || exit; setpriv --pdeathsig KILL \"$@\" 2> first.log; \
+        cat /dev/zero > validator-0/data/filler; setpriv --pdeathsig KILL \"$@\"; touch exited; \
+        while [ -d unmounted ]; do sleep 0.1; done; exec \"$@\"";
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]);
+    command
+        .args([env!("CARGO_BIN_EXE_vatrena"), "node", "--dir", FIRST])
+        .current_dir(cluster.get_path(""));
+    let process = Process::spawn_prepared(&cluster.get_path(""), command);
+    cluster.processes.insert(FIRST.to_owned(), process);
+    wait_until("the volume is full", || {
+        cluster.send_payments(200);
+        cluster.get_path("exited").exists()
+    });
+    let output = fs::read_to_string(cluster.get_path("first.log")).unwrap();
+    assert!(output.contains("disk full"), "{output}");
+
+    fs::rename(&unmounted, &mounted).unwrap();
+    cluster.wait_for_report(FIRST, "an eviction", |report| {
+        report
+            .store
+            .as_ref()
+            .is_some_and(|store| store.evicted_height > 0)
+    });
+    // The validator is now needed for every quorum.
+    cluster.stop_node("validator-1", Signal::KILL);
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(FIRST);
+}
+
+#[test]
 #[ignore = "takes about two minutes"]
 fn validators_write_ten_times_their_budget_with_kills_and_outages() {
     let mut cluster = start_with_directories(3);

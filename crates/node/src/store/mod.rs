@@ -2,6 +2,7 @@
 
 mod client;
 mod config;
+mod full_disk;
 mod http;
 
 use std::{
@@ -19,6 +20,7 @@ use vatrena_types::{Digest, Height, ValidatorIndex};
 
 use self::client::StoreClient;
 pub use self::config::StoreConfig;
+pub(crate) use self::full_disk::open_with_free_space;
 use crate::{
     config::{NodeConfig, NodeDirectory, read_genesis},
     status::Status,
@@ -85,7 +87,7 @@ fn read_chain_id(directory: &NodeDirectory) -> Result<Digest> {
 
 fn run_command<T>(
     directory: &NodeDirectory,
-    command: impl FnOnce(&SealedLog) -> vatrena_storage::Result<T>,
+    command: impl FnOnce(&Arc<SealedLog>) -> vatrena_storage::Result<T>,
 ) -> Result<T> {
     let (config, supervisor) = (
         NodeConfig::read_file(&directory.get_config_path())?,
@@ -118,12 +120,16 @@ fn run_command<T>(
 
 /// See [`vatrena_storage::initialize_store`]. The node may be running.
 pub fn initialize_store(directory: &NodeDirectory) -> Result<bool> {
-    run_command(directory, vatrena_storage::initialize_store)
+    run_command(directory, |sealed_log| {
+        vatrena_storage::initialize_store(sealed_log)
+    })
 }
 
 /// See [`vatrena_storage::restore_node`].
 pub fn restore_node(directory: &NodeDirectory) -> Result<RestoreSummary> {
-    let (_, writer) = run_command(directory, vatrena_storage::inspect_store)?;
+    let (_, writer) = run_command(directory, |sealed_log| {
+        vatrena_storage::inspect_store(sealed_log)
+    })?;
     if let (Some(writer), Some(member)) = (writer, find_member(directory)?) {
         ensure!(
             writer == member,
@@ -152,7 +158,10 @@ pub(crate) fn read_sealed_height(directory: &NodeDirectory) -> Result<Height> {
     {
         return Ok(Height(0));
     }
-    Ok(run_command(directory, vatrena_storage::inspect_store)?.0)
+    Ok(run_command(directory, |sealed_log| {
+        vatrena_storage::inspect_store(sealed_log)
+    })?
+    .0)
 }
 
 /// Attaches the sealed log to `log` and starts the thread, if the node has a store. That seals nothing before the

@@ -144,6 +144,10 @@ impl TierWorker {
             })
     }
 
+    pub fn has_uploads(&self) -> bool {
+        self.uploads.get_length() > 0
+    }
+
     /// Reports the height of the newest snapshot on the disk.
     pub fn set_snapshot_height(&mut self, height: Height) {
         self.snapshot_height = height;
