@@ -130,7 +130,7 @@ def run_scenario(
     findings = check_record(read_record(record_path))
     epoch_count, expected_count = (
         findings.counts["epochs"],
-        1 if scenario.change_at_s is None else 2,
+        1 + len(scenario.change_times_s),
     )
     message = f"the log has {epoch_count} epochs, expected {expected_count}"
     findings.check_condition(epoch_count == expected_count, "progress", message)

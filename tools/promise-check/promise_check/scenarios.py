@@ -52,8 +52,8 @@ class Scenario:
     """The times at which a stopped validator's files are damaged, its index, and how."""
     has_stable_view: bool = False
     exceeds_delta: bool = False
-    change_at_s: float | None = None
-    """When the members approve a change of a parameter, which begins epoch 1."""
+    change_times_s: list[float] = field(default_factory=list)
+    """When the members approve a change of a parameter. Each begins the next epoch."""
     snapshot_intervals: tuple[int, ...] = (32, 128, 4096)
 
     def __post_init__(self) -> None:
@@ -102,9 +102,9 @@ class Scenario:
         if self.family != "smoke" and self.random.randrange(3):
             delays: Table = {"control_delay_ms": [0, 4], "bulk_delay_ms": [0, choose([10, 80])]}
             sections.append(("[network]", delays | {"bulk_jitter_ms": choose([0, 30])}))
-        if self.change_at_s is not None:
-            change: Table = {"parameter": "max_clock_skew_ms", "value": 1001}
-            sections.append(("[change]", change | {"at_s": round(self.change_at_s, 3)}))
+        for index, time_s in enumerate(self.change_times_s):
+            change: Table = {"parameter": "max_clock_skew_ms", "value": 1001 + index}
+            sections.append(("[[change]]", change | {"at_s": round(time_s, 3)}))
         lines = []
         for heading, table in sections:
             lines += [heading, *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
@@ -287,7 +287,8 @@ def _schedule_epoch_change(scenario: Scenario) -> None:
     """Let validators fail around the boundary of an epoch, and wipe a disk after it."""
     scenario.delta_ms, scenario.snapshot_intervals = 200, (32,)
     uniform, choose = scenario.random.uniform, scenario.random.choice
-    time_s = scenario.change_at_s = uniform(5, 7)
+    time_s = uniform(5, 7)
+    scenario.change_times_s = [time_s]
     if scenario.random.randrange(3) == 0:
         time_s = scenario.crash_all(time_s + uniform(0.1, 1.5))
     else:
@@ -298,6 +299,24 @@ def _schedule_epoch_change(scenario: Scenario) -> None:
         )
     time_s += scenario.get_availability_ttl_s() + _RECOVERY_S
     scenario.add_fault(choose(_DISK_FAULTS), scenario.validators[-1:], time_s, 0.5)
+
+
+def _schedule_byzantine_changes(scenario: Scenario) -> None:
+    """Let the leader and f - 1 others lie at each of several boundaries, while another stalls."""
+    uniform, choose = scenario.random.uniform, scenario.random.choice
+    behaviors = ["equivocate"] * 5 + _BEHAVIORS + _TIMING_BEHAVIORS
+    scenario.add_byzantine_fault(scenario.validators[: scenario.fault_limit - 1], 2, "bad_sync")
+    scenario.add_byzantine_fault("leader", 2, "bad_sync")
+    time_s = 2.0
+    while (time_s := time_s + uniform(3, 5)) < scenario.last_fault_s - _RECOVERY_S:
+        scenario.change_times_s.append(time_s)
+        scenario.add_byzantine_fault("byzantine", time_s + uniform(-0.5, 0.3), choose(behaviors))
+        # Neither fault counts toward f: a short stall closes no link, and bulk data has no bound.
+        target, start_s = [choose(scenario.validators)], time_s + uniform(-0.2, 0.4)
+        if scenario.random.randrange(2):
+            scenario.add_fault("pause", target, start_s, uniform(0.1, 0.8))
+        else:
+            scenario.add_fault("slow_bulk", target, start_s, 2, delay_ms=choose([300, 1500]))
 
 
 _FAMILIES: dict[str, Callable[[Scenario], None]] = {
@@ -316,6 +335,7 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "slow-bulk": _schedule_slow_bulk,
     "state-transfers": _schedule_state_transfers,
     "epoch-change": _schedule_epoch_change,
+    "byzantine-changes": _schedule_byzantine_changes,
 }
 
 CAMPAIGN = [
@@ -334,6 +354,7 @@ CAMPAIGN = [
     "slow-bulk:5",
     "state-transfers:5",
     "epoch-change:5",
+    "byzantine-changes:5",
 ]
 
 
