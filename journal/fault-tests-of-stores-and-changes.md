@@ -28,7 +28,7 @@ The reviews of the early start of round 0, the wide round 0 of an epoch, and the
 | A `store init` that had timed out replaced the identity later | In three of three runs with SeaweedFS, the node lost access to its store | The identity stays |
 | `restore` took another validator's store | The owner was locked out | It is refused |
 | An intact node refused evicted batches to its peers | One run, for 150 s. Four attempts did not repeat it, so the cause, a stale location in the lanes, is inferred from the code | Not verified |
-| At a boundary, a feed's page had the old epoch's digest and the new one's signatures | Five of eight runs of `byzantine-changes` | FEEDS |
+| At a boundary, a feed's page had the old epoch's digest and the new one's signatures | Eight of 14 runs of `byzantine-changes`. Clients would have taken the honest node for a liar | None of nine |
 | A volume fills up during an outage of the store | Each start exits before it has uploaded anything | Open |
 
 The page of the feed showed why one change per run is too few: six runs of `epoch-change` had missed it. `byzantine-changes` has five or six boundaries per run.
