@@ -79,10 +79,18 @@ pub(crate) async fn read_page(
     principal: &Arc<Principal>,
     request: GetFeedRequest,
 ) -> Result<GetFeedResponse, Status> {
-    let page = PageReader::new(api, principal, request)?
-        .read_page()
-        .await?;
-    page.certify_entries(api, principal).await
+    let get_epoch = || api.context.membership.get_value().get_epoch();
+    loop {
+        let epoch = get_epoch();
+        let page = PageReader::new(api, principal, request.clone())?
+            .read_page()
+            .await?;
+        let result = page.certify_entries(api, principal).await;
+        // A later committee may have signed a digest that lacks the results of the epoch that has ended.
+        if get_epoch() == epoch {
+            return result;
+        }
+    }
 }
 
 impl PageReader {
