@@ -34,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--validator-cores", type=int, default=8)
     parser.add_argument("--rate", type=int, default=1_000, help="payments a second")
+    # A follower's work at a low rate is mostly per batch and per block.
+    parser.add_argument("--interval-ms", type=int, default=200, help="of blocks and batches")
     parser.add_argument("--duration-s", type=int, default=20)
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     return parser.parse_args()
@@ -127,8 +129,8 @@ def run_network(arguments: argparse.Namespace, directory: Path) -> None:
         *(bench, "generate", "workloads/unshaped-16.toml", "--hosts", directory / "hosts.txt"),
         *("--dir", network, "--validators", arguments.validators, "--rate", arguments.rate),
         *("--duration-s", arguments.duration_s, "--with=accounts=10000", "--with=clients=200"),
-        # A follower's work at this rate is mostly per batch and per block.
-        *("--with=block_interval_ms=50", "--set=batch_interval_ms=50"),
+        f"--with=block_interval_ms={arguments.interval_ms}",
+        f"--set=batch_interval_ms={arguments.interval_ms}",
     )
     followers = create_followers(arguments, directory)
     cores = sorted(os.sched_getaffinity(0))
