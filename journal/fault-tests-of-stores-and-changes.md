@@ -29,7 +29,7 @@ The reviews of the early start of round 0, the wide round 0 of an epoch, and the
 | `restore` took another validator's store | The owner was locked out | It is refused |
 | An intact node refused evicted batches to its peers | One run, for 150 s. Four attempts did not repeat it, so the cause, a stale location in the lanes, is inferred from the code | Not verified |
 | At a boundary, a feed's page had the old epoch's digest and the new one's signatures | Eight of 14 runs of `byzantine-changes`. Clients would have taken the honest node for a liar | None of nine |
-| A volume fills up during an outage of the store | Each start exits before it has uploaded anything | Open |
+| A volume fills up during an outage of the store | Each start exited before it had uploaded anything | It evicts first, and recovers |
 
 The page of the feed showed why one change per run is too few: six runs of `epoch-change` had missed it. `byzantine-changes` has five or six boundaries per run.
 
@@ -50,5 +50,7 @@ Except in the promise check and the simulators, each node had a network namespac
 | The promise check | 18 scenarios besides `byzantine-changes` | No violation. One failed because the checker did not know that a stream announces an epoch |
 | The protocol simulator | About 2,900 seeds before the last changes of the deadlines, 5,000 after them, and 2,000 with a change | Two of the first group blamed a leader that seemed to have resigned. In the one that was traced, it had blamed the view without a leader before it won that term |
 | The node simulator | An unfinished search from seed 710,000, and 120 seeds from 720,000 | The halt above |
+
+After the last of these fixes, six scenarios of the promise check passed again. So did the full volume, the recovery with a lagging survivor, the random run that had found the refused batches, and a run of seven changes with queues, stores and a follower.
 
 Not tested: TLS to a store, credentials from the environment, Amazon's S3, more than six members, and the full rate.
