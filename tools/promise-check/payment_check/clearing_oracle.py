@@ -109,6 +109,11 @@ class ClearingOracle:
         union = collections.Counter(item for partition in partitions for item in partition)
         message = f"{name}: the partitions differ from the whole inbox"
         check_condition(union == collections.Counter(expected_items), "inbox", message)
+        part_counts = collections.Counter(
+            key for partition in partitions for key in set(map(Item.get_payment_key, partition))
+        )
+        split_keys = [key for key, count in part_counts.items() if count > 1]
+        check_condition(not split_keys, "inbox", f"{name}: {split_keys} are in several partitions")
         for partition in partitions:
             is_ordered = partition == list(filter(set(partition).__contains__, expected_items))
             check_condition(is_ordered, "inbox", f"{name}: a partition is not in log order")
