@@ -29,7 +29,7 @@ It reported three of six faults that were planted in the Python client: a simila
 In two runs each, it missed an ignored missing holder, a rejection from before the horizon, and an unchecked relation between the receipts of an answer. It also missed finding 1.
 A run without a violation is therefore weak evidence about rare answers. The guess that the lying node only lacked receipts was wrong: with all receipts of the log, it exposed none of the three.
 
-The false alarm is in seed 9211, and remains in the oracle. An undated row with a final status is withheld once a later window has dropped its dated holder. The manual allows that.
+The false alarm is in seed 9211, and was [repaired later](payment-check-3.md). An undated row with a final status is withheld once a later window has dropped its dated holder. The manual allows that.
 
 ## Instant payments
 
