@@ -52,6 +52,17 @@ Random campaigns found none of these. Each came from a directed case at the meet
 | 12 | Python and the upgrade | `find_payment` failed for every payment of an earlier release |
 | 13 | The two settlement modes | A file that had settled between accounts got `RJCT` when the same bytes went to the gateway |
 
+## After the last fix
+
+At 63f0a15b, which has every fix, these ran from 01:03:51 to 01:10:26 without a violation. From the last finding to the end of testing, 30 minutes passed.
+
+| Campaign | Size |
+|---|---|
+| `campaign`, seeds 9602 and 9604 | 12,395 rows, 1,522 lies, 36 node faults |
+| `instant`, seed 9603 | 3,018 reports, 894 lies, 12 node faults |
+| `gateway --schemas`, seed 9601 | 7,712 posted transactions, 53 killed gateways, 19 node faults, 10,212 valid messages |
+| `upgrade` from 0.5.0, and through 0.1.0, 0.3.0 and 0.5.0 | 5,480 reruns with 102,079 rows |
+
 ## What held in directed cases
 
 - The commands of `docs/gateway.md` work as they are written.
