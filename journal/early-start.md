@@ -13,7 +13,15 @@
 | Silent leader | 953 / 1,507 | 750 / 1,316 |
 | Censor | 943 / 1,515 | 741 / not measured: one run blamed a correct leader, which led to [a larger budget](fixed-deadlines.md) |
 
-With real processes, `local-leaders` at 16 validators, Δ = 100 ms and 3,000 payments a second had a commit p99 of 622 ms and a longest wait of 846 ms. That is one run on a busy machine, with no run of the earlier rules beside it.
+With real processes, this rule was measured only together with [the fixed deadlines](fixed-deadlines.md): three alternating runs of 16 validators at Δ = 100 ms and 3,000 payments a second, on a busy machine.
+
+| Workload | Figure in ms | `942871ef` | `63f0a15b` |
+|---|---|---|---|
+| One crash of the leader | Commit p99 in the worst second | 442, 446, 446 | 336, 336, 340 |
+| `local-leaders` | Commit p99 | 850, 783, 848 | 608, 611, 595 |
+| | Longest commit | 1,546, 965, 1,180 | 831, 969, 826 |
+
+Each commit ran its own attacks. The later `use_deadlines` delays complaints by 160 ms instead of 100, and the later `flood` blames in favor of every successor.
 
 **When the leader may propose early.** It cannot replace its round 0, so a higher lock that appears later costs its term.
 

@@ -38,7 +38,7 @@ On a quiet machine with 32 cores, `local-64-crash` and `local-64-byzantine` satu
 | | Fixed deadlines | 17.3, 16.2, 18.4 | 11, 14, 10 |
 
 So the fixed deadlines replaced leaders until the back-off had raised h, at first always for complaints. Half of a round trip is the median hop, and a deadline must cover the tail.
-h is now at least the whole round trip, as it was before. That change was not measured with real processes.
+h is now at least the whole round trip, as it was before. These workloads were not run again after that change.
 
 In one run each, `restart-storm` failed with a settlement after 7.0 s and 16 view changes. `tight-links` passed, and so did its variants `-crash`, `-byzantine` and `-silent`, with longest commits of 173, 713, 540 and 995 ms.
 `local-byzantine` for 150 s at Δ = 100 ms had a commit p99 of 133 ms, a longest wait of 662 ms, and replaced only its equivocating leader.
