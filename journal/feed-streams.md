@@ -29,7 +29,8 @@ every few updates, and each time its growth began again at 0.4% per update. It t
 In the fluid model, which has no noise, a reader that is busy half of the time got 2.5% of the link before and gets over 30% now, and a steady 10% beside the ledger may burst to over 16% instead of 11.5%.
 
 The stream and the shorter proofs were not measured apart. By their encoding, an entry of a dense feed shrinks from about 1,030 to about 620 bytes.
-[feeds.md](../docs/feeds.md#figures) has the figures from a quiet machine.
+[feeds.md](../docs/feeds.md#figures) has the figures from a quiet machine. There, the version before all of these changes had a p99 of 8,069, 7,676 and 7,610 ms in the first workload, alternating with 111, 125 and 111 ms.
+In the one run of four partitions that had a p99 of 405 ms, the virtual machine waited for its host twenty times as long as in the others.
 
 With real queues (`scripts/shared-queue-ledger.sh`, links of 200 Mbit/s, a member with 5,800 entries a second), three alternating runs had a p99 of 5,095, 4,903 and 4,981 ms before, and 52, 50 and 52 ms after.
 No control message missed Δ, also with `bulk_mbit_s` overstated fourfold, and with 64 log readers on such links.

@@ -28,3 +28,11 @@ An upstream that pushes fewer than half of the batches is replaced. Meanwhile it
 
 The first test now finalizes its block one round trip after the connection, since a subscription needs half of that to arrive. A model that wrote none of the change found it as strict as before.
 The three pushes were not measured apart. [followers.md](../docs/followers.md#figures) has the tree of followers.
+
+## Scale on one machine
+
+I expected 300 followers to fit 24 cores at a block interval of 50 ms. They did not: their work is per batch and per block, mostly on the `bulk` thread, and even a leaf takes 0.07 cores. With 100 followers on a shared machine, the age was 115 ms at p50.
+At 200 ms they fit, but the first of three runs still lagged by 3.4 s. Its logs were not kept. All followers start at once, 25 s before the load, so a slow start of the deeper levels is the first thing to check.
+
+`local-128` did not finish within 70 to 75 s in five runs on 32 idle cores, one of them with Δ and the intervals at 300 ms. In the two runs that were sampled, under 5% of the CPU time was idle and about 40% went to the kernel.
+One log had control messages after 131 to 145 ms at Δ = 100 ms. With 300 ms, a view became active 9 s after the start. No run was given more time, so there is no figure for 128 validators.
