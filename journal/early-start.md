@@ -13,6 +13,8 @@
 | Silent leader | 953 / 1,507 | 750 / 1,316 |
 | Censor | 943 / 1,515 | 741 / not measured: one run blamed a correct leader, which led to [a larger budget](fixed-deadlines.md) |
 
+With that budget, and h covering the whole round trip to a quorum, the nine noisy runs with a censor blamed no correct leader, and their median was 1,512 ms. The other rows were not measured again.
+
 With real processes, this rule was measured only together with [the fixed deadlines](fixed-deadlines.md): three alternating runs of 16 validators at Δ = 100 ms and 3,000 payments a second, on a busy machine.
 
 | Workload | Figure in ms | `942871ef` | `63f0a15b` |
