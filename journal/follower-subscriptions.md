@@ -32,7 +32,9 @@ The three pushes were not measured apart. [followers.md](../docs/followers.md#fi
 ## Scale on one machine
 
 I expected 300 followers to fit 24 cores at a block interval of 50 ms. They did not: their work is per batch and per block, mostly on the `bulk` thread, and even a leaf takes 0.07 cores. With 100 followers on a shared machine, the age was 115 ms at p50.
-At 200 ms they fit, but the first of three runs still lagged by 3.4 s. Its logs were not kept. All followers start at once, 25 s before the load, so a slow start of the deeper levels is the first thing to check.
+At 200 ms they fit, but the first of three runs still lagged by 3.4 s. Its logs were not kept. All followers start at once, 25 s before the load, but in a later run with 200 followers the sampled ones of each level had started within 1 s, and the age was 151 ms at p50.
 
 `local-128` did not finish within 70 to 75 s in five runs on 32 idle cores, one of them with Δ and the intervals at 300 ms. In the two runs that were sampled, under 5% of the CPU time was idle and about 40% went to the kernel.
-One log had control messages after 131 to 145 ms at Δ = 100 ms. With 300 ms, a view became active 9 s after the start. No run was given more time, so there is no figure for 128 validators.
+One log had control messages after 131 to 145 ms at Δ = 100 ms. With 300 ms, a view became active 9 s after the start. 
+One further run on 24 cores, with Δ and the intervals at 500 ms, finished in 78 s. It had no view change, no late control message and no violation in its 128 logs, but saturated the cores:
+the commit p50 was 14 s, and 859 of 30,087 payments stayed unresolved. So 128 validators agree on one log, and one such machine cannot measure their speed.
