@@ -128,5 +128,5 @@ So do the [defects that were only suspected](suspected-defects.md).
 
 - [The baseline](baseline.md)
 - [The benchmark and its history checker](benchmark.md)
-- [Running on 64 hosts](many-hosts.md)
+- [Running on 64 hosts](many-hosts.md), and [version 0.6.0 on them](hosts-at-0.6.0.md)
 - [Earlier figures](earlier-figures.md)
