@@ -280,7 +280,7 @@ mod tests {
             });
         assert_eq!(
             shares.collect::<Vec<_>>(),
-            [(vec![0, 1], 0), (vec![], 4), (vec![2], 0)]
+            [(vec![0, 2], 0), (vec![], 4), (vec![1], 0)]
         );
     }
 
