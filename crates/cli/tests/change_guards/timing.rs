@@ -110,9 +110,17 @@ fn network_that_cannot_meet_delta_recovers_with_a_lower_bound() {
     };
     let balance = read_balance(&cluster);
     delay_control_links(&mut cluster);
-    let halted =
-        cluster.run_command("change propose --set delta_ms=240 --output c.toml --timeout 5");
-    halted.assert_exit(1);
+    // An idle network finalizes a block every second. This one finalizes a block only now and then.
+    let read_height = || {
+        let report = cluster.wait_for_report("validator-0", "a block", |report| {
+            report.finalized.height > 0
+        });
+        report.finalized.height
+    };
+    thread::sleep(Duration::from_secs(1));
+    let first_height = read_height();
+    thread::sleep(Duration::from_secs(6));
+    assert!(read_height() <= first_height + 3);
 
     set_lower_bounds(&mut cluster, Some(240));
     cluster.wait_for_report("validator-0", "the bounds", |report| {
