@@ -148,6 +148,9 @@ fn damaged_objects_a_lost_store_and_a_lost_disk_are_replaced_from_the_peers_stor
         100_000,
         64,
     );
+    // A read from memory would not find the damage.
+    cluster.stop_node(FIRST, Signal::TERM);
+    cluster.start_node(FIRST);
     wait_for_repair(&mut cluster);
 
     fs::remove_dir_all(cluster.get_path("store-validator-0")).unwrap();
