@@ -29,7 +29,7 @@ every few updates, and each time its growth began again at 0.4% per update. It t
 In the fluid model, which has no noise, a reader that is busy half of the time got 2.5% of the link before and gets over 30% now, and a steady 10% beside the ledger may burst to over 16% instead of 11.5%.
 
 The stream and the shorter proofs were not measured apart. By their encoding, an entry of a dense feed shrinks from about 1,030 to about 620 bytes.
-[feeds.md](../docs/feeds.md#figures) has the figures from a quiet machine. There, the version before all of these changes had a p99 of 8,069, 7,676 and 7,610 ms in the first workload, alternating with 111, 125 and 111 ms.
+[The last section](#figures) has the figures from a quiet machine. There, the version before all of these changes had a p99 of 8,069, 7,676 and 7,610 ms in the first workload, alternating with 111, 125 and 111 ms.
 In the one run of four partitions that had a p99 of 405 ms, the virtual machine waited for its host twenty times as long as in the others.
 
 With real queues (`scripts/shared-queue-ledger.sh`, links of 200 Mbit/s, a member with 5,800 entries a second), three alternating runs had a p99 of 5,095, 4,903 and 4,981 ms before, and 52, 50 and 52 ms after.
@@ -72,3 +72,25 @@ check a node could deliver a receipt that fails offline. `main-feeds` has 370,00
 
 A first feed of 20,000 entries on a link of 25 Mbit/s took 12.3 s with `vatrena feed`, against 14.4 s with 0.5.0, and 0.6 s against 1.3 s without pacing. A read up to the present still has one page in flight.
 Python read it in 0.74 s with single calls and in 0.48 s as a stream. One run each.
+
+## Figures
+
+The lag runs from a block's timestamp to the reader's verification. These are three runs of 15 s each on an idle 32-core AMD EPYC virtual machine, with four validators, the links of `main` and the paced API.
+They omit the first 5 s, in which the limit on reads still grows, and the p99 of a large feed reaches 0.75 s.
+
+| Feed | Lag p50, ms | Lag p99, ms | Command |
+|---|---|---|---|
+| A member with 60,000 entries a second | 101, 98, 95 | 176, 120, 120 | `vatrena-bench run workloads/large-member-feed.toml` |
+| The same in four partitions | 118, 88, 89 | 405, 108, 108 | With `--with 'traffic.feed_partitions=[4]'` |
+| Four members, at 40,000 payments a second | 93, 93, 93 | 111, 125, 111 | With `--rate 40000 --with clients=192 --with traffic.feed_readers=8`, and both Zipf exponents at 1.0 |
+| The four busiest accounts, in those runs | 140, 141, 140 | 170, 178, 167 | |
+
+A reader takes about 16 µs of CPU time per entry. One whose node stalls moves to another after 2 s. The remaining figures precede version 0.6.0, and are from an oversubscribed machine.
+
+| Measure | Result | Command |
+|---|---|---|
+| An absence | p50 about 100 ms | `vatrena-bench run workloads/local-feeds.toml --validators 8 --rate 5000 --with traffic.feed_readers=8 --with 'network.slow=[]'` |
+| The index, per payment | 8 bytes, written three times at most; 55 ns on the executor, and 0.6 µs on other threads | `cargo run --release -p vatrena-bench --example feed_index -- DIRECTORY 100` |
+| Finding an account's 164 entries among 100 million, uncached | 46 ms | The same |
+| Rebuilding the index | 530,000 payments a second | |
+| Python | 28 µs per entry, or 87 µs with its transaction decoded | |

@@ -27,7 +27,7 @@ An upstream that pushes fewer than half of the batches is replaced. Meanwhile it
 | Real nodes under payments, with R = 11 s and L = 24 s | No read within 60 s, in the earlier entry's run | Current in every sample from 60 to 85 s after the delay began |
 
 The first test now finalizes its block one round trip after the connection, since a subscription needs half of that to arrive. A model that wrote none of the change found it as strict as before.
-The three pushes were not measured apart. [followers.md](../docs/followers.md#figures) has the tree of followers.
+The three pushes were not measured apart. [The last section](#figures) has the tree of followers.
 
 ## Scale on one machine
 
@@ -38,3 +38,17 @@ At 200 ms they fit, but the first of three runs still lagged by 3.4 s. Its logs 
 One log had control messages after 131 to 145 ms at Δ = 100 ms. With 300 ms, a view became active 9 s after the start. 
 One further run on 24 cores, with Δ and the intervals at 500 ms, finished in 78 s. It had no view change, no late control message and no violation in its 128 logs, but saturated the cores:
 the commit p50 was 14 s, and 859 of 30,087 payments stayed unresolved. So 128 validators agree on one log, and one such machine cannot measure their speed.
+
+## Figures
+
+`scripts/follower-tree.py` runs a tree of followers on one machine, and reports the validators' latency and the age of the followers' states.
+On an idle 32-core AMD EPYC virtual machine, four validators with 1,000 payments a second had 8 cores, and 300 followers in four levels had the other 24. Times are in ms.
+
+| Followers | Block interval | Commit p99 | Age of a follower's executed block, p50 | Samples in which a follower refused reads |
+|---|---|---|---|---|
+| 0 | 200 | 258 | | |
+| 300 | 200 | 258, 261, 258 | 3,368, 297, 226 | 28%, 0, 0 |
+| 0 | 50 | 102, 99, 93 | | |
+| 300 | 50 | 94, 99, 97 | 8,025, 7,210, 8,353 | 90%, 89%, 87% |
+
+The followers did not slow the validators. At 50 ms, each needs 0.07 to 0.1 cores, which is more than they had. The cause of the lag in the first run at 200 ms is not known.
