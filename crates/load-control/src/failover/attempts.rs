@@ -6,6 +6,8 @@ use super::{FailoverPolicy, NodeIndex, Stage};
 
 /// The number of validators in each round of hedges. The last one repeats.
 const FAN_OUTS: [usize; 3] = [1, 4, 8];
+/// The same if every copy was skipped. Two skips of one payment suggest censors that agree on their victims.
+const SKIP_FAN_OUTS: [usize; 2] = [1, 8];
 /// A copy that is this many times too late is hedged without tokens, which bounds every wait. Admission
 /// keeps the queues of correct validators far shorter.
 const UNCONDITIONAL_LATENESS_LIMITS: u32 = 3;
@@ -46,6 +48,8 @@ pub struct Attempts {
     copies: Vec<SentCopy>,
     round: usize,
     round_started_at: Duration,
+    /// Until then, only skipped copies are hedged.
+    timeout_at: Duration,
     failure_count: u32,
     deadline: Option<Duration>,
 }
@@ -62,6 +66,7 @@ impl Attempts {
             copies: Vec::with_capacity(1),
             round: 0,
             round_started_at: now,
+            timeout_at: now,
             failure_count: 0,
             deadline: None,
         }
@@ -197,13 +202,8 @@ impl Attempts {
             }
             return self.handle_release(policy, is_excluded, now);
         }
-        let fan_out = match self.stage {
-            Stage::Commit => FAN_OUTS[self.round.min(FAN_OUTS.len() - 1)],
-            Stage::Settlement => 1,
-        };
-        if !self.permit_hedge(policy, fan_out, has_backlog, now) {
-            return None;
-        }
+        let fan_out = (self.permit_early_hedge(policy, has_backlog, now))
+            .or_else(|| self.permit_late_hedge(policy, has_backlog, now))?;
         self.round += 1;
         if self.stage == Stage::Settlement {
             self.start_round(policy, now);
@@ -255,14 +255,44 @@ impl Attempts {
         None
     }
 
-    /// Returns whether to send `count` further copies now. If not, sets the next deadline.
-    fn permit_hedge(
+    /// Returns the number of copies to send before the round's timeout, if every validator has skipped its
+    /// copy. A lane keeps its order, so waiting for those is pointless.
+    fn permit_early_hedge(
         &mut self,
         policy: &mut FailoverPolicy,
-        count: usize,
         has_backlog: bool,
         now: Duration,
-    ) -> bool {
+    ) -> Option<usize> {
+        let count = SKIP_FAN_OUTS[self.round.min(SKIP_FAN_OUTS.len() - 1)];
+        // After a pause of the client, answers are handled in any order. That adds no lateness.
+        let is_permitted = self.stage == Stage::Commit
+            && !has_backlog
+            && policy.progress[Stage::Commit as usize].is_late_by_margin(self.round_started_at)
+            && (self.copies.iter())
+                .all(|copy| policy.has_skipped_copy(copy.validator_index, copy.sent_at))
+            && policy.progress[Stage::Commit as usize].take_tokens(count);
+        if is_permitted {
+            self.record_losses(policy, self.round + 1, now);
+        }
+        is_permitted.then_some(count)
+    }
+
+    /// Returns the number of copies to send because the round is late. Otherwise sets the next deadline.
+    fn permit_late_hedge(
+        &mut self,
+        policy: &mut FailoverPolicy,
+        has_backlog: bool,
+        now: Duration,
+    ) -> Option<usize> {
+        if now < self.timeout_at {
+            let interval = policy.progress[Stage::Commit as usize].get_margin() / 2;
+            self.deadline = Some(self.timeout_at.min(now + interval));
+            return None;
+        }
+        let count = match self.stage {
+            Stage::Commit => FAN_OUTS[self.round.min(FAN_OUTS.len() - 1)],
+            Stage::Settlement => 1,
+        };
         // Under overload, a validator that refuses has explained its lateness, and a hedge would only
         // take the turn of another payment. A lane keeps its order, so that explains no skipped copy.
         let is_explained = has_backlog
@@ -296,7 +326,7 @@ impl Attempts {
                     .max(MIN_BACKOFF),
             );
         }
-        is_permitted
+        is_permitted.then_some(count)
     }
 
     /// Reports each copy of a round before `round` as lost, once.
@@ -310,7 +340,13 @@ impl Attempts {
 
     fn start_round(&mut self, policy: &FailoverPolicy, now: Duration) {
         self.round_started_at = now;
-        self.deadline = Some(now + policy.get_timeout(self.stage));
+        self.timeout_at = now + policy.get_timeout(self.stage);
+        self.deadline = Some(match self.stage {
+            Stage::Commit => {
+                now + policy.progress[Stage::Commit as usize].get_skip_detection_time()
+            }
+            Stage::Settlement => self.timeout_at,
+        });
     }
 
     fn has_current_copy(&self) -> bool {

@@ -194,6 +194,10 @@ impl FailoverPolicy {
                 (self.probe_tokens + PROBES_PER_COMMIT).min(self.scoreboard.entries.len() as f64);
             let entry = &mut self.scoreboard.entries[usize::from(index)];
             entry.committed_until = entry.committed_until.max(started_at);
+            // A repeated transaction is answered from the log at once, which skips nothing.
+            if now >= started_at + self.progress[stage as usize].get_typical_latency() / 2 {
+                entry.ordered_until = entry.ordered_until.max(started_at);
+            }
             entry.skips.record_commit();
             entry.last_commit_excess = excess;
             (self.scoreboard).record_sample(index, excess, started_at, now);
@@ -267,7 +271,7 @@ impl FailoverPolicy {
     /// Returns whether the validator has committed a copy that was sent clearly later than `sent_at`.
     fn has_skipped_copy(&self, index: NodeIndex, sent_at: Duration) -> bool {
         let margin = self.progress[Stage::Commit as usize].get_margin();
-        self.scoreboard.entries[usize::from(index)].committed_until > sent_at + margin
+        self.scoreboard.entries[usize::from(index)].ordered_until > sent_at + margin
     }
 
     fn has_healthy_validator(&self) -> bool {

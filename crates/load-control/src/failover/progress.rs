@@ -69,6 +69,11 @@ impl Progress {
         self.get_typical_latency() + self.get_tolerance()
     }
 
+    /// Returns the typical age of a skipped copy when its validator commits one that was sent a margin later.
+    pub fn get_skip_detection_time(&self) -> Duration {
+        self.get_typical_latency() + self.get_margin()
+    }
+
     pub fn get_lateness_limit(&self) -> Duration {
         Duration::from_secs_f64(self.typical_lateness_s) + self.get_tolerance()
     }
@@ -80,6 +85,12 @@ impl Progress {
     pub fn get_lateness(&self, started_at: Duration) -> Duration {
         let index = (self.frontier).partition_point(|(start, _)| *start < started_at);
         (self.frontier.get(index)).map_or(Duration::ZERO, |(_, time)| self.progress_time - *time)
+    }
+
+    /// Returns whether a request that began at `started_at` is a margin later than a typical one.
+    pub fn is_late_by_margin(&self, started_at: Duration) -> bool {
+        self.get_lateness(started_at)
+            >= Duration::from_secs_f64(self.typical_lateness_s) + self.get_margin()
     }
 
     /// Returns by how many margins the request was later than a typical one.

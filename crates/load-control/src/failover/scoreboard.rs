@@ -49,6 +49,8 @@ pub(super) struct Entry {
     pub busy_until: Duration,
     /// When the newest copy that it has committed was sent.
     pub committed_until: Duration,
+    /// The same, without the copies that it answered too soon to have ordered them.
+    pub ordered_until: Duration,
     /// When the newest copy that it has settled was committed.
     pub settled_until: Duration,
     /// By how many margins its last commit was later than a typical one.
@@ -124,6 +126,7 @@ impl Scoreboard {
             health: ValidatorHealth::Healthy,
             busy_until: Duration::ZERO,
             committed_until: Duration::ZERO,
+            ordered_until: Duration::ZERO,
             settled_until: Duration::ZERO,
             last_commit_excess: 0.0,
             last_loss_at: Duration::ZERO,

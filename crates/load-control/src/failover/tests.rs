@@ -79,6 +79,52 @@ fn answer_from_the_log_makes_no_payment_late() {
     assert_eq!(lateness, Duration::ZERO);
 }
 
+/// Returns the time and the size of each hedge of a payment, while `indexes` commit others for 300 ms.
+fn list_hedges(
+    policy: &mut FailoverPolicy,
+    mut now: Duration,
+    indexes: Range<NodeIndex>,
+) -> Vec<(u128, usize)> {
+    let (started_at, mut attempts) = (now, start_attempts(policy, now));
+    let mut hedges = Vec::new();
+    for _ in 0..60 {
+        commit_payments(policy, &mut now, 25, indexes.clone());
+        let sizes = run_attempts(policy, &mut attempts, now);
+        hedges.extend(
+            sizes
+                .iter()
+                .map(|size| ((now - started_at).as_millis(), *size)),
+        );
+    }
+    hedges
+}
+
+#[test]
+fn skipped_copies_are_hedged_before_their_timeout() {
+    let (mut policy, now) = create_trained_policy(16);
+    assert_eq!(list_hedges(&mut policy, now, 0..16), [(140, 1), (275, 8)]);
+}
+
+#[test]
+fn answer_from_the_log_skips_no_copy() {
+    let (mut policy, now) = create_trained_policy(16);
+    policy.record_completion(0, Stage::Commit, now + LATENCY, now + LATENCY);
+    assert!(!policy.has_skipped_copy(0, now));
+}
+
+#[test]
+fn answers_that_a_paused_client_handles_out_of_order_cause_no_early_hedge() {
+    let (mut policy, now) = create_trained_policy(16);
+    let mut attempts = start_attempts(&policy, now);
+    let resumed_at = now + LATENCY * 3 / 2;
+    policy.record_completion(0, Stage::Commit, now + LATENCY / 2, resumed_at);
+    assert!(policy.has_skipped_copy(0, now));
+    assert_eq!(
+        attempts.handle_deadline(&mut policy, false, |_| false, resumed_at),
+        None
+    );
+}
+
 #[test]
 fn tokens_bound_the_hedges_of_late_payments_but_not_of_very_late_ones() {
     let (mut policy, mut now) = create_trained_policy(64);

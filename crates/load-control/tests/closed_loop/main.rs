@@ -171,9 +171,7 @@ fn validators_that_censor_one_payment_in_a_hundred_are_demoted() {
     assert!(lane_count <= 9, "{lane_count} lanes are still in use");
 }
 
-/// A known issue: the hedges of some censored payments commit too late.
 #[test]
-#[should_panic(expected = "of the commits took over a second")]
 fn commits_take_under_a_second_while_f_validators_censor() {
     for seed_offset in 0..5 {
         let scenario = Scenario {
@@ -186,6 +184,18 @@ fn commits_take_under_a_second_while_f_validators_censor() {
             "{fraction} of the commits took over a second"
         );
     }
+}
+
+/// A known issue: when the attack begins, a few payments meet two censors in a row.
+#[test]
+#[should_panic(expected = "of the commits took over a second")]
+fn commits_take_under_a_second_when_31_of_64_validators_begin_to_censor() {
+    let scenario = create_scenario(64, vec![0.75; FAULT_RUN_S]);
+    let fraction = run_fault(&scenario, Behavior::Censor(0.5)).get_fraction_over(1_000);
+    assert!(
+        fraction == 0.0,
+        "{fraction} of the commits took over a second"
+    );
 }
 
 #[test]
