@@ -32,7 +32,8 @@ def _build_parser() -> argparse.ArgumentParser:
     instant = commands.add_parser("instant", help="reserve, answer, recall and return payments")
     gateway = commands.add_parser("gateway", help="exchange ISO 20022 messages through gateways")
     gateway.add_argument("--schemas", type=_resolve_path, help="validate with these XSD files")
-    parser.set_defaults(schemas=None)
+    gateway.add_argument("--admit-member", action="store_true", help="a bank joins during the run")
+    parser.set_defaults(schemas=None, admit_member=False)
     for command in (campaign, instant, gateway):
         command.add_argument(
             "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
@@ -40,6 +41,8 @@ def _build_parser() -> argparse.ArgumentParser:
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--phase-count", type=int, default=10, help="each has one fault")
         command.add_argument("--phase-duration-s", type=float, default=10)
+        command.add_argument("--token", action="store_true", help="keep account keys in SoftHSM")
+        command.add_argument("--stores", action="store_true", help="restore from object stores")
     upgrade = commands.add_parser("upgrade", help="rerun the files of released programs")
     upgrade.add_argument("old_programs", type=_resolve_path, nargs="+", metavar="OLD_PROGRAM")
     upgrade.add_argument("--retention-days", type=int, help="id_retention_days of the network")
@@ -65,6 +68,9 @@ def _create_check(
             arguments.phase_count,
             arguments.phase_duration_s,
             arguments.schemas,
+            arguments.token,
+            arguments.stores,
+            arguments.admit_member,
         )
         return _CAMPAIGNS[arguments.command](campaign, directory, arguments.base_port)
     upgrade = UpgradeScenario(

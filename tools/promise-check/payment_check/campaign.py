@@ -18,6 +18,7 @@ from promise_check.history import Findings, History
 from promise_check.recorder import read_whole_log
 from promise_check.wallet import Wallet
 
+from .deployment import create_store, create_token, has_store
 from .instructions import Channel, get_member, send_instruction
 from .library import look_up_with_library, send_with_library
 from .network import FOLLOWER, LIES_FILE_NAME, MEMBERS, Network
@@ -45,6 +46,17 @@ class CampaignScenario:
     phase_duration_s: float
     schema_directory: Path | None = None
     """Has the schemas of ISO 20022, such as `pacs.008.001.08.xsd`."""
+    uses_token: bool = False
+    uses_stores: bool = False
+    admits_member: bool = False
+
+    def prepare_members(self, network: Network) -> None:
+        """Call it before the nodes start."""
+        for member in network.list_members():
+            if self.uses_token:
+                create_token(network, member)
+            if self.uses_stores:
+                create_store(network, member)
 
 
 def inject_fault(
@@ -52,8 +64,12 @@ def inject_fault(
 ) -> None:
     third_s = duration_s / 3
     fault = generator.choice(["none", "kill", "delete_index", "pause", "wipe"])
-    count = {"none": 0, "wipe": 1}.get(fault, generator.randint(1, len(network.nodes)))
-    nodes = generator.sample(network.nodes, count)
+    if fault in ("none", "wipe") and has_store(network, network.nodes[0]):
+        fault = "restore"
+    count = {"none": 0, "wipe": 1, "restore": 1}.get(
+        fault, generator.randint(1, len(network.nodes))
+    )
+    nodes = generator.sample(network.list_members() if fault == "restore" else network.nodes, count)
     findings.counts[f"nodes with fault {fault}"] += count
     time.sleep(third_s)
     for node in nodes:
@@ -65,6 +81,8 @@ def inject_fault(
     for node in nodes:
         if fault == "wipe":
             network.wipe_disk(node)
+        elif fault == "restore":
+            findings.counts["restored backups"] += network.restore_disk(node)
         elif fault == "delete_index":
             network.delete_id_index(node)
         if fault == "pause":
@@ -116,6 +134,7 @@ class Campaign:
         network = self._network
         network.launch_members(retention_days)
         follower_setting = network.add_follower()
+        self._scenario.prepare_members(network)
         network.start_nodes()
         for account, balance in OPENING_BALANCES.items():
             network.open_account(account, get_member(account), balance)

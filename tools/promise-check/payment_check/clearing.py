@@ -15,6 +15,7 @@ from promise_check.history import Findings
 
 from .campaign import CampaignScenario, inject_fault
 from .clearing_oracle import BankRecord, ClearingOracle, ClearingRecord
+from .deployment import admit_member, create_token
 from .gateways import INSTANCE_COUNT, Gateways
 from .hub import Hub
 from .hub_traffic import HubTraffic
@@ -22,6 +23,7 @@ from .messages import CUSTOMER_IBANS, CUSTOMER_MARKER, find_schema_name
 from .network import FIRST_FREE_PORT_OFFSET, LIES_FILE_NAME, MEMBERS, Network
 
 *_BANKS, _THIRD_BANK = MEMBERS
+_JOINING_BANK = _BANKS[-1]
 _OPENING_BALANCE = 10**8
 _PARTITION_COUNT = 3
 _CUT_OFF_COUNT = 5
@@ -41,18 +43,26 @@ class ClearingCampaign:
         return findings
 
     def record_run(self) -> ClearingRecord:
-        network = self._network
+        network, scenario = self._network, self._scenario
         network.directory.mkdir()
         with contextlib.ExitStack() as stack:
             stack.callback(network.stop_nodes)
+            if scenario.admits_member:
+                network.nodes.remove(_JOINING_BANK)
             network.launch_members(self._random.choice([None, 30]))
+            scenario.prepare_members(network)
             network.start_nodes()
             stack.enter_context(network.run_lying_node(self._scenario.tls_proxy))
-            hubs = {bank: self._connect_bank(bank, stack) for bank in _BANKS}
-            with HubTraffic(hubs, self._record, self._scenario.seed).run_hubs():
-                for phase in range(self._scenario.phase_count):
+            founders = [bank for bank in _BANKS if bank in network.nodes]
+            hubs = {bank: self._connect_bank(bank, stack) for bank in founders}
+            traffic = HubTraffic(hubs, self._record, scenario.seed, _BANKS)
+            with traffic.run_hubs():
+                for phase in range(scenario.phase_count):
+                    if scenario.admits_member and phase == scenario.phase_count // 3:
+                        self._admit_bank()
+                        traffic.add_hub(_JOINING_BANK, self._connect_bank(_JOINING_BANK, stack))
                     self._run_phase(phase)
-            for bank, hub in hubs.items():
+            for bank, hub in traffic.hubs.items():
                 self._read_bank(bank, hub)
             log = network.require_success("log", "--transactions", "--json", client=_THIRD_BANK)
         self._find_customer_data(log)
@@ -60,6 +70,12 @@ class ClearingCampaign:
         self._findings.counts["lies"] = len(lies)
         network.require_success("audit", "--genesis=genesis.toml", _THIRD_BANK)
         return self._record
+
+    def _admit_bank(self) -> None:
+        admit_member(self._network, _JOINING_BANK, self._scenario.uses_stores)
+        if self._scenario.uses_token:
+            create_token(self._network, _JOINING_BANK)
+        self._findings.counts["admitted members"] += 1
 
     def _connect_bank(self, bank: str, stack: contextlib.ExitStack) -> Hub:
         network, index = self._network, _BANKS.index(bank)
@@ -84,15 +100,15 @@ class ClearingCampaign:
             network.make_change(f"--set=availability_ttl_ms={10_001 + phase}")
             self._findings.counts["changes"] += 1
         elif phase % 3 == 1:
-            account = f"{self._random.choice(_BANKS)}.EUR"
+            account = f"{self._random.choice(list(self._gateways))}.EUR"
             network.require_success("account", "block", account)
             time.sleep(duration_s / 5)
             network.require_success("account", "unblock", account)
         else:
-            self._rotate_encryption_key(self._random.choice(_BANKS))
+            self._rotate_encryption_key(self._random.choice(list(self._gateways)))
 
     def _kill_gateways(self, generator: random.Random) -> None:
-        for gateways in generator.sample(list(self._gateways.values()), len(_BANKS)):
+        for gateways in generator.sample(list(self._gateways.values()), len(self._gateways)):
             ports = generator.sample(gateways.ports, generator.randint(1, INSTANCE_COUNT))
             time.sleep(generator.uniform(0, self._scenario.phase_duration_s / 4))
             gateways.kill_instances(*ports)

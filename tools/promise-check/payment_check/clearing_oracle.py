@@ -17,7 +17,7 @@ INSTANT_TIMEOUT = datetime.timedelta(seconds=7)
 
 _CLOCK_TOLERANCE = datetime.timedelta(seconds=3)
 """Bounds how far a block's timestamp is behind the time of its finalization."""
-_ADMISSION_REASONS = frozenset({"AM02", "AM04", "TM01"})
+_ADMISSION_REASONS = frozenset({"AC03", "AM02", "AM04", "CNOR", "TM01"})
 """The reasons of an instant payment that was never reserved."""
 _LEDGER_REASONS = _ADMISSION_REASONS | {"AB05", "AC06"}
 _PAYMENT_TYPES = (MessageType.PAYMENT, MessageType.STATUS, MessageType.STATUS_REQUEST)

@@ -38,9 +38,15 @@ def _get_time() -> datetime.datetime:
 
 
 class HubTraffic:
-    def __init__(self, hubs: dict[str, Hub], record: ClearingRecord, seed: int) -> None:
-        self._hubs, self._record, self._random = hubs, record, random.Random(seed)
-        self._numbers = {bank: itertools.count(1) for bank in hubs}
+    def __init__(
+        self, hubs: dict[str, Hub], record: ClearingRecord, seed: int, banks: Sequence[str] = ()
+    ) -> None:
+        """All of `banks` get payments, also those that have no hub yet."""
+        self.hubs, self._record, self._random = hubs, record, random.Random(seed)
+        self._banks = list(banks or hubs)
+        self._numbers = {bank: itertools.count(1) for bank in self._banks}
+        self._tasks = ThreadPoolExecutor(_SENDER_COUNT + len(self._banks))
+        self._readers: list[Future[None]] = []
         self._transfers: dict[tuple[str, str], Transfer] = {}
         self._calls = ThreadPoolExecutor(_MAX_CONCURRENT_CALLS)
         self._answers: list[Future[str]] = []
@@ -49,8 +55,8 @@ class HubTraffic:
     @contextlib.contextmanager
     def run_hubs(self) -> Iterator[None]:
         """On exit, wait until each payment is final and each inbox is read."""
-        with self._calls, ThreadPoolExecutor(_SENDER_COUNT + len(self._hubs)) as executor:
-            readers = [executor.submit(self._follow_inbox, bank) for bank in self._hubs]
+        with self._calls, self._tasks as executor:
+            self._readers += [executor.submit(self._follow_inbox, bank) for bank in self.hubs]
             senders = [executor.submit(self._send_payments) for _ in range(_SENDER_COUNT)]
             try:
                 yield
@@ -60,16 +66,20 @@ class HubTraffic:
             finally:
                 self._stops_sending.set()
                 self._stops_reading.set()
-            for reader in readers:
+            for reader in self._readers:
                 reader.result()
             for answer in self._answers:
                 answer.result()
+
+    def add_hub(self, bank: str, hub: Hub) -> None:
+        self.hubs = self.hubs | {bank: hub}
+        self._readers.append(self._tasks.submit(self._follow_inbox, bank))
 
     def _follow_inbox(self, bank: str) -> None:
         cursor = ""
         while True:
             is_last = self._stops_reading.is_set()
-            page, cursor = self._hubs[bank].read_page(cursor=cursor, wait_s=2)
+            page, cursor = self.hubs[bank].read_page(cursor=cursor, wait_s=2)
             if is_last and not page:
                 return
             self._record.banks[bank].inbox += page
@@ -91,7 +101,7 @@ class HubTraffic:
 
     def _send_payments(self) -> None:
         while not self._stops_sending.is_set():
-            debtor = self._random.choice(list(self._hubs))
+            debtor = self._random.choice(list(self.hubs))
             count = self._random.choice([1, 1, 1, self._random.randint(2, _MAX_BATCH_SIZE)])
             transfers = [self._build_transfer(debtor) for _ in range(count)]
             xml, transfer = messages.format_payment(*transfers), transfers[0]
@@ -100,6 +110,8 @@ class HubTraffic:
             calls.append((debtor, messages.format_status_request(transfer), transfer))
             status = self._post_concurrently(calls)[0]
             self._repeat_payment(transfer)
+            if transfer.creditor_bank not in self.hubs:
+                continue
             if status == "ACSC" and self._random.randrange(2):
                 self._recall_payment(transfer)
             if self._random.randrange(2):
@@ -107,7 +119,7 @@ class HubTraffic:
 
     def _build_transfer(self, debtor: str) -> Transfer:
         """All banks count their ids from 1, in payments, recalls and returns alike."""
-        banks, number, now = list(self._hubs), next(self._numbers[debtor]), _get_time()
+        banks, number, now = self._banks, next(self._numbers[debtor]), _get_time()
         amount = number + 10 * _CENT * banks.index(debtor)
         if self._random.randrange(12) == 0:
             amount += 2 * self._record.banks[debtor].opening_balance
@@ -156,7 +168,7 @@ class HubTraffic:
     def _post_message(self, bank: str, xml: str, *transfers: Transfer) -> str:
         """Record the status of each transaction, and return that of the first."""
         start_time = _get_time()
-        response = self._hubs[bank].post_message(xml)
+        response = self.hubs[bank].post_message(xml)
         if response.status != HTTPStatus.OK:
             raise RuntimeError(f"{bank} got {response} for {xml}")
         self._record.responses.append(response.body)

@@ -48,6 +48,7 @@ class InstantCampaign:
         with contextlib.ExitStack() as stack:
             stack.callback(network.stop_nodes)
             network.launch_members(None)
+            self._scenario.prepare_members(network)
             network.start_nodes()
             for bank in _BANKS:
                 network.open_account(f"{bank}.EUR", bank, OPENING_BALANCE)

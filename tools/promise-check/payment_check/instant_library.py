@@ -7,7 +7,7 @@ from pathlib import Path
 
 import vatrena
 
-from .library import open_client, patch_sleep
+from .library import load_key, open_client, patch_sleep
 from .network import MEMBERS
 
 _STATUSES = {vatrena.Outcome.SETTLED: "settled", vatrena.Outcome.RESERVED: "pending"}
@@ -30,7 +30,7 @@ def _run_command(
 ) -> vatrena.Settlement | vatrena.SettlementReceipt | None:
     command, member = arguments.words[-1], arguments.payer.removesuffix(".EUR")
     [key_path] = arguments.directory.glob("keys/*.EUR.key")
-    key = vatrena.SecretKey.load_file(key_path)
+    key = load_key(key_path)
     if command == "reserve":
         return client.reserve_payment(
             key,

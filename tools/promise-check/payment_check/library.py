@@ -46,6 +46,14 @@ def patch_sleep() -> contextlib.AbstractContextManager[object]:
     return mock.patch("time.sleep", lambda duration_s: select.select([], [], [], duration_s))
 
 
+def load_key(path: Path) -> vatrena.SigningKey:
+    if not (path.parent / "token.toml").exists():
+        return vatrena.SecretKey.load_file(path)
+    from vatrena.token import TokenKey  # Only a token needs the extra `vatrena[pkcs11]`.
+
+    return TokenKey.load_file(path)
+
+
 def open_client(directory: Path, timeout_s: float) -> vatrena.Client:
     settings = tomllib.loads((directory / "client.toml").read_text())
     create_client = functools.partial(
@@ -84,7 +92,7 @@ def _send_payment(directory: Path, request: dict[str, str]) -> vatrena.Settlemen
     date, deadline = request["date"], request.get("deadline")
     with open_client(directory, float(request["timeout"])) as client:
         return client.send_payment(
-            vatrena.SecretKey.load_file(directory / "keys" / f"{request['payer']}.key"),
+            load_key(directory / "keys" / f"{request['payer']}.key"),
             payer=request["payer"],
             payee=request["payee"],
             amount=request["amount"],

@@ -11,7 +11,7 @@ import sys
 import time
 import tomllib
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -52,6 +52,11 @@ class Network:
     clock_offset_s: int = 0
     nodes: list[str] = field(default_factory=lambda: list(MEMBERS))
     processes: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
+    variables: dict[str, str] = field(default_factory=dict)
+    """Added to the environment of every process."""
+
+    def list_members(self) -> list[str]:
+        return [node for node in self.nodes if node in MEMBERS]
 
     def get_time(self) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(time.time() + self.clock_offset_s, datetime.UTC)
@@ -64,7 +69,9 @@ class Network:
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
         if library is None:
             raise FileNotFoundError("libfaketimeMT.so.1 is missing; install Debian's faketime")
-        return os.environ | {
+        return {
+            **os.environ,
+            **self.variables,
             "LD_PRELOAD": str(library),
             "FAKETIME": f"{self.clock_offset_s:+}",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
@@ -113,25 +120,31 @@ class Network:
         return option in self.require_success(*command.split(), "--help").split()
 
     def launch_members(self, retention_days: int | None) -> None:
-        has_directory = self.has_option("member init", "--routing-id")
-        for member in MEMBERS:
-            self.require_success(
-                *("member", "init", "--dir", member, "--name", member, "--host", "127.0.0.1"),
-                *("--base-port", self._get_base_port(member)),
-                *(("--routing-id", BICS[member]) if has_directory else ()),
-                *(("--issue", "EUR:2") if member == MEMBERS[0] else ()),
-            )
+        members = self.list_members()
+        for member in members:
+            self.initialize_member(member)
         chain_id = self.require_success(
             *("genesis", "assemble", "--name", "check", "--delta-ms", _DELTA_MS),
             *(() if retention_days is None else ("--id-retention-days", retention_days)),
-            *(f"{member}/descriptor.toml" for member in MEMBERS),
+            *(f"{member}/descriptor.toml" for member in members),
         ).split()[-1]
-        for member in MEMBERS:
-            options = ("--dir", member, "--genesis", "genesis.toml", "--chain-id", chain_id)
-            self.require_success("member", "join", *options)
-            self.set_option(
-                f"{member}/node.toml", "snapshot_interval_blocks", _SNAPSHOT_INTERVAL_BLOCKS
-            )
+        for member in members:
+            self.join_member(member, "genesis.toml", chain_id)
+
+    def initialize_member(self, member: str) -> None:
+        has_directory = self.has_option("member init", "--routing-id")
+        self.require_success(
+            *("member", "init", "--dir", member, "--name", member, "--host", "127.0.0.1"),
+            *("--base-port", self._get_base_port(member)),
+            *(("--routing-id", BICS[member]) if has_directory else ()),
+            *(("--issue", "EUR:2") if member == MEMBERS[0] else ()),
+        )
+
+    def join_member(self, member: str, genesis_name: str, chain_id: str) -> None:
+        options = ("--dir", member, "--genesis", genesis_name, "--chain-id", chain_id)
+        self.require_success("member", "join", *options)
+        interval = _SNAPSHOT_INTERVAL_BLOCKS
+        self.set_option(f"{member}/node.toml", "snapshot_interval_blocks", interval)
 
     def add_follower(self) -> str:
         """Create the follower, and return the line of `client.toml` that selects it."""
@@ -152,7 +165,7 @@ class Network:
         directory = self.directory / f"{member}-{name}"
         ignored = shutil.ignore_patterns(f"{member}.key", "*.keyring", "issuer-*")
         shutil.copytree(self.directory / member / "keys", directory / "keys", ignore=ignored)
-        shutil.copy(self.directory / "genesis.toml", directory)
+        shutil.copy(self.directory / member / "genesis.toml", directory)
         self.issue_credential(member, name, scopes)
         (directory / "client.toml").write_text(f'credential = "client.pem"\n{settings}')
         return directory.name
@@ -234,6 +247,11 @@ class Network:
     def wipe_disk(self, node: str) -> None:
         shutil.rmtree(self.directory / node / "data")
 
+    def restore_disk(self, node: str) -> bool:
+        """Replace the data of `node` by its last backup, and return whether there is one."""
+        self.wipe_disk(node)
+        return self.run_command("restore", "--dir", node).returncode == 0
+
     def delete_id_index(self, node: str) -> None:
         shutil.rmtree(self.directory / node / "data" / "sequence-index")
 
@@ -267,11 +285,12 @@ class Network:
                     raise RuntimeError(f"{node} is not ready (exit code {process.poll()}): {log}")
                 time.sleep(_POLL_INTERVAL_S)
 
-    def make_change(self, *options: object) -> None:
+    def make_change(self, *options: object, approvers: Sequence[str] = ()) -> None:
         name = f"change-{time.monotonic_ns()}"
-        approvals = [f"{name}.{member}" for member in MEMBERS]
+        approvers = approvers or self.list_members()
+        approvals = [f"{name}.{member}" for member in approvers]
         self.require_success("change", "propose", *options, "--output", name)
-        for member, approval in zip(MEMBERS, approvals, strict=True):
+        for member, approval in zip(approvers, approvals, strict=True):
             self.require_success("change", "list", client=member)
             self.require_success("change", "approve", name, "--output", approval, client=member)
         # `submit` refuses a change until the validators have reported their state to each other.
