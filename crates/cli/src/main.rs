@@ -56,8 +56,10 @@ enum Command {
     /// Create or reopen a network on loopback, and run its validators
     Devnet(commands::devnet::Arguments),
     /// Pay, and wait for the verified outcome
+    #[command(after_long_help = include_str!("../help/pay.txt"))]
     Pay(commands::pay::Arguments),
     /// Pay every row of a CSV file or an ISO 20022 pacs.008 message
+    #[command(after_long_help = include_str!("../help/pay-file.txt"))]
     PayFile(commands::pay_file::Arguments),
     /// Send and answer instant payments, returns and recalls
     #[command(subcommand)]
@@ -67,8 +69,10 @@ enum Command {
     /// Print the verified balance of an account
     Balance(commands::balance::Arguments),
     /// Print the verified outcome of a payment, by its UETR, reference or sequence
+    #[command(after_long_help = include_str!("../help/lookup.txt"))]
     Lookup(commands::lookup::Arguments),
     /// Export the verified movements of an account as CSV or camt.053
+    #[command(after_long_help = include_str!("../help/statement.txt"))]
     Statement(commands::statement::Arguments),
     /// Print the transactions of a member or an account, verified to be complete
     Feed(commands::feed::Arguments),
@@ -77,7 +81,7 @@ enum Command {
     /// Check a receipt offline
     Verify(commands::verify::Arguments),
     /// Open and administer accounts
-    #[command(subcommand)]
+    #[command(subcommand, after_long_help = include_str!("../help/account.txt"))]
     Account(commands::account::Command),
     /// Create funds in an account; signed by the currency's issuer
     Issue(commands::account::FundingArguments),

@@ -30,8 +30,10 @@ pub struct Arguments {
     /// The account that signed the transaction; with an id, any account of the same member
     #[arg(long, visible_alias = "from", value_name = "ACCOUNT", value_parser = AccountId::parse_input)]
     payer: Option<AccountId>,
+    /// The sequence of the payer's transaction
     #[arg(long, value_name = "NUMBER", group = "identity", requires = "payer")]
     sequence: Option<u64>,
+    /// The payment's UETR
     #[arg(long, value_name = "UUID", group = "identity")]
     uetr: Option<Uetr>,
     /// The TxId of a pacs.008 transaction, its InstrId if that is an id, or the payment_id of a CSV row

@@ -2,6 +2,21 @@
 //!
 //! All clients of a group share one [`FailoverPolicy`], so what one payment learns about a validator
 //! spares every later one. Each payment has its [`Attempts`].
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | A connection fails, an answer is invalid, or a refusal is false | Resend at once, and demote the validator |
+//! | A validator is overloaded or unavailable | Resend at once, and avoid it for its retry hint |
+//! | Every healthy validator is busy, or none is reachable | Queue the payments, and release them oldest first |
+//! | A copy is later than is typical | Hedge: send copies to more validators in each round |
+//! | A validator's score is above another's | Send a proportional part of its payments there |
+//! | Its score is clearly above the median, it advertises slow links, or it skips copies | Demote it, and probe it with duplicates until its score is restored |
+//! | A validator leads a large committee | Send its payments to the others, since its load delays every block |
+//!
+//! Hedges draw on a token bucket, so that they cannot multiply an overload. A copy that is far too late needs no token.
+//!
+//! `cargo test -p vatrena-client --test client failover -- --nocapture` runs the library against 64 mock validators, and
+//! `cargo test -p vatrena-load-control --test closed_loop -- --nocapture` runs this policy in a loop with admission.
 
 mod attempts;
 mod backlog;

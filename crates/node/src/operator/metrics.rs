@@ -208,7 +208,7 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
             ("upstream_connected", "1 while the follower is connected to the upstream", Value::from_integer(upstream.is_connected)),
         ])).collect(),
         report.stages.iter().map(|(stage, statistics)| (label("stage", stage), vec![
-            ("stage_seconds", "Latency of one stage of a payment's path", Value::Histogram(statistics)),
+            ("stage_seconds", "Latency of one stage of a payment's path. assembly, execution and certification count from the block's timestamp", Value::Histogram(statistics)),
         ])).collect(),
         report.scan.damage.iter().map(|(kind, counts)| (label("kind", kind), vec![
             ("scan_damage_found", "Damaged records and files that the scan has found", Value::Counter(counts.found_count)),
@@ -226,7 +226,7 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
             ("credential_expiry_timestamp_seconds", "When the first of the member's connected credentials expires", Value::from_milliseconds(expiry.expires_at_ms)),
         ])).collect(),
         report.batch_bytes.iter().map(|(cause, &size_bytes)| (label("cause", cause), vec![
-            ("batch_bytes", "Bytes of batches that were sent or received", Value::Counter(size_bytes)),
+            ("batch_bytes", "Bytes of batches. Sent: direct as the owner, relayed, served on request from the peer's credit, served_spare from spare capacity; shed is not relayed for lack of capacity. Received: pushed and fetched as the first copy, duplicate, discarded. Estimated requests: declined, timed_out, hedged", Value::Counter(size_bytes)),
         ])).collect(),
         api.refusal_counts.iter().map(|(cause, &count)| (label("cause", cause), vec![
             ("api_refusals", "Refused submissions", Value::Counter(count)),

@@ -38,6 +38,7 @@ enum Format {
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The account whose debits and credits to list
     #[arg(value_parser = AccountId::parse_input)]
     account: AccountId,
     /// The first day, in the configuration's time_zone, or the first instant, such as
