@@ -139,13 +139,17 @@ fn owner_refuses_payments_before_the_holders_stop_its_lane() {
         write_filler(disk_path, get_usable_mib(&cluster, name) - USABLE_MIB);
     }
     let endpoint = cluster.create_endpoint(NODE);
-    wait_until("the owner refuses payments for its disk share", || {
+    // Batches in flight count toward the share twice, so the first refusal can end without a finding.
+    // The load therefore continues until the node reports one.
+    let report = cluster.wait_for_report(NODE, "a refusal for its disk share", |report| {
         let refusals = submit_payments(&cluster, &endpoint, u64::MAX).unwrap_or_default();
+        let finding = report.get_finding(Code::ApiRefusing);
         refusals.iter().any(|text| text.contains("vatrena archive"))
+            && finding.is_some_and(|finding| finding.message.contains("vatrena archive"))
     });
-    let report = cluster.wait_for_finding(NODE, Code::ApiRefusing, &[]);
-    let message = &report.get_finding(Code::ApiRefusing).unwrap().message;
-    assert!(message.contains("vatrena archive"), "{message}");
+    let finding = report.get_finding(Code::ApiRefusing).unwrap();
+    assert!(finding.parties.is_empty(), "{finding:?}");
+    assert!(!finding.action.is_empty(), "{finding:?}");
     wait_until("every accepted payment is ordered", || {
         cluster.read_status(NODE).unwrap().members[0].ordering_wait_ms == 0
     });
