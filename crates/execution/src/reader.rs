@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -177,7 +177,9 @@ fn send_block(
             }
         }
     }
-    send_chunk(batches, true)
+    let is_sent = send_chunk(batches, true)?;
+    context.log.release_executed(&header, Instant::now());
+    Ok(is_sent)
 }
 
 /// Returns the certified outcomes of the block, if its record is stored. While the index has a gap below

@@ -44,7 +44,8 @@ pub struct NodeConfig {
     /// The least time between two wake-ups of the control or the bulk thread during a burst of
     /// messages. By default 16 µs per validator, and at most 1 ms.
     pub wake_interval_us: Option<u64>,
-    /// The memory for recent batches. Execution that lags further behind reads them from disk.
+    /// The memory for recent batches. While execution lags, the batches that it needs take up to eight times
+    /// as much in addition; beyond that it reads them from disk.
     pub batch_cache_mib: usize,
     /// The size at which a batch segment is sealed, and can then be archived.
     pub segment_mib: u32,

@@ -1,7 +1,7 @@
 //! Read access to the finalized log: block headers, and the batches that they order.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
@@ -17,11 +17,9 @@ use vatrena_types::{
 
 use crate::{
     BatchReader, BlockStore, DiskBudget, Location, LogCursor, LogGap, RecordKey, SealedLog,
-    StorageError,
+    StorageError, batch_cache::BatchCache,
 };
 
-/// Execution and live readers follow within milliseconds, so older batches only occupy memory.
-const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
 const CACHED_HEADER_COUNT: u64 = 64;
 const MAX_PENDING_REPAIRS: usize = 4_096;
 
@@ -55,6 +53,8 @@ pub struct FinalizedLog {
     batches: BatchReader,
     disk_budget: DiskBudget,
     cache: Mutex<BatchCache>,
+    /// The most recently assembled blocks, in ascending height.
+    recent_headers: Mutex<VecDeque<BlockHeader>>,
     corrupt_batches: Mutex<BTreeMap<LanePosition, RepairPriority>>,
     failed_reads: Mutex<BTreeSet<LanePosition>>,
     assembled_height: Mutex<Height>,
@@ -75,10 +75,8 @@ impl FinalizedLog {
             disk_budget: DiskBudget::new(data_directory, None, None),
             blocks,
             batches,
-            cache: Mutex::new(BatchCache {
-                capacity_bytes: cache_bytes,
-                ..BatchCache::default()
-            }),
+            cache: Mutex::new(BatchCache::new(cache_bytes)),
+            recent_headers: Mutex::default(),
             corrupt_batches: Mutex::default(),
             failed_reads: Mutex::default(),
             assembled_height: Mutex::new(assembled_height),
@@ -165,9 +163,8 @@ impl FinalizedLog {
     /// Like [`Self::get_block`], but it also finds a block that was assembled before it was stored.
     pub fn get_header(&self, height: Height) -> Result<Option<BlockHeader>, StorageError> {
         let cached = self
-            .cache
+            .recent_headers
             .lock()
-            .headers
             .iter()
             .rfind(|header| header.height == height)
             .cloned();
@@ -372,12 +369,7 @@ impl FinalizedLog {
 
     /// Returns the encoding of a stored batch that may not be ordered.
     pub fn read_unordered_bytes(&self, id: BatchId, location: Location) -> Result<Bytes, LogError> {
-        let cached = self
-            .cache
-            .lock()
-            .entries
-            .get(&(id.lane, id.height))
-            .map(|entry| entry.batch.clone());
+        let cached = self.cache.lock().get_batch((id.lane, id.height));
         match cached.filter(|batch| batch.get_id() == id) {
             Some(batch) => Ok(batch.get_bytes().clone()),
             None => Ok(self.batches.read_batch(location)?),
@@ -388,21 +380,17 @@ impl FinalizedLog {
     /// their owner may sign the same content again.
     pub fn enter_epoch(&self, previous: &Committee, committee: &Committee) {
         self.batches.set_lane_count(committee.get_size());
-        let BatchCache {
-            entries,
-            insertion_order,
-            size_bytes,
-            ..
-        } = &mut *self.cache.lock();
-        insertion_order.retain(|&(_, position @ (lane, height))| {
-            let is_valid = committee
+        self.cache.lock().retain_batches(|(lane, height)| {
+            committee
                 .find_key_replacement(previous, lane)
-                .is_none_or(|last_height| height <= last_height);
-            if !is_valid && let Some(entry) = entries.remove(&position) {
-                *size_bytes -= entry.batch.get_memory_bytes();
-            }
-            is_valid
+                .is_none_or(|last_height| height <= last_height)
         });
+    }
+
+    /// Tells the cache that execution has read every batch up to `header`.
+    pub fn release_executed(&self, header: &BlockHeader, now: Instant) {
+        let lane_heights = header.lanes.iter().map(|entry| entry.height).collect();
+        let _evicted = self.cache.lock().release_executed(lane_heights, now);
     }
 
     pub fn cache_batch(&self, batch: Arc<Batch>, now: Instant) {
@@ -413,77 +401,21 @@ impl FinalizedLog {
     /// Indexes the synced batches of the next block, and makes the block visible to readers. It performs
     /// no IO. The block store need not have the header yet.
     pub fn publish_block(&self, header: &BlockHeader, batches: &[(SignedBatchHeader, Location)]) {
-        let ids: Vec<_> = batches
-            .iter()
-            .map(|(signed, _)| signed.header.compute_id())
-            .collect();
-        for (id, (_, location)) in ids.iter().zip(batches) {
-            self.batches.mark_ordered(id.lane, id.height, *location);
+        for (SignedBatchHeader { header, .. }, location) in batches {
+            self.batches
+                .mark_ordered(header.lane, header.height, *location);
         }
         let mut cache = self.cache.lock();
-        for (id, (signed, _)) in ids.iter().zip(batches) {
-            if let Some(entry) = cache.entries.get_mut(&(id.lane, id.height)) {
-                entry.is_ordered = entry.batch.get_signed_header() == signed;
-            }
-        }
-        cache
-            .headers
-            .pop_front_if(|oldest| oldest.height + CACHED_HEADER_COUNT <= header.height);
-        cache.headers.push_back(header.clone());
+        batches
+            .iter()
+            .for_each(|(signed, _)| cache.mark_ordered(signed));
         drop(cache);
+        let mut headers = self.recent_headers.lock();
+        headers.pop_front_if(|oldest| oldest.height + CACHED_HEADER_COUNT <= header.height);
+        headers.push_back(header.clone());
+        drop(headers);
         *self.assembled_height.lock() = header.height;
         self.assembled_condition.notify_all();
         self.assembled_watch.send_replace(header.height);
-    }
-}
-
-struct CacheEntry {
-    batch: Arc<Batch>,
-    is_ordered: bool,
-}
-
-/// The most recently stored batches. Of two forks at one position it keeps the first.
-#[derive(Default)]
-struct BatchCache {
-    entries: HashMap<LanePosition, CacheEntry>,
-    insertion_order: VecDeque<(Instant, LanePosition)>,
-    /// The most recently assembled blocks, in ascending height.
-    headers: VecDeque<BlockHeader>,
-    size_bytes: usize,
-    capacity_bytes: usize,
-}
-
-impl BatchCache {
-    fn get_ordered(&self, position: LanePosition) -> Option<Arc<Batch>> {
-        self.entries
-            .get(&position)
-            .filter(|entry| entry.is_ordered)
-            .map(|entry| entry.batch.clone())
-    }
-
-    /// Returns the entries that it evicted.
-    fn insert_batch(&mut self, batch: Arc<Batch>, now: Instant) -> Vec<CacheEntry> {
-        let position = (batch.get_id().lane, batch.get_id().height);
-        self.entries.entry(position).or_insert_with(|| {
-            self.size_bytes += batch.get_memory_bytes();
-            self.insertion_order.push_back((now, position));
-            CacheEntry {
-                batch,
-                is_ordered: false,
-            }
-        });
-        let mut evicted = Vec::new();
-        while let Some(&(inserted_at, oldest)) = self.insertion_order.front()
-            && (self.size_bytes > self.capacity_bytes || now - inserted_at > MAX_CACHE_AGE)
-        {
-            self.insertion_order.pop_front();
-            let entry = self
-                .entries
-                .remove(&oldest)
-                .expect("every listed position has an entry");
-            self.size_bytes -= entry.batch.get_memory_bytes();
-            evicted.push(entry);
-        }
-        evicted
     }
 }

@@ -28,6 +28,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod archive;
+mod batch_cache;
 mod batch_store;
 mod block_store;
 mod bounded_read;
