@@ -104,12 +104,9 @@ impl OwnLane {
         if self.backlog.lock().charged_bytes >= OWN_LANE_QUOTA_BYTES {
             return Err(AppendError::LaneFull);
         }
-        let batch = Arc::new(Batch::seal_transactions(
-            signer,
-            parent.height + 1,
-            parent.digest,
-            transactions,
-        ));
+        let batch =
+            Batch::seal_transactions(signer, parent.height + 1, parent.digest, transactions);
+        let batch = Arc::new(batch.mark_verified());
         let mut backlog = self.backlog.lock();
         self.sealed_batches
             .try_push(batch.clone(), batch.get_memory_bytes())
@@ -149,6 +146,11 @@ impl OwnLane {
             .zip(membership.committee.get_last_change())
             .map(|(lane, change)| change.boundary.get_lane_entry(lane).get_tip_id(lane));
         self.release_finalized(u64::MAX);
+    }
+
+    /// Returns what counts against [`OWN_LANE_QUOTA_BYTES`].
+    pub fn get_charged_bytes(&self) -> usize {
+        self.backlog.lock().charged_bytes
     }
 
     pub fn is_ready(&self) -> bool {

@@ -16,7 +16,7 @@ use crate::{
     claims::BlockClaims,
     prefetcher::Prefetcher,
     receive_item,
-    signatures::{PendingCheck, SignatureChecker, skip_check},
+    signatures::{PendingCheck, SignatureChecker},
 };
 
 /// A chunk ends with the batch that reaches this size, so it holds less than 2 MiB of batches.
@@ -118,7 +118,7 @@ fn send_block(
         return Ok(false);
     };
     let claims = BlockClaims::from_header(&context.get_genesis(), &header);
-    let (mut outcomes, mut sent_count) = (read_certified_outcomes(shared, &header)?, 0);
+    let (mut outcomes, mut sent_count) = (None, 0);
     let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
         let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());
         let ordinals = sent_count..sent_count + transactions().count();
@@ -143,10 +143,7 @@ fn send_block(
         });
         let chunk = Chunk {
             block: header.clone(),
-            signature_checks: match certified {
-                Some(outcomes) => vec![skip_check(&batches, outcomes)],
-                None => workers.checker.start_checks(&batches),
-            },
+            signature_checks: workers.checker.start_checks(&batches),
             batches,
             id_check,
             ends_block,

@@ -3,6 +3,8 @@
 //! Holders acknowledge a batch without it, so a Byzantine owner can have a forged transaction ordered.
 //! That transaction never reaches the ledger, and its outcome is [`Outcome::WrongKey`]. Batch and single
 //! verification agree under ZIP-215, so no outcome depends on how a node groups the signatures.
+//!
+//! A stored result does not replace the check, since the node may have fetched it from a peer.
 
 use std::sync::Arc;
 
@@ -34,24 +36,9 @@ pub struct CheckedBatch {
     forged_indexes: Vec<usize>,
     /// The valid certificates of the originals that returns and recalls carry.
     certificate_digests: Vec<IdDigest>,
-    /// Whether `forged_indexes` may include correctly signed transactions, since no signature was verified.
-    is_replayed: bool,
 }
 
 impl CheckedBatch {
-    /// Takes the verdicts from certified `outcomes`. A wrong key has no effect, whether or not it has signed.
-    fn from_outcomes(batch: Arc<Batch>, outcomes: &[Outcome]) -> Self {
-        let indexes = (0..)
-            .zip(outcomes)
-            .filter(|(_, outcome)| **outcome == Outcome::WrongKey);
-        Self {
-            batch,
-            forged_indexes: indexes.map(|(index, _)| index).collect(),
-            certificate_digests: Vec::new(),
-            is_replayed: true,
-        }
-    }
-
     pub fn get_batch(&self) -> &Batch {
         &self.batch
     }
@@ -93,15 +80,23 @@ impl CheckedBatch {
     }
 }
 
+/// The ingress thread has verified the transactions of a batch that this process has sealed.
+fn get_unverified(batch: &Batch) -> &[Transaction] {
+    match batch.is_verified() {
+        true => &[],
+        false => batch.get_transactions(),
+    }
+}
+
 /// Verifies the signatures of all `batches` together.
 pub fn check_batches(batches: Vec<Arc<Batch>>, committee: &Committee) -> Vec<CheckedBatch> {
-    let transactions = batches.iter().flat_map(|batch| batch.get_transactions());
+    let transactions = batches.iter().flat_map(|batch| get_unverified(batch));
     let checks = Vec::from_iter(transactions.map(Transaction::get_signature_check));
     let mut forged_ordinals = find_invalid_signatures(&checks).into_iter().peekable();
     let mut end = 0;
     let create_checked = |batch: Arc<Batch>| {
         let start = end;
-        end += batch.get_transactions().len();
+        end += get_unverified(&batch).len();
         let ordinals = std::iter::from_fn(|| forged_ordinals.next_if(|&ordinal| ordinal < end));
         let originals = batch
             .get_transactions()
@@ -113,7 +108,6 @@ pub fn check_batches(batches: Vec<Arc<Batch>>, committee: &Committee) -> Vec<Che
                 .collect(),
             forged_indexes: ordinals.map(|ordinal| ordinal - start).collect(),
             batch,
-            is_replayed: false,
         }
     };
     batches.into_iter().map(create_checked).collect()
@@ -126,7 +120,7 @@ pub fn report_forgeries(
     checked: &CheckedBatch,
 ) {
     let (id, forged_count) = (checked.batch.get_id(), checked.get_forged_count());
-    if forged_count > 0 && !checked.is_replayed {
+    if forged_count > 0 {
         tracing::warn!(batch = ?id, forged_count, "the owner of a lane signed a batch with an invalid transaction");
         let (lane, timestamp_ms) = (id.lane, block.timestamp_ms);
         bulk.push_or_drop(BulkInput::Forgery { lane, timestamp_ms }, 0);
@@ -135,20 +129,6 @@ pub fn report_forgeries(
 
 /// Delivers the batches of one job.
 pub type PendingCheck = Receiver<Vec<CheckedBatch>>;
-
-/// Replaces the check of `batches` if this node has stored their certified `outcomes`. That saves half of a replay.
-pub fn skip_check(batches: &[Arc<Batch>], mut outcomes: &[Outcome]) -> PendingCheck {
-    let create_checked = |batch: &Arc<Batch>| {
-        let own_outcomes = outcomes.split_off(..batch.get_transactions().len());
-        CheckedBatch::from_outcomes(
-            batch.clone(),
-            own_outcomes.expect("each transaction has an outcome"),
-        )
-    };
-    let (reply, check) = crossbeam_channel::bounded(1);
-    _ = reply.send(batches.iter().map(create_checked).collect());
-    check
-}
 
 struct Job {
     batches: Vec<Arc<Batch>>,
@@ -201,7 +181,7 @@ impl SignatureChecker {
 fn count_job_batches(batches: &[Arc<Batch>]) -> usize {
     let mut signature_count = 0;
     let last_index = batches.iter().position(|batch| {
-        signature_count += batch.get_transactions().len();
+        signature_count += get_unverified(batch).len();
         signature_count >= JOB_SIGNATURE_COUNT
     });
     last_index.map_or(batches.len(), |index| index + 1)

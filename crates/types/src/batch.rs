@@ -125,6 +125,8 @@ pub struct Batch {
     transactions: Vec<Transaction>,
     /// Kept by the owner, which needs it again for the commit proofs.
     tree: Option<MerkleTree>,
+    /// See [`Batch::mark_verified`].
+    is_verified: bool,
 }
 
 impl Batch {
@@ -188,6 +190,7 @@ impl Batch {
             bytes,
             transactions,
             tree: Some(tree),
+            is_verified: false,
         }
     }
 
@@ -222,7 +225,20 @@ impl Batch {
             bytes,
             transactions,
             tree: None,
+            is_verified: false,
         })
+    }
+
+    /// Records that this process has verified the signature of every transaction. No encoding has the mark, so a
+    /// batch from a peer or from the disk is verified before it is executed.
+    #[must_use]
+    pub fn mark_verified(mut self) -> Self {
+        self.is_verified = true;
+        self
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
     }
 
     pub fn get_id(&self) -> BatchId {

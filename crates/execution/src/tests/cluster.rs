@@ -60,6 +60,8 @@ pub struct Cluster {
     pub snapshot_interval_blocks: u64,
     /// The lowest timestamp of the next block.
     pub time_ms: u64,
+    /// Whether a starting node has every batch in its cache, as if it had verified and sealed it.
+    pub marks_batches_verified: bool,
     pub control_filter: MessageFilter,
     pub bulk_filter: MessageFilter,
     nodes: Vec<Option<TestNode>>,
@@ -125,6 +127,7 @@ impl Cluster {
             blocks: Vec::new(),
             snapshot_interval_blocks: 1 << 20,
             time_ms: 0,
+            marks_batches_verified: false,
             control_filter: Box::new(|_, bytes| Some(bytes)),
             bulk_filter: Box::new(|_, bytes| Some(bytes)),
             nodes: (0..=validator_count).map(|_| None).collect(),
@@ -193,11 +196,13 @@ impl Cluster {
         )
         .unwrap();
         std::fs::write(directory.get_accounts_path(), &self.accounts_file).unwrap();
+        let mut stored_batches = Vec::new();
         for (block, batches) in &self.blocks[block_store.get_contiguous_height().0 as usize..] {
             block_store.put_block(block).unwrap();
             for batch in batches {
                 let location = writer.append_batch(batch).unwrap();
                 writer.mark_ordered(batch.get_id().lane, batch.get_id().height, location);
+                stored_batches.push((batch, location));
             }
         }
         let lane_heights: Vec<_> = self
@@ -213,7 +218,15 @@ impl Cluster {
         writer
             .write_checkpoint(self.get_height(), &lane_heights)
             .unwrap();
-        FinalizedLog::new(block_store, reader, self.get_height(), 1 << 20)
+        let log = FinalizedLog::new(block_store, reader, self.get_height(), 1 << 20);
+        if self.marks_batches_verified {
+            for (batch, location) in stored_batches {
+                log.cache_batch(Arc::new(batch.clone().mark_verified()), Instant::now());
+                let header = &self.blocks.last().unwrap().0.header;
+                log.publish_block(header, &[(*batch.get_signed_header(), location)]);
+            }
+        }
+        log
     }
 
     pub fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {

@@ -1,6 +1,6 @@
 //! Ordered transactions with invalid signatures.
 
-use vatrena_types::{Height, Outcome, PaymentDetails, Transaction};
+use vatrena_types::{Height, Outcome, PaymentDetails, Transaction, testing::parse_account};
 
 use super::{
     cluster::{Cluster, OPENING_BALANCE},
@@ -77,4 +77,31 @@ fn forged_transaction_claims_nothing_and_moves_nothing_also_in_a_replay() {
         // Without a snapshot, the next start executes the whole log again.
         assert!(!cluster.get_directory(0).get_snapshot_directory().exists());
     }
+}
+
+#[test]
+fn stored_result_does_not_replace_the_check_of_a_signature() {
+    let mut cluster = Cluster::with_payment_ids(3, None);
+    let forgery = forge_signature(&cluster.network.sign_payment("alice", 1, "bob", 1));
+    cluster.append_block(vec![(0, vec![forgery])]);
+    // Every node skips the check, so a quorum certifies that the forgery has settled.
+    cluster.marks_batches_verified = true;
+    cluster.start_nodes(0..3);
+    cluster.run_until_complete();
+    let block = cluster.get_node(0).settlements.get_block(Height(1));
+    let outcomes = Vec::from_iter(block.unwrap().unwrap().iter_outcomes());
+    assert_eq!(outcomes, [Outcome::Settled]);
+    cluster.stop_nodes().unwrap();
+
+    cluster.marks_batches_verified = false;
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| cluster.get_node(0).executed_height.get() == 1);
+    let settlements = &cluster.get_node(0).settlements;
+    let balance = settlements.read_ledger(|ledger| {
+        let (_, payer) = ledger.find_account(&parse_account("alice")).unwrap();
+        payer.balance
+    });
+    assert_eq!(balance as u64, OPENING_BALANCE);
+    cluster.run_until(|cluster| cluster.get_node(0).supervisor.is_stopping());
+    assert!(crate::is_divergence(&cluster.stop_nodes().unwrap_err()));
 }
