@@ -71,7 +71,7 @@ pub use self::{
     listener::SocketBudget,
     metrics::{ApiMetrics, ApiReport, CredentialExpiry},
     offer_listener::OfferListener,
-    own_lane::OwnLane,
+    own_lane::{OwnLane, TARGET_BATCH_BYTES},
     paced_stream::{PacedStream, ReadBacklog},
 };
 

@@ -5,6 +5,7 @@
 //! [`report`]. A run on one machine is the same three steps with one host. `docs/benchmark.md` is
 //! the manual.
 
+pub mod capacity;
 mod clock;
 pub mod counters;
 pub mod gateway;

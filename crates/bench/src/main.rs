@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
+use vatrena_bench::capacity::{CapacityOptions, check_workload, measure_capacity};
 use vatrena_bench::gateway::{GatewayOptions, run_load};
 use vatrena_bench::generate::generate_network;
 use vatrena_bench::host::{HostOptions, run_host};
@@ -30,6 +31,8 @@ const LOOPBACK_HOST: &str = "127.0.0.1";
 enum Command {
     /// Runs a workload on this machine, checks the history and writes the report
     Run(RunArguments),
+    /// Measures the throughput, the start time and the memory of one validator, without clients
+    Capacity(CapacityArguments),
     /// Writes the network for a run on many hosts; every host can run this by itself
     Generate(GenerateArguments),
     /// Runs one host's share of a generated network and writes its result file
@@ -55,6 +58,22 @@ enum InternalCommand {
 
 #[derive(Args)]
 struct RunArguments {
+    #[command(flatten)]
+    network: LocalArguments,
+    #[command(flatten)]
+    options: HostOptions,
+}
+
+#[derive(Args)]
+struct CapacityArguments {
+    #[command(flatten)]
+    network: LocalArguments,
+    #[command(flatten)]
+    options: CapacityOptions,
+}
+
+#[derive(Args)]
+struct LocalArguments {
     /// The workload file
     workload: PathBuf,
     /// Directory for the network and its logs; an earlier run's files in it are replaced
@@ -66,8 +85,6 @@ struct RunArguments {
     /// First of four ports per validator [default: a free range]
     #[arg(long)]
     base_port: Option<u16>,
-    #[command(flatten)]
-    options: HostOptions,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -150,6 +167,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
     system::raise_open_file_limit()?;
     match command {
         Command::Run(arguments) => return run_on_one_host(arguments),
+        Command::Capacity(arguments) => run_capacity(arguments)?,
         Command::Generate(arguments) => generate_for_hosts(arguments)?,
         Command::Host(arguments) => {
             let (directory, start_unix_s) =
@@ -196,17 +214,36 @@ fn run_command(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn run_on_one_host(arguments: RunArguments) -> Result<ExitCode> {
-    let workload = Workload::read_file(&arguments.workload, &arguments.overrides)?;
-    let reservation;
-    let base_port = match arguments.base_port {
-        Some(base_port) => base_port,
+fn run_on_one_host(RunArguments { network, options }: RunArguments) -> Result<ExitCode> {
+    let workload = Workload::read_file(&network.workload, &network.overrides)?;
+    let (directory, _ports) = generate_on_loopback(workload, &network)?;
+    let result = run_host(&directory, LOOPBACK_HOST, None, &options)?;
+    publish_report(&[result], &network.report)
+}
+
+fn run_capacity(CapacityArguments { network, options }: CapacityArguments) -> Result<()> {
+    let workload = Workload::read_file(&network.workload, &network.overrides)?;
+    check_workload(&workload)?;
+    let (directory, _ports) = generate_on_loopback(workload, &network)?;
+    let report = measure_capacity(&directory, &options)?;
+    print!("{report}");
+    std::fs::write(&network.report, serde_json::to_vec_pretty(&report)?)
+        .with_context(|| format!("cannot write {}", network.report.display()))
+}
+
+/// The ports stay reserved until the second result is dropped.
+fn generate_on_loopback(
+    workload: Workload,
+    arguments: &LocalArguments,
+) -> Result<(RunDirectory, Option<PortReservation>)> {
+    let (base_port, reservation) = match arguments.base_port {
+        Some(base_port) => (base_port, None),
         None => {
-            reservation = PortReservation::reserve_ports(
+            let reservation = PortReservation::reserve_ports(
                 workload.get_node_count() as u16 * PortBlock::PORT_COUNT,
             )
             .context("cannot choose ports; pass --base-port")?;
-            reservation.base_port
+            (reservation.base_port, Some(reservation))
         }
     };
     let host = HostEntry {
@@ -215,10 +252,9 @@ fn run_on_one_host(arguments: RunArguments) -> Result<ExitCode> {
         runs_load: true,
         runs_readers: false,
     };
-    let directory = RunDirectory(arguments.dir);
+    let directory = RunDirectory(arguments.dir.clone());
     generate_network(&Plan::new(workload, &[host], base_port)?, &directory, None)?;
-    let result = run_host(&directory, LOOPBACK_HOST, None, &arguments.options)?;
-    publish_report(&[result], &arguments.report)
+    Ok((directory, reservation))
 }
 
 fn generate_for_hosts(arguments: GenerateArguments) -> Result<()> {

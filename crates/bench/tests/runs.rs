@@ -370,3 +370,24 @@ fn instant_payments_are_answered_or_time_out_while_a_validator_restarts() {
     assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
     assert_eq!(counts.iter().sum::<u64>(), report.submitted);
 }
+
+#[test]
+fn capacity_run_settles_every_instant_payment_and_refuses_other_networks() {
+    let fixture = Fixture::new();
+    let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/capacity.toml");
+    std::fs::copy(workload, fixture.get_path("capacity.toml")).unwrap();
+    let command = "capacity capacity.toml --dir run --report report.json --rate 1000 --duration-s 1 \
+        --with accounts=100 --with delta_ms=200 --with parameters.instant_timeout_ms=600000 \
+        --with traffic.payment_ids=2 --with traffic.instant={}";
+    let text = fixture.run_command(&format!("{command} --validators 3"), 1);
+    assert!(text.contains("needs validators = 2"), "{text}");
+
+    fixture.run_command(command, 0);
+    let report = std::fs::read(fixture.get_path("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let payment_count = report["payment_count"].as_u64().unwrap();
+    assert!(payment_count > 800, "{report}");
+    for outcome in ["reserved", "settled"] {
+        assert_eq!(report["outcome_counts"][outcome], payment_count, "{report}");
+    }
+}

@@ -7,7 +7,8 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
 };
-use vatrena_api::SocketBudget;
+use vatrena_api::{OwnLane, SocketBudget};
+use vatrena_execution::Settlements;
 use vatrena_replica::Membership;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{
@@ -29,12 +30,11 @@ use crate::{
     fork::{ChainForked, ensure_no_fork},
     identity::read_first_membership,
     lost_disk::mark_lost_stores,
-    planned_stop::PlannedStop,
     signals::StopSignals,
     status::Status,
     transfer::mark_empty_log,
     upstream_poller::fetch_upstream_epoch,
-    wiring::{Stores, start_subsystems},
+    wiring::{Stores, Subsystems, start_subsystems},
 };
 
 pub(crate) const CHAIN_ID_FILE_VERSION: u32 = 1;
@@ -49,7 +49,7 @@ pub struct Node {
     status: Arc<Status>,
     membership: SharedWatch<Membership>,
     /// `None` until all threads run.
-    planned_stop: Option<PlannedStop>,
+    subsystems: Option<Subsystems>,
     pinned_directories: Arc<PinnedDirectories>,
 }
 
@@ -90,7 +90,7 @@ impl Node {
         let committee = membership.committee.clone();
         let supervisor = Supervisor::default();
         let mut node = Self {
-            planned_stop: None,
+            subsystems: None,
             status: Arc::new(Status::new(MAX_VALIDATORS)),
             pinned_directories: Arc::new(pinned_directories),
             supervisor,
@@ -107,7 +107,7 @@ impl Node {
             socket_budget,
             hooks,
         ) {
-            Ok(planned_stop) => node.planned_stop = Some(planned_stop),
+            Ok(subsystems) => node.subsystems = Some(subsystems),
             Err(error) => return node.stop_threads().and(Err(error)),
         }
         tracing::info!(
@@ -140,6 +140,16 @@ impl Node {
 
     pub fn get_membership(&self) -> &SharedWatch<Membership> {
         &self.membership
+    }
+
+    /// For a benchmark that bypasses the client API.
+    pub fn get_own_lane(&self) -> &OwnLane {
+        &self.subsystems.as_ref().expect("all threads run").own_lane
+    }
+
+    /// Returns `None` until execution has started.
+    pub fn get_settlements(&self) -> Option<&Settlements> {
+        self.subsystems.as_ref()?.settlements.get()
     }
 
     /// Tells every thread to stop, without waiting for it.
@@ -313,7 +323,7 @@ pub fn run_node(
             () = node.supervisor.wait_for_stop() => false,
         }
     });
-    if is_signaled && let Some(planned_stop) = &node.planned_stop {
+    if is_signaled && let Some(Subsystems { planned_stop, .. }) = &node.subsystems {
         runtime.block_on(async {
             tokio::select! {
                 () = planned_stop.drain_node() => {}

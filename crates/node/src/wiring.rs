@@ -1,12 +1,17 @@
 //! Creates the queues and watches between the subsystems, and gives each subsystem its own ends.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 
 use anyhow::Result;
 use vatrena_api::{
     ApiConfig, ApiContext, Freshness, FreshnessQueues, OfferListener, OwnLane, SocketBudget,
 };
-use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
+use vatrena_execution::{
+    AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues, Settlements,
+};
 use vatrena_network::{LinkBudget, UsageMeter};
 use vatrena_replica::Membership;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor, watch::create_watch};
@@ -37,6 +42,14 @@ pub(crate) struct Stores {
     pub log: Arc<FinalizedLog>,
     pub batch_writer: BatchWriter,
     pub recovered: Recovered,
+}
+
+/// The handles of a node whose threads run.
+pub(crate) struct Subsystems {
+    pub planned_stop: PlannedStop,
+    pub own_lane: Arc<OwnLane>,
+    /// Empty until execution has started.
+    pub settlements: Arc<OnceLock<Settlements>>,
 }
 
 fn start_link_budget(
@@ -77,7 +90,7 @@ pub(crate) fn start_subsystems(
     stores: Stores,
     socket_budget: SocketBudget,
     hooks: Hooks,
-) -> Result<PlannedStop> {
+) -> Result<Subsystems> {
     let first_membership = membership.get_value();
     let Membership {
         genesis, member, ..
@@ -315,6 +328,7 @@ pub(crate) fn start_subsystems(
         own_lane.clone(),
         status.clone(),
     );
+    let settlements = tiered_settlements.clone();
     let start_execution = move || {
         let settlements =
             vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
@@ -354,10 +368,14 @@ pub(crate) fn start_subsystems(
         config: config.clone(),
         membership: membership.clone(),
         log: log.clone(),
-        own_lane,
+        own_lane: own_lane.clone(),
         link_budget,
         status: status.clone(),
     }))?;
     readiness_reader.set_collector(collector);
-    Ok(planned_stop)
+    Ok(Subsystems {
+        planned_stop,
+        own_lane,
+        settlements,
+    })
 }

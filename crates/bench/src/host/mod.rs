@@ -24,9 +24,10 @@ use vatrena_types::Genesis;
 pub use disk::remove_path;
 pub use logs::{LogInspection, LogSizes};
 pub use monitor::{ControlDelays, Observations, VIEWS_PER_EPOCH};
+pub(crate) use process::ChildProcess;
+pub(crate) use status::{StatusClient, is_ready};
 
 use self::archiver::ArchiverHandle;
-use self::process::ChildProcess;
 use self::supervisor::{Instruction, SupervisorHandle};
 use crate::clock::{RunClock, get_unix_time_s};
 use crate::load::{LoadReady, LoadResult};

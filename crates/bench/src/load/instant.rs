@@ -9,12 +9,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout_at};
 use vatrena_client::{Client, FeedPage, SubmitError};
 use vatrena_types::{
-    FeedCursor, FeedSubject, Operation, ReasonCode, ReservationKey, SettlementReceipt,
+    FeedCursor, FeedSubject, Operation, ReasonCode, ReservationKey, SettlementReceipt, Transaction,
 };
 
 use super::feeds::{MergedFeed, create_readers};
@@ -215,25 +216,42 @@ impl Bank {
     }
 }
 
-/// Submits the creditor's answer, if the workload has one for `payment`, until it has an outcome.
-async fn send_answer(context: Arc<BankContext>, payment: PaymentRecord, key: ReservationKey) {
-    let BankContext { load, traffic, .. } = &*context;
-    let mut generator = create_generator(
-        load.plan.workload.seed,
-        Stream::Answers,
-        payment.tag.to_number(),
-    );
+/// Returns the answer of `payee` to the payment with `key`, unless `traffic` has its creditor ignore it.
+pub fn sign_creditor_answer(
+    signer: &PaymentSigner,
+    generator: &mut ChaCha8Rng,
+    traffic: &InstantTraffic,
+    payee: u32,
+    key: ReservationKey,
+) -> Option<Transaction> {
     let operation = match generator.random_range(0.0..100.0) - traffic.ignore_percent {
-        ..0.0 => return,
+        ..0.0 => return None,
         percent if percent < traffic.reject_percent => Operation::Reject {
             payment: key,
             reason: ReasonCode::NARRATIVE,
         },
         _ => Operation::Accept { payment: key },
     };
-    let answer = context
-        .signer
-        .sign_answer(payment.payee, operation, generator.random());
+    Some(signer.sign_answer(payee, operation, generator.random()))
+}
+
+/// Submits the creditor's answer, if the workload has one for `payment`, until it has an outcome.
+async fn send_answer(context: Arc<BankContext>, payment: PaymentRecord, key: ReservationKey) {
+    let BankContext {
+        load,
+        traffic,
+        signer,
+        ..
+    } = &*context;
+    let mut generator = create_generator(
+        load.plan.workload.seed,
+        Stream::Answers,
+        payment.tag.to_number(),
+    );
+    let Some(answer) = sign_creditor_answer(signer, &mut generator, traffic, payment.payee, key)
+    else {
+        return;
+    };
     let tracked = &load.pool.clients[generator.random_range(0..load.pool.clients.len())];
     let repeat_until_settled = async {
         loop {

@@ -9,6 +9,7 @@ mod dispatch;
 mod feeds;
 mod instant;
 mod payments;
+mod presigned;
 mod reads;
 mod signing;
 mod statistics;
@@ -28,6 +29,7 @@ use vatrena_runtime::spawn_thread;
 use vatrena_types::Genesis;
 
 pub use instant::FEED_IDLE_S;
+pub use presigned::{PresignedBatch, sign_batches};
 pub use signing::{describe_entry, describe_payment};
 pub use statistics::{LoadStatistics, PaymentLatencies};
 pub use tail::TailReport;
