@@ -250,6 +250,12 @@ impl ApiState {
         let freshness = self.freshness.check_node();
         principal.check_validity().and(freshness)
     }
+
+    /// The same for a submission, for which the state needs no certificate.
+    pub(crate) fn check_submission_access(&self, principal: &Principal) -> Result<(), Status> {
+        let freshness = self.freshness.check_revocations();
+        principal.check_validity().and(freshness)
+    }
 }
 
 const MAX_ADMIN_KEY_COUNT: usize = 16;

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::RwLock;
 use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_load_control::{
-    AdmissionLimits, AdmissionWindow, LaneProgress, OVERLOAD_RETRY_AFTER,
+    AdmissionLimits, AdmissionWindow, LaneProgress, OVERLOAD_RETRY_AFTER, SETTLEMENT_DELAY,
     TRANSACTION_OVERHEAD_BYTES,
 };
 use vatrena_types::{Parameters, Transaction};
@@ -90,6 +90,7 @@ struct NodeLoad {
     /// `None` if no block was finalized since the node started.
     time_since_finality: Option<Duration>,
     unexecuted_block_count: u64,
+    uncertified_block_count: u64,
     bulk_round_trip: Duration,
     backlog: LaneBacklog,
 }
@@ -97,16 +98,16 @@ struct NodeLoad {
 impl NodeLoad {
     fn measure_load(api: &ApiState) -> Self {
         let context = &api.context;
+        let finalized_height = context.finalized_height.get_value().0;
         Self {
             is_lane_ready: context.own_lane.is_ready(),
             connected_count: context.connected_count.get_value().0,
             quorum: context.membership.get_value().committee.get_quorum(),
             time_since_finality: api.recent_blocks.get_time_since_finality(),
-            unexecuted_block_count: context
-                .finalized_height
-                .get_value()
-                .0
+            unexecuted_block_count: finalized_height
                 .saturating_sub(context.executed_height.get_value().0),
+            uncertified_block_count: finalized_height
+                .saturating_sub(api.settlements.get_certified_height()),
             bulk_round_trip: Duration::from_micros(context.bulk_round_trip.get_value().0),
             backlog: context.own_lane.get_backlog(),
         }
@@ -120,6 +121,8 @@ impl NodeLoad {
             + block_interval;
         let stall_timeout = STALL_FINALITY_TIMEOUTS * (finality_timeout + self.bulk_round_trip);
         let max_unexecuted_count = stall_timeout.as_millis() / block_interval.as_millis();
+        let max_uncertified_count =
+            max_unexecuted_count.max(SETTLEMENT_DELAY.as_millis() / block_interval.as_millis());
         let Some(time_since_finality) = self.time_since_finality.filter(|_| self.is_lane_ready)
         else {
             return Some(refuse_as_unavailable(STARTING_MESSAGE));
@@ -137,6 +140,11 @@ impl NodeLoad {
             refuse_as_unavailable(format!(
                 "the validator is catching up, {} blocks behind",
                 self.unexecuted_block_count
+            ))
+        } else if u128::from(self.uncertified_block_count) > max_uncertified_count {
+            refuse_as_unavailable(format!(
+                "the validator has no result certificates for the last {} blocks",
+                self.uncertified_block_count
             ))
         } else if self.backlog.oldest_age > stall_timeout {
             refuse_as_overloaded(format!(
@@ -319,7 +327,7 @@ impl ApiState {
     /// Returns why the node refuses every new payment, if it does.
     pub(crate) fn get_submission_refusal(&self) -> Option<Refusal> {
         let refusal = self.admission.limits.read().refusal.clone();
-        let staleness = self.freshness.check_node().err();
+        let staleness = self.freshness.check_revocations().err();
         let staleness = staleness.filter(|_| !self.context.config.anonymous_access);
         refusal
             .or_else(|| staleness.map(|status| refuse_as_unavailable(status.message())))
@@ -389,6 +397,11 @@ mod tests {
             find_refusal_with(|load| load.unexecuted_block_count = 999),
             Unavailable,
             "999 blocks",
+        );
+        assert_refusal(
+            find_refusal_with(|load| load.uncertified_block_count = 999),
+            Unavailable,
+            "no result certificates for the last 999 blocks",
         );
         assert_refusal(
             find_refusal_with(|load| load.backlog.oldest_age = delay),

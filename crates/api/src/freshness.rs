@@ -43,6 +43,8 @@ pub struct Freshness {
     lease: RwLock<Lease>,
     /// A certified height up to which the revocations are in force. It is 0 until the node has caught up.
     applied_height: AtomicU64,
+    /// The same for an executed height, which may have no certificate yet.
+    executed_height: AtomicU64,
     inputs: QueueSender<FreshnessInput>,
 }
 
@@ -59,6 +61,7 @@ impl Freshness {
         Arc::new(Self {
             lease: lease.into(),
             applied_height: 0.into(),
+            executed_height: 0.into(),
             inputs,
         })
     }
@@ -155,6 +158,20 @@ impl Freshness {
                     .covers_height(read_clock(), height.min(state_height)))
         {
             self.applied_height.store(height.0, Release);
+        }
+    }
+
+    /// Records that the revocations up to the executed `height` are in force.
+    pub(crate) fn record_executed(&self, height: Height) {
+        self.executed_height.store(height.0, Release);
+    }
+
+    /// Fails with a retryable status if the node may lack a revocation. Its own execution tells it those,
+    /// so a submission does not wait for the result certificates, which need the slowest of a quorum.
+    pub(crate) fn check_revocations(&self) -> Result<(), Status> {
+        match self.applied_height.load(Acquire) {
+            0 => Err(Status::unavailable(NOT_CAUGHT_UP_MESSAGE)),
+            height => self.check_height(Height(height.max(self.executed_height.load(Acquire)))),
         }
     }
 

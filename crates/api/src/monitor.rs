@@ -76,8 +76,9 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let mut updates = api.context.membership.clone();
     let (mut review_at, mut was_serving) = (Instant::now(), false);
     while !api.context.supervisor.is_stopping() {
-        // Read first, so that the ledger includes every revocation up to it.
+        // Read first, so that the ledger includes every revocation up to them.
         let height = *certified_height.borrow_and_update();
+        let executed_height = api.context.executed_height.get_value().0;
         if let Some(membership) = updates.take_update() {
             api.volume_quotas
                 .enter_epoch(api.principals.get_time(), membership.genesis.clone());
@@ -91,10 +92,11 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
             api.principals.review_credentials();
             api.principals.store_admin_keys();
         }
-        let is_charged = !config.anonymous_access && api.freshness.check_node().is_ok();
+        let is_charged = !config.anonymous_access && api.freshness.check_revocations().is_ok();
         let executed_bytes = api.settlements.list_executed_bytes();
         api.volume_quotas
             .record_totals(api.principals.get_time(), &executed_bytes, is_charged);
+        api.freshness.record_executed(executed_height);
         api.freshness.record_applied(height, *state_height.borrow());
         if is_review_due {
             review_at = Instant::now() + REVIEW_INTERVAL;

@@ -147,7 +147,8 @@ impl SubmitStream {
             ));
         }
         // After a denial, the stream ends with `UNAUTHENTICATED`.
-        (self.api.check_access(principal)).map_err(|status| refuse_as_unavailable(status.message()))
+        (self.api.check_submission_access(principal))
+            .map_err(|status| refuse_as_unavailable(status.message()))
     }
 
     fn pop_response(&mut self) -> Option<SubmitResponse> {

@@ -29,8 +29,8 @@ use super::{
     state::StateInput,
 };
 
-/// The memory of the executed blocks that wait for their certificates: one to two seconds at 150,000 transactions a second.
-const MAX_BACKLOG_BYTES: usize = 96 << 20;
+/// The memory of the executed blocks that wait for their certificates: 7 to 14 s at 150,000 transactions a second.
+const MAX_BACKLOG_BYTES: usize = 640 << 20;
 /// A changed account, and an estimate of the tree nodes that change with it.
 const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
 const BACKPRESSURE_INTERVAL: Duration = Duration::from_millis(2);

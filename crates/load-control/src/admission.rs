@@ -19,9 +19,9 @@ const QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// Ordering does not depend on the load, so what waits for it is added to the window. False
 /// acknowledgements can pass a queue off as ordering, so at most the bytes of this many Δ count.
 const MAX_ORDERING_DELTAS: u32 = 12;
-/// Commits go on until the bytes of this time wait for execution or its certificates. A node loses its
-/// lease, and refuses everything, at a lag of over 5 s.
-const SETTLEMENT_DELAY: Duration = Duration::from_millis(3_500);
+/// Commits go on until the bytes of this time wait for execution or its certificates. A validator that
+/// lagged unnoticed has that long to catch up once every quorum needs it.
+pub const SETTLEMENT_DELAY: Duration = Duration::from_secs(15);
 /// About 500 payments, which carries a lane whose latency is over the target for another reason.
 const MIN_WINDOW_BYTES: usize = 512 << 10;
 const MAX_ADMITTED_BYTES: usize = 512 << 20;
@@ -130,11 +130,11 @@ mod tests {
             [limits.max_uncommitted_bytes, limits.max_unsettled_bytes]
                 .map(|bytes| (bytes + 500) / 1_000)
         };
-        assert_eq!(run_lane(10_000_000, 50, 50), [5_000, 40_000]);
-        assert_eq!(run_lane(0, 0, 50), [4_500, 39_500], "idle time counted");
-        assert_eq!(run_lane(10_000_000, 550, 50), [10_000, 45_000]);
-        assert_eq!(run_lane(10_000_000, 60_000, 50), [17_000, 52_000]);
-        assert_eq!(run_lane(10_000_000, 50, 1_050), [35_000, 70_000]);
-        assert_eq!(run_lane(100, 50, 50), [524, 4_602]);
+        assert_eq!(run_lane(10_000_000, 50, 50), [5_000, 155_000]);
+        assert_eq!(run_lane(0, 0, 50), [4_500, 154_500], "idle time counted");
+        assert_eq!(run_lane(10_000_000, 550, 50), [10_000, 160_000]);
+        assert_eq!(run_lane(10_000_000, 60_000, 50), [17_000, 167_000]);
+        assert_eq!(run_lane(10_000_000, 50, 1_050), [35_000, 185_000]);
+        assert_eq!(run_lane(100, 50, 50), [524, 18_001]);
     }
 }

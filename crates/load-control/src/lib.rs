@@ -15,7 +15,7 @@ mod failover;
 pub mod simulation;
 
 pub use admission::{
-    AdmissionLimits, AdmissionWindow, LaneProgress, OVERLOAD_RETRY_AFTER,
+    AdmissionLimits, AdmissionWindow, LaneProgress, OVERLOAD_RETRY_AFTER, SETTLEMENT_DELAY,
     TRANSACTION_OVERHEAD_BYTES,
 };
 pub use failover::{

@@ -8,13 +8,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tonic::Code;
+use futures_util::stream;
+use tonic::{Code, Result};
 use vatrena_client::{
     Credential, Grant, Scope, get_revocation_delay,
     proto::{
-        CertificateKind, GetCertificateRequest, GetHeadRequest, GetStatusRequest,
+        CertificateKind, GetCertificateRequest, GetHeadRequest, GetStatusRequest, SubmitRequest,
         submit_response::Event,
     },
+    transport::RpcClient,
 };
 use vatrena_network::{FilterOutput, FrameFilter};
 use vatrena_node::Hooks;
@@ -106,6 +108,74 @@ async fn a_validator_that_lags_or_restarts_accepts_no_payment_of_a_revoked_crede
     })
     .await;
     assert_eq!(cluster.count_stored_transactions("bob").await, 0);
+}
+
+/// Returns the first answer to `transaction`, other than an expected delay.
+async fn read_first_answer(rpc_client: &mut RpcClient, transaction: &Transaction) -> Result<Event> {
+    let request = SubmitRequest {
+        tag: 0,
+        transaction: transaction.get_bytes().clone(),
+    };
+    let mut responses = rpc_client.submit(stream::iter([request])).await?;
+    while let Some(response) = responses.get_mut().message().await? {
+        match response.event.unwrap() {
+            Event::ExpectedDelayMs(_) => {}
+            event => return Ok(event),
+        }
+    }
+    panic!("the stream has ended without an answer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payments_commit_and_revocations_apply_while_the_quorum_lacks_result_certificates() {
+    let mut cluster = Cluster::start().await;
+    let is_withholding = Arc::new(AtomicBool::new(true));
+    cluster.nodes.pop().unwrap().stop_threads().unwrap();
+    let mut hooks = Hooks::default();
+    hooks.bulk.frame_filter = Some(Box::new(BatchWithholder(is_withholding.clone())));
+    cluster.start_next_node_with(hooks);
+    cluster.wait_for_validator(2).await;
+    cluster.wait_for_validator(0).await;
+    let mut rpc_client = cluster.connect_directly(0).await;
+    let credential = cluster.issue_credential("member-0", &Scope::ALL);
+    let mut revoked_client = cluster.connect_with(0, &credential).await;
+    let network = cluster.network.clone();
+    let body = *network.sign_payment("alice", 1, "bob", 9).get_body();
+    let withheld = Transaction::sign_body(body, &WITHHELD_REMITTANCE, &derive_key("alice"));
+    let events = submit_directly(&mut rpc_client, &[withheld.unwrap()]).await;
+    assert!(
+        matches!(events[0][..], [_, Event::Settlement(_)]),
+        "{events:?}"
+    );
+
+    // Every certificate now needs the validator that cannot execute.
+    cluster.nodes.remove(1).stop_threads().unwrap();
+    let mut commit_transaction = async |transaction: Transaction| {
+        wait_for_value("the transaction is committed", async || {
+            let answer = read_first_answer(&mut rpc_client, &transaction).await;
+            matches!(answer, Ok(Event::Commit(_))).then_some(())
+        })
+        .await;
+    };
+    tokio::time::sleep(get_revocation_delay(&network.genesis.parameters)).await;
+    commit_transaction(network.sign_payment("alice", 2, "bob", 1)).await;
+    let status = revoked_client.get_head(GetHeadRequest::default()).await;
+    assert!(status.unwrap_err().message().contains("is behind"));
+
+    let serial = credential.get_grant().serial;
+    let operation = Operation::RevokeCredential { serial };
+    commit_transaction(network.sign_operation("member-0", 3, operation)).await;
+    tokio::time::sleep(get_revocation_delay(&network.genesis.parameters)).await;
+    let payment = network.sign_payment("bob", 1, "alice", 1);
+    let answer = read_first_answer(&mut revoked_client, &payment).await;
+    assert!(
+        matches!(answer, Ok(Event::Refusal(_)) | Err(_)),
+        "{answer:?}"
+    );
+
+    is_withholding.store(false, Relaxed);
+    cluster.wait_for_validator(0).await;
+    assert_eq!(cluster.get_balance("bob").await, 10);
 }
 
 #[tokio::test]
