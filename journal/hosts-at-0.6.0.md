@@ -58,3 +58,8 @@ state hashing took 5 to 12% each, and no function outside the signatures took ov
 ## Next
 
 Submissions need only the node's own execution to know every revocation. With that rule and a larger backlog of executed blocks, commits could go on for about ten seconds without certificates.
+
+## Questions for the release
+
+5. Do the [fixed deadlines](fixed-deadlines.md), and commits that go on without result certificates, remove the collapse? One machine cannot run 64 validators at this rate.
+6. What are the figures of the main workloads, beside those of 0.5.0 on the same hosts in the same minutes?
