@@ -16,12 +16,15 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [The send budget, long stalls and the first start](send-budget-and-stalls.md)
 - [From a quorum of holders to finality](ordering-latency.md)
 - [Detecting a slow leader](slow-leader.md), superseded by the next
-- [One rule for late leaders, and the lottery](leader-bounds.md)
+- [One rule for late leaders, and the lottery](leader-bounds.md), superseded by the next
+- [Fixed deadlines, and a successor that the blame names](fixed-deadlines.md)
+- [Round 0 during the view change](early-start.md)
 - [Ordering with a bare quorum](bare-quorum.md)
 - [Short stalls and corrected clocks](interruptions-and-clocks.md)
 - [The price of each safety rule](safety-costs.md)
 - [Changing the committee](epochs.md)
 - [Review of committee changes](epochs-review.md)
+- [Changes without a restart](changes-without-a-restart.md)
 - [Can a parameter or a withholder prevent the next change?](changes-that-delay-a-network.md)
 - [Protocol versions and rolling upgrades](protocol-versions.md)
 - [Recovery by reports and one decision](recovery-by-decision.md)
@@ -67,6 +70,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 
 - [How batches reach the disk](segment-writes.md)
 - [The manifest, and the disk behind a trait](manifest.md)
+- [Moving the log to an object store](tiering.md)
 - [The (payer, sequence) index](sequence-index.md)
 - [The background scan, and an archive that a restart does not need](background-scan.md)
 
@@ -89,6 +93,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Feeds that keep up](feed-streams.md)
 - [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
 - [Statements of past periods](statements.md)
+- [The ISO 20022 gateway](gateway.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation
@@ -122,6 +127,8 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [A model's second review of access, and the upgrade from both releases](access-second-review.md)
 - [A model's review of edited payment files and the read path](payments-review-4.md)
 - [A model's review of state transfer](state-transfer-review.md)
+- [Review of replaced fault tests and of freshness](replaced-fault-tests-review.md)
+- [Review of epoch entry and of signature checks before execution](review-of-epoch-entry-and-signatures.md)
 - [Enumerating submissions against the identity rule](payment-enumeration.md)
 
 ## Measurement

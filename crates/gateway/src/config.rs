@@ -91,3 +91,18 @@ impl GatewayConfig {
         Ok(config)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn documented_file_has_the_defaults() {
+        let parse_to_debug_text =
+            |text| format!("{:?}", GatewayConfig::parse(text, Path::new("")).unwrap());
+        assert_eq!(
+            parse_to_debug_text(include_str!("../../../deploy/gateway.toml")),
+            parse_to_debug_text("")
+        );
+    }
+}

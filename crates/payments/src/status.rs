@@ -189,7 +189,15 @@ impl Payment {
         }
     }
 
-    /// Applies the status table of `docs/payment-ids.md`, whose first matching line decides.
+    /// Applies the status table that `docs/payment-ids.md` explains. Its first matching line decides:
+    ///
+    /// | Holders | Status |
+    /// |---|---|
+    /// | A settled or reserved one is the same payment, and has each used id | Its status |
+    /// | A settled or reserved one may have paid it: it has the same accounts and amount | Withheld |
+    /// | A used id has no readable holder, or a release before 0.6.0 has used one | Withheld |
+    /// | One has the same content | Rejected with its outcome |
+    /// | Otherwise | Rejected as a duplicate |
     fn apply_table(
         &self,
         holders: &[&SettlementReceipt],
