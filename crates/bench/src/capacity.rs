@@ -28,6 +28,8 @@ const MEASURED_INDEX: usize = 0;
 const SOURCE_INDEX: usize = 1;
 /// The source waits while this many transactions are not settled, so that they stay in the batch cache.
 const MAX_UNSETTLED_COUNT: u64 = 200_000;
+/// Each takes 4 bytes per account.
+const MAX_CLIENT_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -73,12 +75,13 @@ pub fn check_workload(workload: &Workload) -> Result<()> {
     let traffic = &workload.traffic;
     ensure!(
         workload.get_node_count() == 2
+            && workload.clients <= MAX_CLIENT_COUNT
             && workload.faults.is_empty()
             && workload.changes.is_empty()
             && workload.network.is_none()
             && traffic.invalid_percent == 0.0
             && traffic.duplicate_percent == 0.0,
-        "a capacity workload needs validators = 2, and has no [network], fault, change, invalid_percent or duplicate_percent"
+        "a capacity workload needs validators = 2 and at most {MAX_CLIENT_COUNT} clients, and has no [network], fault, change, invalid_percent or duplicate_percent"
     );
     Ok(())
 }
