@@ -19,8 +19,8 @@ use crate::{
     signatures::{PendingCheck, SignatureChecker},
 };
 
-/// A chunk ends with the batch that reaches this size, so it holds less than 2 MiB of batches.
-const CHUNK_BYTES: usize = 1 << 20;
+/// A chunk ends with the batch that reaches this size, so it holds less than 3 MiB of batches.
+const CHUNK_BYTES: usize = 2 << 20;
 const MAX_QUEUED_CHUNKS: usize = 16;
 /// A block this far below the assembled height is decoded in parallel. A recent one is in the cache.
 const PREFETCH_BLOCK_COUNT: u64 = 4;

@@ -19,10 +19,11 @@ use vatrena_types::{
 
 use crate::ExecutionContext;
 
-/// A job ends with the batch that reaches this many signatures, which take 3 to 9 ms.
-const JOB_SIGNATURE_COUNT: usize = 512;
-/// Under a backlog a thread verifies up to this many jobs together, which saves a quarter of the time.
-const MAX_POOLED_JOBS: usize = 8;
+/// The typical size of a job, which takes 9 ms with AVX-512 IFMA and 27 ms without. In a job of a quarter of this
+/// size, a signature costs a third more; see `journal/execution-pipeline.md`.
+const JOB_SIGNATURE_COUNT: usize = 2_048;
+/// Under a backlog a thread verifies up to this many jobs together, which saves another tenth.
+const MAX_POOLED_JOBS: usize = 4;
 /// These verify faster than the executor executes, even without AVX-512 IFMA.
 const MAX_THREAD_COUNT: usize = 16;
 /// On a saturated host, the threads that acknowledge and vote go first: a quorum may need them for
@@ -159,11 +160,17 @@ impl SignatureChecker {
         Ok(Self(sender))
     }
 
-    /// Starts to check `batches` in parallel. The results have them in the same order.
+    /// Starts to check `batches` in parallel jobs of about equal size. The results have them in the same order.
     pub fn start_checks(&self, mut batches: &[Arc<Batch>]) -> Vec<PendingCheck> {
+        let total_count: usize = batches
+            .iter()
+            .map(|batch| get_unverified(batch).len())
+            .sum();
+        let job_count = (total_count + JOB_SIGNATURE_COUNT / 2) / JOB_SIGNATURE_COUNT;
+        let min_count = total_count.div_ceil(job_count.max(1)).max(1);
         let mut checks = Vec::new();
         while !batches.is_empty() {
-            let (job_batches, remainder) = batches.split_at(count_job_batches(batches));
+            let (job_batches, remainder) = batches.split_at(count_job_batches(batches, min_count));
             let (reply, check) = crossbeam_channel::bounded(1);
             // The threads end only after the sender is dropped.
             _ = self.0.send(Job {
@@ -177,12 +184,12 @@ impl SignatureChecker {
     }
 }
 
-/// Returns how many of the first `batches` form a job.
-fn count_job_batches(batches: &[Arc<Batch>]) -> usize {
+/// Returns how many of the first `batches` have `min_count` signatures, or else the count of all.
+fn count_job_batches(batches: &[Arc<Batch>], min_count: usize) -> usize {
     let mut signature_count = 0;
     let last_index = batches.iter().position(|batch| {
         signature_count += get_unverified(batch).len();
-        signature_count >= JOB_SIGNATURE_COUNT
+        signature_count >= min_count
     });
     last_index.map_or(batches.len(), |index| index + 1)
 }

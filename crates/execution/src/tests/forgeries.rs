@@ -7,8 +7,9 @@ use super::{
     prove_account,
 };
 
-/// More than one job of the `verify` threads.
 const PAYMENT_COUNT: u64 = 700;
+/// With this many before and after the payments, one job of the `verify` threads ends among them.
+const PADDING_COUNT: u64 = 1_500;
 
 /// Returns a transaction with the id of `original` and an invalid signature.
 pub fn forge_signature(original: &Transaction) -> Transaction {
@@ -44,7 +45,12 @@ fn forged_transaction_claims_nothing_and_moves_nothing_also_in_a_replay() {
                 false => payment.clone(),
             }
         }));
-    cluster.append_block(mixed.chunks(100).map(|chunk| (1, chunk.to_vec())).collect());
+    let mut batches = Vec::from_iter(mixed.chunks(100).map(|chunk| (1, chunk.to_vec())));
+    for (lane, payer) in [(0, "bob"), (2, "carol")] {
+        let sign_padding = |sequence| cluster.network.sign_payment(payer, sequence, payer, 1);
+        batches.push((lane, (0..PADDING_COUNT).map(sign_padding).collect()));
+    }
+    cluster.append_block(batches);
     cluster.append_block(vec![(0, payments.clone()), (2, unsigned.into())]);
     cluster.time_ms += 1_000;
     cluster.append_block(Vec::new());
