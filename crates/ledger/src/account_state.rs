@@ -1,7 +1,5 @@
 //! The complete state of one account.
 
-use std::hint::black_box;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
     Account, AccountId, AccountStatus, CurrencyCode, Digest, PublicKey, Role, SequenceSet,
@@ -91,24 +89,6 @@ impl AccountState {
             status: self.status.clone(),
             sequences_digest,
         }
-    }
-
-    /// Loads the account into the cache.
-    #[inline]
-    pub(crate) fn prefetch_fields(&self) {
-        black_box((
-            self.id.as_bytes().len(),
-            self.key.0[0],
-            self.balance,
-            self.status.is_frozen(),
-            self.sequences.is_empty(),
-        ));
-    }
-
-    /// Loads the first page of the sequences, which is the only one of most accounts, into the cache.
-    #[inline]
-    pub(crate) fn prefetch_sequences(&self) {
-        black_box(self.sequences.get_lowest_range());
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vatrena_types::{
     AccountId, AccountStatus, CurrencyCode, Directory, Genesis, IdMask, IdNamespace, Operation,
     Original, Outcome, PaymentHeader, Role, Rules, SequenceRange, Transaction, TransactionBody,
-    ValidatorIndex,
+    ValidatorIndex, prefetch_value,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
@@ -204,10 +204,12 @@ impl Ledger {
     ) -> Vec<Execution> {
         let mut executions = Vec::with_capacity(transactions.len());
         let mut outcomes = outcomes.iter().copied();
+        let mut upcoming = transactions.iter();
+        (upcoming.by_ref().take(PREFETCH_TRANSACTIONS)).for_each(prefetch_value);
         for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
-            self.prefetch_accounts(group);
-            self.prefetch_ids(group, used_ids);
+            self.prefetch_group(group, used_ids);
             executions.extend(group.iter().map(|transaction| {
+                upcoming.next().into_iter().for_each(prefetch_value);
                 self.execute_or_replay(transaction, timestamp_ms, used_ids, outcomes.next())
             }));
         }
@@ -331,7 +333,8 @@ impl Ledger {
         let mut changes = Vec::with_capacity(indexes.len());
         for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
             let accounts = group.iter().map(|&index| self.get_account(index));
-            accounts.for_each(AccountState::prefetch_fields);
+            accounts.clone().for_each(prefetch_value);
+            accounts.for_each(|account| account.sequences.prefetch_header());
             changes.extend(
                 group
                     .iter()
@@ -425,9 +428,10 @@ impl Ledger {
             .update_range_count(&self.accounts[payer as usize], previous_count);
     }
 
-    /// Loads the accounts of `group` into the cache. Finding an account takes three dependent cache
-    /// misses; in these short loops the misses of different accounts overlap. It changes no result.
-    fn prefetch_accounts(&self, group: &[Transaction]) {
+    /// Loads what `group` needs into the cache. A payer's sequences are five dependent cache misses away; in these
+    /// short loops the misses of different accounts overlap. It changes no result.
+    fn prefetch_group(&self, group: &[Transaction], used_ids: &UsedIds) {
+        group.iter().for_each(Transaction::prefetch_details);
         let mut hashes = [0; 2 * PREFETCH_TRANSACTIONS];
         for (pair, transaction) in hashes.chunks_mut(2).zip(group) {
             let TransactionBody {
@@ -449,22 +453,18 @@ impl Ledger {
         let accounts = indexes[..2 * group.len()]
             .iter()
             .filter_map(|&index| self.accounts.get(index as usize));
-        accounts.clone().for_each(AccountState::prefetch_fields);
-        accounts
-            .step_by(2)
-            .for_each(AccountState::prefetch_sequences);
-    }
-
-    /// Like [`Self::prefetch_accounts`], for the ids of `group` and the reservations that it names.
-    fn prefetch_ids(&self, group: &[Transaction], used_ids: &UsedIds) {
+        accounts.clone().for_each(prefetch_value);
         for &digest in group.iter().flat_map(Transaction::get_id_digests) {
             std::hint::black_box(used_ids.get_claim(digest));
         }
+        (accounts.clone()).for_each(|account| account.sequences.prefetch_header());
         if self.reservations.count_pages() > 0 {
             self.prefetch_reservations(group);
         }
+        (accounts.step_by(2)).for_each(|payer| payer.sequences.prefetch_ranges());
     }
 
+    #[inline]
     pub(crate) fn get_account(&self, index: AccountIndex) -> &AccountState {
         &self.accounts[index as usize]
     }

@@ -11,7 +11,7 @@ use std::{
 
 use vatrena_types::{
     AccountStatus, Operation, PublicKey, Reservation, ReservationKey, Role, Transaction,
-    ValidatorIndex,
+    ValidatorIndex, prefetch_value,
 };
 
 use crate::ledger::PREFETCH_TRANSACTIONS;
@@ -199,10 +199,13 @@ impl Ledger {
                 _ => {}
             }
         }
-        let reservations = slots.map(|slot| slot.map(|slot| self.get_reservation(slot)));
-        for reservation in reservations.into_iter().flatten() {
-            self.get_account(reservation.origin.payer_index)
-                .prefetch_fields();
+        let slots = slots.iter().flatten();
+        for &(page_index, index) in slots.clone() {
+            let leaf_index = self.reservations.pages[page_index as usize].leaf_index;
+            prefetch_value(&get_slots(self.get_account(leaf_index))[index as usize]);
+        }
+        for reservation in slots.map(|&slot| self.get_reservation(slot)) {
+            prefetch_value(self.get_account(reservation.origin.payer_index));
             self.reservations
                 .prefetch_keys(reservation.keys[1..].iter().flatten().copied());
         }

@@ -3,8 +3,8 @@
 //! It has the shape of [`MerkleTree`](vatrena_types::merkle::MerkleTree), so both give the same roots
 //! and paths. Changing k of n leaves hashes about k * (log2(n / k) + 1) nodes.
 
-use vatrena_types::Digest;
 use vatrena_types::merkle::{self, MerklePath};
+use vatrena_types::{Digest, prefetch_value};
 
 use crate::{AccountIndex, AccountState, Workers};
 
@@ -17,6 +17,8 @@ const PART_CHANGE_COUNT: usize = 4_096;
 /// Four threads hash faster than the executor executes, even if no two changes share a subtree.
 const MAX_PART_COUNT: usize = 4;
 const SUBTREE_DEPTH: usize = 12;
+/// The changed nodes whose cache misses overlap.
+const PREFETCH_NODE_COUNT: usize = 24;
 
 type Change = (AccountIndex, AccountState);
 /// The index of a node in its level, and its digest.
@@ -145,6 +147,12 @@ impl StateTree {
         let subtrees = workers.map_parts(split_changes(changes), |part| {
             let mut leaves = Vec::with_capacity(part.len());
             for group in part.chunks(GROUP_ACCOUNT_COUNT) {
+                group
+                    .iter()
+                    .for_each(|(_, account)| account.sequences.prefetch_header());
+                group
+                    .iter()
+                    .for_each(|(_, account)| account.sequences.prefetch_ranges());
                 let digests = AccountState::hash_leaves(group.iter().map(|(_, account)| account));
                 leaves.extend(group.iter().map(|(index, _)| *index).zip(digests));
             }
@@ -180,8 +188,14 @@ impl StateTree {
                 compute_width(update.leaf_count, depth) as usize,
                 Digest::ZERO,
             );
-            for (index, digest) in runs.iter_mut().flatten() {
-                std::mem::swap(&mut level[*index as usize], digest);
+            for run in runs {
+                for run_index in 0..run.len() {
+                    if let Some(&(index, _)) = run.get(run_index + PREFETCH_NODE_COUNT) {
+                        prefetch_value(&level[index as usize]);
+                    }
+                    let (index, digest) = &mut run[run_index];
+                    std::mem::swap(&mut level[*index as usize], digest);
+                }
             }
         }
         update.leaf_count = previous_count;
@@ -198,8 +212,14 @@ impl StateTree {
             Vec::with_capacity(changed.len()),
         );
         let mut unpaired = None;
-        // In a loop of their own, the cache misses of the siblings overlap.
+        let mut upcoming = changed.iter().skip(PREFETCH_NODE_COUNT);
         for children in changed.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
+            for (index, _) in upcoming.by_ref().take(children.len()) {
+                level
+                    .get(*index as usize ^ 1)
+                    .into_iter()
+                    .for_each(prefetch_value);
+            }
             let (index, digest) = children[0];
             indexes.push(index / 2);
             match children {

@@ -94,6 +94,7 @@ impl AccountId {
 }
 
 impl std::hash::Hash for AccountId {
+    #[inline]
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
         self.as_bytes().hash(state);
     }

@@ -40,6 +40,7 @@ mod parallel_hash;
 mod payment;
 mod payment_answer;
 mod payment_ids;
+mod prefetch;
 mod readiness;
 mod receipt;
 mod recovery_point;
@@ -114,6 +115,7 @@ pub use payment::{
 };
 pub use payment_answer::PaymentAnswer;
 pub use payment_ids::{IdField, IdMask};
+pub use prefetch::prefetch_value;
 pub use readiness::ReadinessDeclaration;
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,

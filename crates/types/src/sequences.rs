@@ -7,12 +7,18 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Transaction, sequence_pages::Pages};
+use crate::{
+    Digest, Transaction,
+    prefetch::{prefetch_shared, prefetch_value},
+    sequence_pages::Pages,
+};
 
 /// Beyond this count, the lowest gap is retired.
 pub const MAX_SEQUENCE_RANGES: u32 = 65_536;
 
 const MAX_PAGE_RANGES: usize = 128;
+/// Eight cache lines.
+const PREFETCH_RANGE_COUNT: usize = 32;
 
 /// The sequences from `first` to `last`, both included.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,12 +105,22 @@ impl SequenceSet {
         self.highest.is_none()
     }
 
+    /// Starts to load what a clone of the set changes, and what [`Self::prefetch_ranges`] reads.
     #[inline]
-    pub fn get_lowest_range(&self) -> Option<SequenceRange> {
-        self.get_lower()
-            .pages
-            .get_page(0)
-            .map_or(self.highest, |ranges| ranges.first().copied())
+    pub fn prefetch_header(&self) {
+        self.lower.iter().for_each(prefetch_shared);
+    }
+
+    /// Starts to load the lower ranges if they are on a single page, as those of most accounts are.
+    #[inline]
+    pub fn prefetch_ranges(&self) {
+        if let Some(LowerRanges {
+            pages: Pages::Single(ranges),
+            ..
+        }) = self.lower.as_deref()
+        {
+            prefetch_value(&ranges[..ranges.len().min(PREFETCH_RANGE_COUNT)]);
+        }
     }
 
     /// Returns whether `sequence` was consumed or retired.
@@ -189,7 +205,7 @@ impl SequenceSet {
             } else {
                 self.insert_paged_range(std::mem::replace(&mut highest, inserted));
             }
-        } else {
+        } else if !self.extend_single_page(inserted, highest) {
             if let Some(below) = inserted
                 .first
                 .checked_sub(1)
@@ -212,6 +228,22 @@ impl SequenceSet {
         }
         self.lower
             .take_if(|lower| lower.paged_range_count == 0 && lower.retired_below == 0);
+    }
+
+    /// Appends `inserted` to the range that it follows, which is the usual case for a payer with several senders.
+    /// Returns false if there is none, if it joins two ranges, or if the general case could move a page's boundary.
+    fn extend_single_page(&mut self, inserted: SequenceRange, highest: SequenceRange) -> bool {
+        let Pages::Single(ranges) = &self.get_lower().pages else {
+            return false;
+        };
+        let next_index = ranges.partition_point(|range| range.last < inserted.first);
+        let is_extension = next_index > 0
+            && ranges[next_index - 1].last + 1 == inserted.first
+            && inserted.last + 1 < ranges.get(next_index).unwrap_or(&highest).first;
+        if is_extension {
+            self.edit_lower().pages.edit_page(0)[next_index - 1].last = inserted.last;
+        }
+        is_extension
     }
 
     /// Returns the value of [`Account::sequences_digest`](crate::Account::sequences_digest): the hash

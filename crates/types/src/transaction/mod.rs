@@ -444,14 +444,26 @@ impl Transaction {
         })
     }
 
+    /// Starts to load the payment header and the ids into the cache.
+    #[inline]
+    pub fn prefetch_details(&self) {
+        if let Some(extension) = &self.extension {
+            crate::prefetch_value(&extension.header);
+            crate::prefetch_value(&extension.ids);
+        }
+    }
+
+    #[inline]
     pub fn get_bytes(&self) -> &Bytes {
         &self.bytes
     }
 
+    #[inline]
     pub fn get_id(&self) -> Digest {
         self.id
     }
 
+    #[inline]
     pub fn get_body(&self) -> &TransactionBody {
         &self.body
     }
