@@ -22,7 +22,7 @@ use tokio::{
 use tokio_rustls::server::TlsStream;
 use tonic::{Code, Status, body::Body, codegen::Service};
 use vatrena_client::{
-    proto::{EPOCH_KEY, ledger_server::LedgerServer},
+    proto::{EPOCH_KEY, RECOVERY_KEY, ledger_server::LedgerServer},
     transport::configure_socket,
 };
 use vatrena_network::ClientKey;
@@ -310,7 +310,11 @@ async fn serve_calls(
                 }
             };
             // Read after the call, so that this epoch verifies its answer.
-            let epoch = context.membership.get_value().get_epoch();
+            let membership = context.membership.get_value();
+            if let number @ 1.. = membership.genesis.get_recovery_number() {
+                response.headers_mut().insert(RECOVERY_KEY, number.into());
+            }
+            let epoch = membership.get_epoch();
             if epoch > 0 {
                 response.headers_mut().insert(EPOCH_KEY, epoch.into());
             }

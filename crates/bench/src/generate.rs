@@ -256,6 +256,7 @@ fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -
                 ..vatrena_types::MemberProfile::new(format_member_name(validator))
             })
             .collect(),
+        recoveries: Default::default(),
         epoch: Default::default(),
     };
     genesis.validate_fields()?;

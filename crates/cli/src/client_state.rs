@@ -40,7 +40,9 @@ pub fn derive_first_sequence(seed: u64) -> u64 {
 #[serde(deny_unknown_fields)]
 struct State {
     version: u32,
-    chain_id: Digest,
+    /// See [`vatrena_types::Genesis::compute_history_id`].
+    #[serde(rename = "chain_id")]
+    history_id: Digest,
     high_water_mark: u64,
     next_sequences: BTreeMap<AccountId, u64>,
     /// How many sequences each payer's last generated one has skipped.
@@ -58,7 +60,7 @@ pub struct SequenceStep {
 /// Concurrent commands serialize their updates on a lock file.
 pub struct StateFile {
     path: PathBuf,
-    chain_id: Digest,
+    history_id: Digest,
     lock_timeout: Duration,
     has_warned: Once,
 }
@@ -122,10 +124,10 @@ pub fn lock_client_files(path: &Path, timeout: Duration) -> Result<File> {
 }
 
 impl StateFile {
-    pub fn new(state_prefix: &Path, chain_id: Digest, lock_timeout: Duration) -> Self {
+    pub fn new(state_prefix: &Path, history_id: Digest, lock_timeout: Duration) -> Self {
         Self {
             path: state_prefix.with_added_extension("state"),
-            chain_id,
+            history_id,
             lock_timeout,
             has_warned: Once::new(),
         }
@@ -189,7 +191,7 @@ impl StateFile {
         })
     }
 
-    /// The file of another network counts as none.
+    /// The file of another network, or from before a recovery, counts as none.
     fn read_state(&self) -> Result<State> {
         let parse_file = || -> Result<Option<State>> {
             let state: State = match read_state_text(&self.path) {
@@ -201,7 +203,7 @@ impl StateFile {
                 "version is {}, expected {STATE_VERSION}",
                 state.version
             );
-            Ok((state.chain_id == self.chain_id).then_some(state))
+            Ok((state.history_id == self.history_id).then_some(state))
         };
         let state = parse_file().with_context(|| {
             format!(
@@ -211,7 +213,7 @@ impl StateFile {
         })?;
         Ok(state.unwrap_or_else(|| State {
             version: STATE_VERSION,
-            chain_id: self.chain_id,
+            history_id: self.history_id,
             ..State::default()
         }))
     }

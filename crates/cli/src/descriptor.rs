@@ -138,6 +138,7 @@ pub fn assemble_genesis(
         currencies: Vec::new(),
         validators: Vec::new(),
         members: Vec::new(),
+        recoveries: Default::default(),
         epoch: Default::default(),
     };
     for descriptor in descriptors {

@@ -36,13 +36,14 @@ pub fn read_current_genesis(config_path: &Path, config: &ClientConfig) -> Result
     Ok(genesis)
 }
 
-/// Reads the file at `path`. The changes of another network than that of `genesis` count as none.
+/// Reads the file at `path`. The changes of another network than that of `genesis`, or from before its last
+/// recovery, count as none.
 fn read_stored_genesis(path: &Path, genesis: &Genesis) -> Result<Option<Genesis>> {
     if !path.try_exists()? {
         return Ok(None);
     }
     let stored = read_genesis(path)?;
-    Ok((stored.compute_chain_id() == genesis.compute_chain_id()).then_some(stored))
+    Ok((stored.compute_history_id() == genesis.compute_history_id()).then_some(stored))
 }
 
 /// The network in the latest epoch that a command has verified. It stores each epoch at once.

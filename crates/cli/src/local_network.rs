@@ -126,6 +126,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         currencies: vec![euro.clone()],
         validators: Vec::new(),
         members: Vec::new(),
+        recoveries: Default::default(),
         epoch: Default::default(),
     };
     genesis.parameters.id_retention_days = IdRetention(options.id_retention_days);

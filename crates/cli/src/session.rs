@@ -235,7 +235,7 @@ impl Session {
         }
         let client = group.create_client(options);
         let chain_id = genesis.compute_chain_id();
-        let state_file = StateFile::new(&state_prefix, chain_id, timeout);
+        let state_file = StateFile::new(&state_prefix, genesis.compute_history_id(), timeout);
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
             time_zone: config.load_time_zone()?,

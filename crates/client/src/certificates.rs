@@ -5,37 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
-use vatrena_types::{
-    Certificate, CommitVote, Height, ProofError, ResultHeader, StateHeader, Statement, decode,
-};
+use vatrena_types::{BlockStatement, Certificate, Height, ProofError, decode};
 
 use crate::{NodeError, epochs::KnownEpoch, proto::KnownCertificates};
 
 /// The number of certificates kept: at most 1 MB per kind of certificate at 64 validators.
 const MAX_CACHED_HEIGHTS: usize = 512;
-
-/// A statement of which at most one per height is ever certified.
-pub(crate) trait HeightStatement: Statement + BorshDeserialize + PartialEq {
-    fn get_height(&self) -> Height;
-}
-
-impl HeightStatement for CommitVote {
-    fn get_height(&self) -> Height {
-        self.0.height
-    }
-}
-
-impl HeightStatement for ResultHeader {
-    fn get_height(&self) -> Height {
-        self.height
-    }
-}
-
-impl HeightStatement for StateHeader {
-    fn get_height(&self) -> Height {
-        self.height
-    }
-}
 
 pub(crate) struct CertificateCache<T> {
     epochs: Arc<KnownEpoch>,
@@ -46,7 +21,7 @@ pub(crate) struct CertificateCache<T> {
     inserted: Notify,
 }
 
-impl<T: HeightStatement> CertificateCache<T> {
+impl<T: BlockStatement + BorshDeserialize + PartialEq> CertificateCache<T> {
     pub fn new(epochs: Arc<KnownEpoch>) -> Self {
         Self {
             epochs,
@@ -120,7 +95,7 @@ impl<T: HeightStatement> CertificateCache<T> {
         if let Some(certificate) = self.get_certificate(&candidate.statement) {
             return Ok(certificate);
         }
-        candidate.verify_quorum(&self.epochs.get_latest().committee)?;
+        candidate.verify_finality(&self.epochs.get_latest().committee)?;
         let mut by_height = self.by_height.write();
         // Evicting first keeps an old certificate for the next answers of a rerun, which omit it.
         if by_height.len() >= MAX_CACHED_HEIGHTS {

@@ -1,6 +1,7 @@
 //! The epochs that a group has verified, and how it learns later ones from a node.
 
 use std::{
+    cmp::Ordering,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -14,7 +15,7 @@ use vatrena_types::{CertifiedChange, ChangeError, Committee, Genesis, decode};
 use crate::{
     NodeError,
     context::GroupContext,
-    proto::{EPOCH_KEY, GetChangesRequest, NewEpoch},
+    proto::{EPOCH_KEY, GetChangesRequest, NewEpoch, RECOVERY_KEY},
     transport::RpcClient,
 };
 
@@ -66,6 +67,28 @@ pub(crate) fn parse_epoch(headers: &HeaderMap) -> u64 {
         .get(EPOCH_KEY)
         .and_then(|text| text.to_str().ok()?.parse().ok());
     epoch.unwrap_or(0)
+}
+
+/// Fails if the `headers` of a response state another last recovery than the group knows. The node is then on
+/// another chain. This only explains the failure: the signatures keep the chains apart.
+pub(crate) fn check_recovery(context: &GroupContext, headers: &HeaderMap) -> Result<(), NodeError> {
+    let stated = headers
+        .get(RECOVERY_KEY)
+        .and_then(|text| text.to_str().ok()?.parse().ok());
+    let (stated, known) = (
+        stated.unwrap_or(0u16),
+        context.get_genesis().get_recovery_number(),
+    );
+    match stated.cmp(&known) {
+        Ordering::Equal => Ok(()),
+        Ordering::Less => Err(NodeError::Connection(format!(
+            "the node has not applied recovery {known}"
+        ))),
+        Ordering::Greater => Err(NodeError::Connection(format!(
+            "the node states that the network has made recovery {stated}, which the genesis file lacks; get the \
+             decision from your member, and run `vatrena recovery apply --genesis FILE DECISION`"
+        ))),
+    }
 }
 
 fn apply_encoded_changes(context: &GroupContext, changes: &[Bytes]) -> Result<(), NodeError> {

@@ -18,6 +18,9 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 /// Metadata key of every response of a node that is past epoch 0.
 pub const EPOCH_KEY: &str = "vatrena-epoch";
 
+/// Metadata key of every response of a node that has applied a recovery. Its value is the number of the last one.
+pub const RECOVERY_KEY: &str = "vatrena-recovery";
+
 /// Metadata key of `Submit` that names the stream's certificate group.
 pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 

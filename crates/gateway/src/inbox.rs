@@ -11,7 +11,7 @@ use tokio::task::consume_budget;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vatrena_client::FeedReader;
 use vatrena_payment_file::quote_cell;
-use vatrena_types::{FeedCursor, FeedPartition, FeedSubject, SettlementReceipt};
+use vatrena_types::{FeedCursor, FeedPartition, FeedSubject, SavedCursor, SettlementReceipt};
 
 use crate::Gateway;
 use crate::error::HttpError;
@@ -31,7 +31,7 @@ const MAX_CACHE_AGE: Duration = Duration::from_secs(2);
 #[derive(Debug, PartialEq, Eq)]
 pub struct InboxQuery {
     /// `None` stands for `latest`.
-    cursor: Option<FeedCursor>,
+    cursor: Option<SavedCursor>,
     wait_s: u64,
     partition: FeedPartition,
 }
@@ -40,7 +40,7 @@ impl InboxQuery {
     /// Parses the query of a URL. A misspelled parameter is an error, since the default cursor repeats every message.
     pub fn parse(text: &str) -> Result<Self> {
         let mut query = Self {
-            cursor: Some(FeedCursor::default()),
+            cursor: Some(SavedCursor::default()),
             wait_s: 0,
             partition: FeedPartition::default(),
         };
@@ -168,7 +168,7 @@ impl Gateway {
             if !page.is_empty()
                 || must_answer && (!has_more || started_at.elapsed() >= READ_TIMEOUT)
             {
-                return Ok(page.format_json(has_more));
+                return Ok(page.format_json(self.get_genesis(), has_more));
             }
             if !has_more {
                 tokio::select! {
@@ -180,7 +180,9 @@ impl Gateway {
         }
     }
 
-    async fn resolve_cursor(&self, cursor: Option<FeedCursor>) -> Result<FeedCursor, HttpError> {
+    async fn resolve_cursor(&self, cursor: Option<SavedCursor>) -> Result<FeedCursor, HttpError> {
+        let cursor = cursor.map(|cursor| self.get_genesis().restore_cursor(cursor));
+        let cursor = cursor.transpose().map_err(HttpError::create_invalid)?;
         if let Some(cursor) =
             cursor.filter(|&cursor| cursor <= self.recent_messages.get_end().unwrap_or_default())
         {

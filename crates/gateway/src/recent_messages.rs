@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use vatrena_payments::OutgoingMessage;
-use vatrena_types::{FeedCursor, FeedPartition, PartitionKey, SettlementReceipt};
+use vatrena_types::{FeedCursor, FeedPartition, Genesis, PartitionKey, SettlementReceipt};
 
 const MAX_CACHED_BYTES: usize = 64 << 20;
 const MAX_PAGE_ENTRIES: usize = 2_000;
@@ -83,7 +83,7 @@ impl Page {
         self.next_cursor = entry.position.get_successor();
     }
 
-    pub fn format_json(&self, has_more: bool) -> Vec<u8> {
+    pub fn format_json(&self, genesis: &Genesis, has_more: bool) -> Vec<u8> {
         let mut json = Vec::with_capacity(self.size_bytes + self.entries.len() + 128);
         json.extend(br#"{"messages":["#);
         for (index, entry) in self.entries.iter().enumerate() {
@@ -93,7 +93,7 @@ impl Page {
         json.extend(
             format!(
                 "],\"next_cursor\":\"{}\",\"has_more\":{has_more}}}\n",
-                self.next_cursor
+                genesis.save_cursor(self.next_cursor)
             )
             .as_bytes(),
         );

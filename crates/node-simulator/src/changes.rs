@@ -25,6 +25,7 @@ use crate::{
         MAX_MEMBER_COUNT, NODE_DIRECTORY, PERMANENT_MEMBER_COUNT, choose_value, connect_group,
         create_runtime, describe_validator, format_member_name, get_disk, get_key, run_on_host,
     },
+    scenarios::recovery::restart_at_recovery,
 };
 
 const VALIDITY_MS: u64 = 3_600_000;
@@ -237,16 +238,31 @@ fn list_admission_actions(index: usize) -> Vec<ChangeAction> {
 }
 
 async fn enact_change(genesis: &Genesis, change: &Change) -> Result<Genesis> {
+    let approvers = genesis
+        .iter_active_members()
+        .take(genesis.build_committee().get_quorum());
+    let approvals = approvers.map(|(member, _)| sign_approval(change, member.into()));
+    let approvals = approvals.collect::<Result<Vec<_>>>()?;
+    restart_at_recovery(genesis, async |genesis| {
+        submit_approvals(genesis, change, &approvals).await
+    })
+    .await
+}
+
+async fn submit_approvals(
+    genesis: &Genesis,
+    change: &Change,
+    approvals: &[Transaction],
+) -> Result<Genesis> {
     let group = connect_group(genesis);
     let client = group.create_client(ClientOptions {
         timeout: CALL_TIMEOUT,
         ..ClientOptions::default()
     });
-    let approvers = genesis
-        .iter_active_members()
-        .take(group.get_committee().get_quorum());
     futures_util::future::try_join_all(
-        approvers.map(|(member, _)| approve_change(&client, change, member.into())),
+        approvals
+            .iter()
+            .map(|approval| submit_approval(&client, approval)),
     )
     .await?;
     while group.get_genesis().get_epoch() < change.epoch {
@@ -257,7 +273,7 @@ async fn enact_change(genesis: &Genesis, change: &Change) -> Result<Genesis> {
     Ok(group.get_genesis().clone())
 }
 
-async fn approve_change(client: &Client, change: &Change, member: usize) -> Result<()> {
+fn sign_approval(change: &Change, member: usize) -> Result<Transaction> {
     let key = get_key(Stream::AdminKey, member);
     let body = TransactionBody {
         chain_id: change.chain_id,
@@ -267,18 +283,22 @@ async fn approve_change(client: &Client, change: &Change, member: usize) -> Resu
         expires_at_ms: change.expires_at_ms,
         operation: change.select_operation(),
     };
-    let approval = Transaction::sign_body(body, &encode(change), &key)?;
+    Ok(Transaction::sign_body(body, &encode(change), &key)?)
+}
+
+async fn submit_approval(client: &Client, approval: &Transaction) -> Result<()> {
+    let member = approval.get_body().payer;
     loop {
         match client.submit(approval.clone()).wait_for_settlement().await {
             Ok(settled) => {
                 let outcome = settled.get_outcome();
                 ensure!(
                     outcome == Outcome::Settled,
-                    "the approval of member {member} is {outcome}"
+                    "the approval of {member} is {outcome}"
                 );
                 return Ok(());
             }
-            Err(error) => info!(member, %error, "an approval has no receipt"),
+            Err(error) => info!(%member, %error, "an approval has no receipt"),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -24,6 +24,7 @@ use crate::{
         create_runtime, get_client_host, get_key,
     },
     report::exit_with_report,
+    scenarios::recovery::restart_at_recovery,
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -105,22 +106,22 @@ struct Workload {
 pub fn spawn_client(index: usize, genesis: &Genesis, history: &SharedHistory) -> ProcessId {
     let (genesis, history) = (genesis.clone(), history.clone());
     spawn_process(get_client_host(index), move |_| {
-        let result = create_runtime().block_on(async {
+        let result = create_runtime().block_on(restart_at_recovery(&genesis, async |genesis| {
             let options = ClientOptions {
                 timeout: CALL_TIMEOUT,
                 ..ClientOptions::default()
             };
-            let client = connect_group(&genesis).create_client(options);
+            let client = connect_group(genesis).create_client(options);
             let workload = Workload {
                 sender: Sender::new(client.clone()),
                 client,
-                history,
+                history: history.clone(),
                 // Large payments fill segments and evict batches from the cache.
                 max_remittance_bytes: choose_value(&[100, 60_000]),
             };
             futures_util::future::try_join_all((0..TASKS_PER_CLIENT).map(|_| workload.run_task()))
                 .await
-        });
+        }));
         exit_with_report(result.map(drop));
     })
 }

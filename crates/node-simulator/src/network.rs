@@ -191,6 +191,7 @@ pub fn generate_genesis(validator_count: usize, version: u32) -> Result<Genesis>
         }],
         validators: (0..validator_count).map(describe_validator).collect(),
         members: Vec::new(),
+        recoveries: Default::default(),
         epoch: Default::default(),
     };
     if genesis.get_rules().has_payment_ids() {

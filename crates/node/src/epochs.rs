@@ -36,6 +36,13 @@ pub(crate) struct MissingChange {
 pub(crate) fn read_known_genesis(directory: &NodeDirectory) -> Result<Genesis> {
     let recovery = crate::recovery::resume_recovery(directory.0.clone().into())?;
     let mut genesis = read_genesis(&directory.get_genesis_path())?;
+    let (applied_id, listed_id) = (
+        recovery.as_ref().map(|point| point.id),
+        genesis.recoveries.last().map(|record| record.id),
+    );
+    if applied_id != listed_id {
+        genesis = crate::recovery::restore_records(directory, &genesis, recovery.as_ref())?;
+    }
     apply_stored_changes(directory, &mut genesis)?;
     if let Some(point) = recovery {
         genesis.set_recovery(point);

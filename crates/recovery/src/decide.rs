@@ -8,8 +8,12 @@ use std::{
 use vatrena_types::{AccountId, BlockHeader, Digest, Genesis, Height};
 
 use crate::{
-    BlockCertificate, ChainHashes, Decision, Report, availability::find_complete_height,
+    BlockCertificate, ChainHashes, Decision, Report,
+    availability::find_complete_height,
     block_graph::BlockGraph,
+    records::{
+        find_disputed_range, iter_histories, iter_inherited_ranges, merge_ranges, select_history,
+    },
 };
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,8 +117,20 @@ pub fn decide_recovery(
             .max_by_key(|chain| chain.summary.complete_height)
             .ok_or(DecisionError::NoBlock)?,
     };
-    let (decision, epoch) = inventory.build_decision(genesis, chain)?;
+    let (mut decision, epoch) = inventory.build_decision(genesis, chain)?;
     inventory.check_validators(&decision, epoch)?;
+    let find_range = |other: &Chain| {
+        find_disputed_range(
+            &chain.hashes,
+            decision.agreed.height,
+            &other.hashes,
+            other.summary.height,
+        )
+    };
+    let ranges = chains.iter().filter_map(find_range);
+    decision.disputed_ranges = merge_ranges(Vec::from_iter(
+        ranges.chain(iter_inherited_ranges(&decision, &inventory.reports)),
+    ));
     summaries.retain(|tip| {
         tip.height > decision.agreed.height || decision.chain.get(&tip.height) != Some(&tip.hash)
     });
@@ -135,22 +151,31 @@ fn compute_first_block(epoch: &Genesis) -> (Height, Digest) {
     (header.height, header.get_hash())
 }
 
-fn collect_epochs(genesis: &Genesis, reports: &[&Report]) -> BTreeMap<(Height, Digest), Genesis> {
+/// Returns the epochs of all chains in the order of their first blocks, each once per list of recoveries under
+/// which its changes are valid.
+fn collect_epochs(genesis: &Genesis, reports: &[&Report]) -> Vec<Genesis> {
     let (mut epochs, own_changes) = (BTreeMap::new(), genesis.list_changes(0));
     let mut change_lists = Vec::from_iter(reports.iter().flat_map(|report| &report.change_lists));
     change_lists.push(&own_changes);
     change_lists.dedup();
-    for changes in change_lists {
-        let mut last_epoch = genesis.find_epoch(Height(0)).clone();
-        // The changes before an invalid one stay applied.
-        _ = last_epoch.apply_changes(changes);
-        for epoch in last_epoch.iter_epochs() {
-            epochs
-                .entry(compute_first_block(epoch))
-                .or_insert_with(|| epoch.clone());
+    let mut histories = Vec::new();
+    for history in iter_histories(reports) {
+        if histories.contains(&history) {
+            continue;
+        }
+        histories.push(history);
+        for changes in &change_lists {
+            let mut last_epoch = genesis.find_epoch(Height(0)).with_recoveries(history);
+            // The changes before an invalid one stay applied.
+            _ = last_epoch.apply_changes(changes);
+            for epoch in last_epoch.iter_epochs() {
+                epochs
+                    .entry((compute_first_block(epoch), histories.len()))
+                    .or_insert_with(|| epoch.clone());
+            }
         }
     }
-    epochs
+    epochs.into_values().collect()
 }
 
 impl<'a> Inventory<'a> {
@@ -175,10 +200,15 @@ impl<'a> Inventory<'a> {
                 Digest::hash_value("vatrena/6/report", report),
             )
         });
+        let (mut epochs, mut graph) = (BTreeMap::new(), BlockGraph::default());
+        for epoch in collect_epochs(genesis, &reports).into_iter().rev() {
+            graph.add_epoch(&epoch);
+            epochs.insert(compute_first_block(&epoch), epoch);
+        }
         let mut inventory = Self {
-            epochs: collect_epochs(genesis, &reports),
+            epochs,
             reports,
-            graph: BlockGraph::default(),
+            graph,
             finalized: BTreeSet::new(),
         };
         inventory.verify_blocks();
@@ -186,10 +216,6 @@ impl<'a> Inventory<'a> {
     }
 
     fn verify_blocks(&mut self) {
-        self.epochs
-            .values()
-            .rev()
-            .for_each(|epoch| self.graph.add_epoch(epoch));
         self.finalized.extend(self.epochs.keys());
         self.reports
             .iter()
@@ -302,6 +328,8 @@ impl<'a> Inventory<'a> {
             number: last_number.unwrap_or(0).saturating_add(1),
             agreed: agreed.ok_or(DecisionError::NoBlock)?.clone(),
             changes: Vec::new(),
+            earlier_recoveries: Vec::new(),
+            disputed_ranges: Vec::new(),
             members: self
                 .reports
                 .iter()
@@ -325,6 +353,10 @@ impl<'a> Inventory<'a> {
             for ((height, hash), epoch) in self.epochs.iter().rev() {
                 if chain.hashes.get(height) == is_sampled.then_some(hash) {
                     decision.changes = epoch.list_changes(0);
+                    let Some(history) = select_history(&decision, &self.reports) else {
+                        continue;
+                    };
+                    decision.earlier_recoveries = history.to_vec();
                     if decision.verify_blocks(genesis).is_ok() {
                         return Ok((decision, epoch));
                     }

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
     BlockHeader, CertifiedChange, Digest, FinalizedBlock, Genesis, Height, RecoveryPoint,
+    RecoveryRecord,
 };
 
 use crate::{
@@ -19,6 +20,10 @@ pub struct Decision {
     pub agreed: BlockHeader,
     /// The changes that precede the agreed block.
     pub changes: Vec<Arc<CertifiedChange>>,
+    /// The earlier recoveries that the agreed chain has passed through.
+    pub earlier_recoveries: Vec<RecoveryRecord>,
+    /// See [`RecoveryRecord::disputed_ranges`].
+    pub disputed_ranges: Vec<(Height, Height)>,
     /// The directories that have reported. Their validators vote without waiting for peers with a write-ahead log.
     pub members: BTreeSet<MemberDirectory>,
     /// The blocks with which the reports end. The members know that those above the agreed one are abandoned.
@@ -51,7 +56,7 @@ impl Decision {
     /// Verifies the decision for the network of `genesis`. Returns the agreed block and its proven ancestors,
     /// highest first.
     pub fn verify_blocks(&self, genesis: &Genesis) -> Result<Vec<FinalizedBlock>, DecisionError> {
-        let mut genesis = genesis.find_epoch(Height(0)).clone();
+        let mut genesis = (genesis.find_epoch(Height(0))).with_recoveries(&self.earlier_recoveries);
         genesis
             .apply_changes(&self.changes)
             .map_err(|_| DecisionError::Unproven)?;
@@ -70,6 +75,13 @@ impl Decision {
             .is_some_and(|block| block.header == self.agreed)
             && genesis.find_epoch(self.agreed.height).get_epoch() == genesis.get_epoch();
         is_proven.then_some(blocks).ok_or(DecisionError::Unproven)
+    }
+
+    /// Returns the network of `genesis` in the epoch of the agreed block, with the record of this recovery.
+    pub fn build_genesis(&self, genesis: &Genesis) -> Result<Genesis, DecisionError> {
+        let mut continued = (genesis.find_epoch(Height(0))).with_recoveries(&self.list_records());
+        (continued.apply_changes(&self.changes)).map_err(|_| DecisionError::Unproven)?;
+        Ok(continued)
     }
 
     /// `highest` is the node's highest stored header. `read_own_header` returns those of its own chain.

@@ -9,10 +9,12 @@ mod availability;
 mod block_graph;
 mod decide;
 mod decision;
+mod records;
 mod report;
 
 pub use decide::{ChainSummary, DecisionError, decide_recovery};
 pub use decision::{Decision, NodePlan};
+pub use records::MAX_KEPT_BLOCKS;
 pub use report::{
     BlockCertificate, ChainHashes, MemberDirectory, Report, iter_sample_heights, list_batches,
 };

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_consensus::VoteCertificate;
 use vatrena_types::{
     AccountId, BatchId, BlockHeader, CertifiedChange, CommitCertificate, Committee, Digest, Height,
-    ResultCertificate,
+    RecoveryRecord, ResultCertificate,
 };
 
 /// The consecutive samples with one distance.
@@ -58,6 +58,8 @@ pub struct Report {
     pub member: Option<MemberDirectory>,
     /// The number of the last recovery that the node has applied, or 0.
     pub recovery_number: u16,
+    /// The recoveries in the node's genesis file, and in each earlier copy of that.
+    pub recovery_lists: Vec<Vec<RecoveryRecord>>,
     pub has_fork_evidence: bool,
     /// The changes in each file that has some.
     pub change_lists: Vec<Vec<Arc<CertifiedChange>>>,

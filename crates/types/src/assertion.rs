@@ -43,6 +43,7 @@ pub struct Assertion {
 
 impl Statement for Assertion {
     const DOMAIN: &'static str = "vatrena/4/assertion";
+    const IS_BOUND_TO_RECOVERY: bool = true;
 }
 
 /// It has q signatures of the latest known epoch. f + 1 would not do: for even n, that many validators

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Committee, Signature, Statement, ValidatorIndex, ValidatorSet};
+use crate::{Committee, Height, Signature, Statement, ValidatorIndex, ValidatorSet};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
@@ -12,6 +12,21 @@ pub enum CertificateError {
     SignerOrder,
     #[error("certificate has a signature that is not valid on this network")]
     InvalidSignature,
+    #[error("recovery {number} has abandoned this block at height {height}")]
+    AbandonedBlock { height: Height, number: u16 },
+    #[error(
+        "block {height} is above the agreed block of recovery {number}, and its certificate is not signed for \
+         that recovery: the block is abandoned, or the certificate is forged or follows a later recovery"
+    )]
+    NotSignedAfterRecovery { height: Height, number: u16 },
+    #[error(
+        "the chain had forked at height {height}, and the record of recovery {number} does not say which block it has kept"
+    )]
+    DisputedBlock { height: Height, number: u16 },
+    #[error(
+        "the block follows recovery {0}, which the genesis file lacks; add it with `vatrena recovery apply --genesis`"
+    )]
+    UnknownRecovery(u16),
 }
 
 /// A statement and its signatures. Decoding does not verify it.

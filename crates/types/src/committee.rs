@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use crate::{
     CertifiedChange, Digest, Height, ProtocolVersion, PublicKey, SecretKey, Signature,
     SignatureCheck, ValidatorIndex, ValidatorSet, encode, find_invalid_signatures,
-    verify_signatures,
+    recovery_record::derive_history_id, verify_signatures,
 };
 
 pub const MAX_VALIDATORS: usize = 256;
@@ -33,6 +33,10 @@ pub trait Statement: BorshSerialize {
     /// it again after every certificate is lost.
     const IS_RECERTIFIABLE: bool = false;
 
+    /// Whether the signature also covers the id of the last recovery before the statement's block. Clients rely
+    /// on these statements, which have no view that would show them to be of an abandoned chain.
+    const IS_BOUND_TO_RECOVERY: bool = false;
+
     fn get_scope(&self) -> StatementScope {
         StatementScope::Current
     }
@@ -54,6 +58,7 @@ pub struct Committee {
     /// See [`Self::extend_to_earlier_blocks`].
     signs_earlier_blocks: bool,
     pub(crate) recovery: Option<Arc<crate::RecoveryPoint>>,
+    pub(crate) recoveries: crate::Recoveries,
     #[cfg(feature = "simulation")]
     simulates_signatures: bool,
 }
@@ -75,6 +80,7 @@ impl Committee {
         Self {
             protocol_version: activation.map_or(self.protocol_version, |(version, _)| version),
             origin: Some((change, self.clone())),
+            recoveries: self.recoveries.clone(),
             #[cfg(feature = "simulation")]
             simulates_signatures: self.simulates_signatures,
             ..Self::from_members(self.chain_id, keys)
@@ -111,6 +117,7 @@ impl Committee {
             unchanged_members: ValidatorSet::default(),
             signs_earlier_blocks: false,
             recovery: None,
+            recoveries: Default::default(),
             #[cfg(feature = "simulation")]
             simulates_signatures: false,
         }
@@ -337,7 +344,11 @@ impl Committee {
             StatementScope::Lane(..) => 0,
             scope => self.select_epoch(scope).get_epoch(),
         };
-        encode(&(self.chain_id, epoch, statement))
+        let history_id = match self.find_recovery(statement.get_scope()) {
+            Some(record) if T::IS_BOUND_TO_RECOVERY => derive_history_id(self.chain_id, record.id),
+            _ => self.chain_id,
+        };
+        encode(&(history_id, epoch, statement))
     }
 
     /// Returns whether `validator` exists and signed `statement`.

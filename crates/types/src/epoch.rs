@@ -504,7 +504,7 @@ impl Genesis {
             return Err(ChangeError::WrongBoundary(epoch));
         }
         self.check_envelope(change)?;
-        (certificate.verify_quorum(&committee))
+        (certificate.verify_finality(&committee))
             .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
         // This checks every key, so a single peer must not be able to cause it.
         let mut next = self.preview_change(change)?;

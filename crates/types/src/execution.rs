@@ -247,6 +247,7 @@ pub struct ResultHeader {
 
 impl Statement for ResultHeader {
     const DOMAIN: &'static str = "vatrena/1/results";
+    const IS_BOUND_TO_RECOVERY: bool = true;
     const IS_RECERTIFIABLE: bool = true;
 
     fn get_scope(&self) -> StatementScope {
@@ -266,6 +267,7 @@ pub struct StateHeader {
 
 impl Statement for StateHeader {
     const DOMAIN: &'static str = "vatrena/1/state";
+    const IS_BOUND_TO_RECOVERY: bool = true;
     const IS_RECERTIFIABLE: bool = true;
 
     fn get_scope(&self) -> StatementScope {

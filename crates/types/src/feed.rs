@@ -144,7 +144,7 @@ impl FeedCursor {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("invalid cursor {0:?}: expected a height, or HEIGHT.BATCH.TRANSACTION such as 1204.3.17")]
-pub struct FeedCursorError(String);
+pub struct FeedCursorError(pub(crate) String);
 
 impl FromStr for FeedCursor {
     type Err = FeedCursorError;

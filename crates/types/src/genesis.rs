@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, ChangeError, Committee, CurrencyCode, Digest, Directory, DirectoryError,
-    EncryptionKey, Epoch, IdRetention, MAX_VALIDATORS, MemberProfile, PublicKey, Role,
+    EncryptionKey, Epoch, IdRetention, MAX_VALIDATORS, MemberProfile, PublicKey, Recoveries, Role,
     ValidatorIndex, encode,
 };
 
@@ -65,6 +65,8 @@ pub enum GenesisError {
     Directory(#[from] DirectoryError),
     #[error("the genesis file has an unusable [[change]]: {0}")]
     Change(#[from] ChangeError),
+    #[error("the [[recovery]] tables of the genesis file are not in ascending order")]
+    RecoveryOrder,
 }
 
 /// A parameter of genesis version 1 that is part of the chain id and has no other effect.
@@ -231,6 +233,10 @@ pub struct Genesis {
     #[serde(rename = "member", default, skip_serializing_if = "Vec::is_empty")]
     #[borsh(skip)]
     pub members: Vec<MemberProfile>,
+    /// Use [`Self::with_recoveries`] to replace them, since they decide which changes are valid.
+    #[serde(rename = "recovery", default, skip_serializing_if = "<[_]>::is_empty")]
+    #[borsh(skip)]
+    pub recoveries: Recoveries,
     #[serde(
         rename = "change",
         default,
@@ -250,7 +256,7 @@ impl Genesis {
         Ok(genesis)
     }
 
-    /// Returns the first genesis file, followed by the certified changes.
+    /// Returns the first genesis file, followed by the recoveries and the certified changes.
     pub fn format_toml(&self) -> String {
         let text = toml::to_string(self.find_epoch(crate::Height(0)));
         text.expect("validated fields are representable in TOML") + &self.format_change_tables()
@@ -259,6 +265,12 @@ impl Genesis {
     pub fn validate_fields(&self) -> Result<(), GenesisError> {
         if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::UnsupportedVersion(self.version));
+        }
+        let is_ordered = self.recoveries.is_sorted_by(|earlier, later| {
+            earlier.number < later.number && earlier.agreed_height <= later.agreed_height
+        });
+        if !is_ordered {
+            return Err(GenesisError::RecoveryOrder);
         }
         let parameters = &self.parameters;
         if parameters.legacy_commit_rule.is_some() != (self.version == 1) {
@@ -421,6 +433,7 @@ impl Genesis {
     pub fn build_committee(&self) -> Committee {
         let mut committee = self.build_signers();
         committee.recovery = self.epoch.recovery.clone();
+        committee.recoveries = self.recoveries.clone();
         committee
     }
 

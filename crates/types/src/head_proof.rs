@@ -18,6 +18,7 @@ pub struct HeadBound {
 
 impl Statement for HeadBound {
     const DOMAIN: &'static str = "vatrena/6/head-bound";
+    const IS_BOUND_TO_RECOVERY: bool = true;
 }
 
 /// The signatures of q validators on a [`HeadBound`] each, all with the same root. At least one signer is

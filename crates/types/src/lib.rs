@@ -44,6 +44,7 @@ mod prefetch;
 mod readiness;
 mod receipt;
 mod recovery_point;
+mod recovery_record;
 mod reserved_names;
 mod rules;
 mod sequence_pages;
@@ -121,7 +122,8 @@ pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,
 };
-pub use recovery_point::RecoveryPoint;
+pub use recovery_point::{RecoveryPoint, get_recovery_number};
+pub use recovery_record::{BlockStatement, Recoveries, RecoveryRecord, SavedCursor, StaleCursor};
 pub use rules::{ProtocolVersion, Rules, compute_default_ready_count};
 pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
 pub use signature_batch::{

@@ -8,9 +8,9 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Account, BatchHeader, BlockSummary, Certificate, CertificateError, CertifiedChange,
-    CommitCertificate, CommitVote, Committee, DecodeError, Digest, Genesis, LaneEntry, Outcome,
-    ReasonCode, ResultCertificate, ResultHeader, SequenceSet, StateCertificate, Statement,
+    Account, BatchHeader, BlockStatement, BlockSummary, Certificate, CertificateError,
+    CertifiedChange, CommitCertificate, CommitVote, Committee, DecodeError, Digest, Genesis,
+    LaneEntry, Outcome, ReasonCode, ResultCertificate, ResultHeader, SequenceSet, StateCertificate,
     Transaction, TransactionError, ValidatorIndex, decode, encode, hash_batch_results,
     instant::hash_result_with_reason, merkle::MerklePath,
 };
@@ -48,7 +48,7 @@ fn check_path(
         .ok_or(ProofError::MerklePath(subject))
 }
 
-fn check_certificate<T: Statement + PartialEq>(
+fn check_certificate<T: BlockStatement + PartialEq>(
     certificate: &Certificate<T>,
     expected: &T,
     committee: &Committee,
@@ -56,7 +56,7 @@ fn check_certificate<T: Statement + PartialEq>(
     if certificate.statement != *expected {
         return Err(ProofError::StatementMismatch);
     }
-    Ok(certificate.verify_quorum(committee)?)
+    Ok(certificate.verify_finality(committee)?)
 }
 
 /// Links a transaction to a block. Committed is not paid: only a settlement proves the outcome.
@@ -276,7 +276,7 @@ impl AccountProof {
 
     pub fn verify_proof(&self, committee: &Committee) -> Result<(), ProofError> {
         self.check_account()?;
-        Ok(self.certificate.verify_quorum(committee)?)
+        Ok(self.certificate.verify_finality(committee)?)
     }
 }
 

@@ -2,12 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockHeader, BlockRef, Committee, Digest};
+use crate::{BlockHeader, BlockRef, Committee, Digest, recovery_record::derive_history_id};
 
 /// More views than an epoch ever has.
 const VIEWS_PER_RECOVERY: u64 = 1 << 32;
 
-/// The result of a recovery (`docs/recovery.md`). It affects no signature, so clients need not know it.
+/// Returns the number of the last recovery before `view`, or 0.
+pub fn get_recovery_number(view: u64) -> u16 {
+    u16::try_from(view / VIEWS_PER_RECOVERY).unwrap_or(u16::MAX)
+}
+
+/// Where consensus restarts after a recovery (`docs/recovery.md`). Clients know its [`crate::RecoveryRecord`] instead.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryPoint {
     /// The digest of the members' decision.
@@ -67,8 +72,8 @@ impl Committee {
     /// Returns what takes the place of `network_id`, a chain id or an epoch id, in the handshake of peers.
     /// Only nodes that have applied the same recovery can connect.
     pub fn derive_peer_network_id(&self, network_id: Digest) -> Digest {
-        self.recovery.as_ref().map_or(network_id, |point| {
-            Digest::hash_value("vatrena/6/recovered-network", &(network_id, point.id))
-        })
+        self.recovery
+            .as_ref()
+            .map_or(network_id, |point| derive_history_id(network_id, point.id))
     }
 }

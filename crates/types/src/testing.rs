@@ -80,6 +80,7 @@ impl TestNetwork {
             }],
             validators: validators.collect(),
             members: Vec::new(),
+            recoveries: Default::default(),
             epoch: Default::default(),
         };
         Self::from_genesis(genesis)

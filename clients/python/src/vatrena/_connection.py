@@ -31,7 +31,9 @@ _ENDORSEMENT_DOMAIN = "vatrena/1/api-certificate"
 _ENDORSEMENT_PREFIX = "vatrena:endorsement:"
 _GRANT_PREFIX = "vatrena:credential:"
 _CHAIN_ID_BYTES = 32
-_MAX_EPOCH_DIGITS = 20
+_EPOCH_KEY = "vatrena-epoch"
+_RECOVERY_KEY = "vatrena-recovery"
+_MAX_STATED_DIGITS = 20
 _SERVICE_PATH = "/vatrena.v1.Ledger/"
 _MAX_CREDENTIAL_BYTES = 65_536
 _MAX_FEED_PAGE_BYTES = 9 << 20
@@ -130,10 +132,10 @@ def _check_endorsement(address: str, pem: bytes, key: bytes) -> None:
     raise VerificationError(f"the certificate of {address} is not endorsed by key {key.hex()}")
 
 
-def _read_stated_epoch(call: Any) -> int:
-    """Wait for the headers of a response, and return the node's epoch in them."""
-    text = dict(call.initial_metadata() or ()).get("vatrena-epoch", "0")
-    return int(text) if len(text) <= _MAX_EPOCH_DIGITS and text.isdecimal() else 0
+def _read_stated_number(call: Any, key: str) -> int:
+    """Wait for the headers of a response, and return the value of `key` in them, or 0."""
+    text = dict(call.initial_metadata() or ()).get(key, "0")
+    return int(text) if len(text) <= _MAX_STATED_DIGITS and text.isdecimal() else 0
 
 
 class Connection:
@@ -168,6 +170,8 @@ class Connection:
         self.handle_epoch: Callable[[int], None] = lambda _: None
         # The epoch that the node stated when it opened the last stream of submissions.
         self.stream_epoch = 0
+        # The number of the last recovery that the node stated in its last answer.
+        self.stated_recovery = 0
 
     def close(self) -> None:
         self._channel.close()
@@ -179,8 +183,9 @@ class Connection:
             _SERVICE_PATH + method, type(request).SerializeToString, response_type.FromString
         )
         response, status = call.with_call(request, timeout=timeout)
+        self.stated_recovery = _read_stated_number(status, _RECOVERY_KEY)
         if method != "GetChanges":
-            self.handle_epoch(_read_stated_epoch(status))
+            self.handle_epoch(_read_stated_number(status, _EPOCH_KEY))
         # gRPC returns `None` if the server ends the call with the status OK and no message.
         if response is None:
             raise VerificationError(f"the answer to {method} has no message")
@@ -223,7 +228,7 @@ class Connection:
         try:
             # A log stream has no timeout, and its node ends it at a change.
             if timeout is not None:
-                self.stream_epoch = _read_stated_epoch(responses)
+                self.stream_epoch = _read_stated_number(responses, _EPOCH_KEY)
             yield responses
         finally:
             responses.cancel()

@@ -32,6 +32,7 @@ from .errors import (
 from .genesis import Genesis
 from .head_proof import HeadProof
 from .keyring import Keyring
+from .recovery import check_stated_recovery
 from .v1 import ledger_pb2
 
 # One validator gets this long, or 20 delta if that is longer, before the next one is asked.
@@ -241,6 +242,7 @@ class ValidatorPool:
         response = self._connections[index].call_method(
             "GetChanges", request, ledger_pb2.GetChangesResponse, timeout_s
         )
+        check_stated_recovery(self.genesis.recoveries, self._connections[index].stated_recovery)
         previous, genesis = self.genesis, apply_changes(self.genesis, response.changes)
         if genesis.epoch == previous.epoch:
             return False

@@ -12,6 +12,7 @@ from .assertion import Assertion, Predicate
 from .crypto import is_signed_by
 from .errors import VerificationError
 from .genesis import Genesis
+from .recovery import RecoveryRecord, check_view, derive_history_id, find_recovery
 from .v1 import ledger_pb2
 
 # All receipts of one block share a certificate, so recent verdicts are kept.
@@ -104,7 +105,18 @@ def verify_certificate(certificate: Certificate, expected: object, genesis: Gene
     if isinstance(certificate, AssertionCertificate):
         _verify_signatures(certificate, genesis)
     else:
+        _check_not_abandoned(certificate.statement, genesis)
         find_signing_epoch(certificate, genesis)
+
+
+def _check_not_abandoned(
+    statement: BlockRef | ResultHeader | StateHeader, genesis: Genesis
+) -> None:
+    if isinstance(statement, BlockRef):
+        check_view(genesis.recoveries, statement.height, statement.view)
+    block_hash = statement.hash if isinstance(statement, BlockRef) else statement.block_hash
+    for record in genesis.recoveries:
+        record.check_block(statement.height, block_hash)
 
 
 def find_signing_epoch(
@@ -131,7 +143,14 @@ def find_signing_epoch(
 @functools.lru_cache(maxsize=_VERIFIED_CERTIFICATE_COUNT)
 def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
     statements = [encode_value(certificate.statement)] * len(certificate.signatures)
-    verify_quorum(certificate.DOMAIN, certificate.signatures, statements, genesis)
+    match certificate:
+        case CommitCertificate():
+            recovery = None
+        case AssertionCertificate():
+            recovery = find_recovery(genesis.recoveries, None)
+        case _:
+            recovery = find_recovery(genesis.recoveries, certificate.statement.height)
+    verify_quorum(certificate.DOMAIN, certificate.signatures, statements, genesis, recovery)
 
 
 def verify_quorum(
@@ -139,21 +158,27 @@ def verify_quorum(
     signatures: Sequence[ValidatorSignature],
     statements: list[bytes],
     genesis: Genesis,
+    recovery: RecoveryRecord | None,
     *,
     is_unanimous: bool = False,
 ) -> None:
-    """Check that exactly a quorum of distinct validators, or all, have signed a statement each."""
+    """Check that exactly a quorum of distinct validators, or all, have signed a statement each.
+
+    The signatures cover the id of `recovery`.
+    """
     quorum = len(genesis.list_active_members()) if is_unanimous else genesis.get_quorum()
     if len(signatures) != quorum:
         raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
     if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):
         raise VerificationError("certificate signers are not distinct and ascending")
     epoch, members = encode_value(genesis.epoch, U64), genesis.list_active_members()
+    history_id = derive_history_id(genesis.chain_id, recovery)
     for entry, statement in zip(signatures, statements, strict=True):
-        message = genesis.chain_id + epoch + statement
+        message = history_id + epoch + statement
         if entry.signer not in members or not is_signed_by(
             genesis.validators[entry.signer].key, domain, message, entry.signature
         ):
             raise VerificationError(
                 f"certificate signature of validator {entry.signer} is not valid on this network"
+                + (f" after recovery {recovery.number}" if recovery else "")
             )

@@ -14,6 +14,7 @@ from ._borsh import U8, U16, U32, U64, AccountName, Bytes32, CurrencyCode, Strin
 from .crypto import hash_message
 from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize_routing_id
 from .errors import FormatError, MissingKeyError
+from .recovery import RecoveryRecord, parse_records
 
 _VERSIONS = (1, 2, 3, 4, 5)
 PAYMENT_IDS_PROTOCOL = 2
@@ -121,6 +122,8 @@ class Genesis(_LeadingFields):
     """How long the payee of an instant payment has to answer in this epoch."""
     encryption_keys: tuple[bytes | None, ...] = ()
     """By validator; see `get_encryption_key`."""
+    recoveries: tuple[RecoveryRecord, ...] = ()
+    """The recoveries that the log has passed through, oldest first."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
@@ -167,6 +170,7 @@ class Genesis(_LeadingFields):
             accounts_sha256=accounts_sha256 and bytes.fromhex(accounts_sha256),
             parameters=Parameters(**parameters),
             commit_rule=commit_rule,
+            recoveries=parse_records(table.get("recovery", ())),
             id_retention_days=id_retention_days,
             id_window_days=id_retention_days,
             initial_instant_timeout_ms=timeout_ms,

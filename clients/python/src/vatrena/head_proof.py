@@ -6,6 +6,7 @@ from ._borsh import U16, U64, Bytes32, Bytes64, encode_value
 from .certificate import ValidatorSignature, verify_quorum
 from .crypto import hash_message
 from .genesis import Genesis
+from .recovery import find_recovery
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,7 @@ class HeadProof:
                 for entry in self.signatures
             ],
             genesis,
+            find_recovery(genesis.recoveries, None),
             is_unanimous=self.is_immediate,
         )
         return max(entry.height for entry in self.signatures)

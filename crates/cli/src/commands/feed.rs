@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::json;
 use vatrena_types::{
     AccountId, FeedCursor, FeedCursorError, FeedPartition, FeedSubject, Genesis, Outcome,
-    SettlementReceipt,
+    SavedCursor, SettlementReceipt,
 };
 
 use crate::describe::{convert_settlement_to_json, describe_details, describe_settlement};
@@ -40,7 +40,7 @@ pub struct Arguments {
 
 #[derive(Clone, Copy)]
 enum Start {
-    Cursor(FeedCursor),
+    Cursor(SavedCursor),
     Latest,
 }
 
@@ -55,7 +55,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     let subject = select_subject(&session, &arguments).await?;
     let cursor = match arguments.from {
-        Start::Cursor(cursor) => cursor,
+        Start::Cursor(cursor) => session.genesis.restore_cursor(cursor)?,
         Start::Latest => session.get_reader().get_latest_cursor().await?,
     };
     let mut reader = session.get_reader().read_feed(subject, cursor);
@@ -72,7 +72,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         has_failed = result.is_err();
         let page = match result {
             Err(error) if arguments.follow && !error.is_access_denied() => {
-                let cursor = reader.get_cursor();
+                let cursor = session.genesis.save_cursor(reader.get_cursor());
                 print_diagnostic(format_args!("still waiting at cursor {cursor}: {error}"));
                 continue;
             }
@@ -90,7 +90,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             print_diagnostic(format_args!(
                 "complete up to height {}; continue with --from {}",
                 page.get_last_assertion().height,
-                page.next_cursor
+                session.genesis.save_cursor(page.next_cursor)
             ));
             return Ok(Exit::Success);
         }
@@ -121,10 +121,10 @@ async fn select_subject(session: &Session, arguments: &Arguments) -> Result<Feed
 }
 
 fn format_entry(genesis: &Genesis, entry: &SettlementReceipt, is_json: bool) -> String {
-    let cursor = FeedCursor::from_proof(&entry.proof).get_successor();
+    let cursor = genesis.save_cursor(FeedCursor::from_proof(&entry.proof).get_successor());
     if is_json {
         let mut object = convert_settlement_to_json(genesis, entry);
-        object["cursor"] = json!(cursor);
+        object["cursor"] = json!(cursor.to_string());
         return object.to_string();
     }
     let details = describe_details(&entry.transaction, "  ");

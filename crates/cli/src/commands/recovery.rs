@@ -2,16 +2,17 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use vatrena_node::{
     config::{NodeDirectory, read_genesis},
     recovery::{Application, FILE_VERSION, apply_decision, inspect_node, read_member},
 };
-use vatrena_recovery::{Decision, Report, decide_recovery};
+use vatrena_recovery::{Decision, MAX_KEPT_BLOCKS, Report, decide_recovery};
 use vatrena_storage::{read_checksummed, write_checksummed};
-use vatrena_types::Digest;
+use vatrena_types::{Digest, Height};
 
 use crate::{
+    client_config::write_file,
     node_user::{switch_to_key_owner, switch_to_node_user},
     output::{Exit, format_timestamp, print_line},
 };
@@ -29,6 +30,9 @@ pub enum Command {
         /// How much of the end of the log to check for damage; older blocks count as intact
         #[arg(long, default_value_t = 16)]
         verify_gib: u32,
+        /// Also report the hash of every block in this range, as `decide` may request after a fork
+        #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
+        hashes: Vec<(Height, Height)>,
     },
     /// Derive from the members' reports the block from which the network continues
     Decide {
@@ -41,15 +45,21 @@ pub enum Command {
         /// After a fork, the chain that continues. Without this option, the command lists the chains
         #[arg(long, value_name = "HASH")]
         chain: Option<Digest>,
+        /// Decide although clients cannot tell all kept blocks of a fork from the abandoned ones, and refuse both
+        #[arg(long)]
+        allow_missing_hashes: bool,
         /// The reports of all nodes that can be inspected
         #[arg(required = true)]
         reports: Vec<PathBuf>,
     },
-    /// Apply the members' decision to a stopped node, deleting nothing
+    /// Apply the members' decision to a stopped node, deleting nothing, or to the genesis file of a client
     Apply {
         /// The directory of a stopped node
-        #[arg(long)]
-        dir: PathBuf,
+        #[arg(long, required_unless_present = "genesis")]
+        dir: Option<PathBuf>,
+        /// The genesis file of a client or a verifier, which then refuses the receipts of abandoned blocks
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["dir", "abandon_unreported"])]
+        genesis: Option<PathBuf>,
         /// Apply the decision although the node has finalized blocks that were in no report
         #[arg(long)]
         abandon_unreported: bool,
@@ -64,28 +74,48 @@ pub fn run_command(command: Command) -> Result<Exit> {
             dir,
             output,
             verify_gib,
-        } => write_report(&dir, &output, verify_gib)?,
+            hashes,
+        } => write_report(&dir, &output, verify_gib, &hashes)?,
         Command::Decide {
             genesis,
             output,
             chain,
+            allow_missing_hashes,
             reports,
-        } => write_decision(&genesis, &reports, chain, &output)?,
+        } => write_decision(&genesis, &reports, chain, allow_missing_hashes, &output)?,
         Command::Apply {
             dir,
+            genesis,
             abandon_unreported,
             decision,
-        } => apply_file(&dir, &decision, abandon_unreported)?,
+        } => match (dir, genesis) {
+            (Some(dir), _) => apply_to_node(&dir, read_decision(&decision)?, abandon_unreported)?,
+            (None, genesis) => {
+                let path = genesis.expect("--dir or --genesis is required");
+                apply_to_genesis(&path, &read_decision(&decision)?)?
+            }
+        },
     }
     Ok(Exit::Success)
 }
 
-fn write_report(directory: &Path, output: &Path, verify_gib: u32) -> Result<()> {
+fn parse_range(text: &str) -> Result<(Height, Height)> {
+    let (first, last) = text.split_once('-').context("expected FIRST-LAST")?;
+    Ok((first.parse()?, last.parse()?))
+}
+
+fn write_report(
+    directory: &Path,
+    output: &Path,
+    verify_gib: u32,
+    hashed_ranges: &[(Height, Height)],
+) -> Result<()> {
     vatrena_node::recovery::check_store_coverage(directory)?;
     let report = inspect_node(
         directory.into(),
         read_member(directory)?,
         u64::from(verify_gib) << 30,
+        hashed_ranges,
     )?;
     write_checksummed(std::path::absolute(output)?, FILE_VERSION, &report)?;
     let content = match report.headers.iter().map(|header| header.height).max() {
@@ -103,6 +133,7 @@ fn write_decision(
     genesis: &Path,
     paths: &[PathBuf],
     chain: Option<Digest>,
+    allows_missing_hashes: bool,
     output: &Path,
 ) -> Result<()> {
     let read_report = |path: &PathBuf| -> Result<Report> {
@@ -112,6 +143,18 @@ fn write_decision(
     };
     let reports = paths.iter().map(read_report).collect::<Result<Vec<_>>>()?;
     let (decision, abandoned) = decide_recovery(&read_genesis(genesis)?, &reports, chain)?;
+    let ranges = decision.list_incomplete_ranges();
+    let options = String::from_iter(
+        ranges
+            .iter()
+            .map(|(first, last)| format!(" --hashes {first}-{last}")),
+    );
+    ensure!(
+        ranges.is_empty() || allows_missing_hashes,
+        "a reported chain may have forked where the reports lack hashes of the continued one; inspect a node of the \
+         continued chain again with{options}, and repeat this command. A network can list {MAX_KEPT_BLOCKS} hashes; \
+         with --allow-missing-hashes, clients refuse the other blocks of those ranges for good"
+    );
     write_checksummed(std::path::absolute(output)?, FILE_VERSION, &decision)?;
     print_decision(&decision)?;
     if abandoned.is_empty() {
@@ -135,11 +178,38 @@ fn print_decision(decision: &Decision) -> Result<()> {
     ))
 }
 
-fn apply_file(directory: &Path, path: &Path, abandons_unreported: bool) -> Result<()> {
+fn read_decision(path: &Path) -> Result<Decision> {
     let decision = read_checksummed(path, FILE_VERSION)
         .context("expected a file of `vatrena recovery decide`")?;
-    let decision: Decision =
-        decision.with_context(|| format!("{} does not exist", path.display()))?;
+    decision.with_context(|| format!("{} does not exist", path.display()))
+}
+
+fn apply_to_genesis(path: &Path, decision: &Decision) -> Result<()> {
+    let genesis = read_genesis(path)?;
+    decision.verify_blocks(&genesis)?;
+    let last = genesis.recoveries.last();
+    if let Some(last) = last.filter(|last| last.number >= decision.number) {
+        ensure!(
+            last.id == decision.compute_point().id,
+            "{} has recovery {} with id {}, and the decision is not a later one; nothing was changed",
+            path.display(),
+            last.number,
+            last.id
+        );
+    } else {
+        write_file(
+            path,
+            decision.build_genesis(&genesis)?.format_toml().as_bytes(),
+        )?;
+    }
+    print_decision(decision)?;
+    print_line(format_args!(
+        "applied: restart the programs that have read {}",
+        path.display()
+    ))
+}
+
+fn apply_to_node(directory: &Path, decision: Decision, abandons_unreported: bool) -> Result<()> {
     let node = NodeDirectory(directory.to_owned());
     if node.get_batches_directory().try_exists()? {
         switch_to_node_user(&node, &node.get_data_directory())?;

@@ -30,11 +30,11 @@ fn apply_decision(cluster: &Cluster, name: &str) -> Output {
     cluster.run_command(&format!("recovery apply --dir {name} decision"))
 }
 
-/// Applies the decision to the nodes `names`, and starts them.
+/// Applies the decision to the client and to the nodes `names`, and starts those.
 pub fn start_recovered_nodes(cluster: &mut Cluster, names: &[String]) {
-    for name in ["client.toml.state", "client.toml.changes"] {
-        _ = fs::remove_file(cluster.get_path(name));
-    }
+    cluster
+        .run_command("recovery apply --genesis genesis.toml decision")
+        .assert_exit(0);
     for name in names {
         apply_decision(cluster, name).assert_exit(0);
         cluster.start_node(name);
@@ -312,6 +312,102 @@ fn recovery_does_not_settle_a_lost_payment_of_nodes_without_headers() {
         .for_each(|name| delete_headers(&cluster, name));
     recover_validators(&mut cluster).assert_contains("ABANDONS");
     assert_network_continues(&mut cluster, 0, &balance);
+}
+
+#[test]
+fn client_with_the_decision_refuses_an_abandoned_receipt_also_from_a_node_that_still_serves_it() {
+    let mut cluster = start_cluster(3);
+    cluster
+        .run_command(&format!("{PAY} --receipt kept.receipt"))
+        .assert_exit(0);
+    let balance = stop_settled_network(&mut cluster);
+    MAJORITY.iter().for_each(|name| cluster.start_node(name));
+    let payment = format!("{PAY} --sequence 77 --receipt abandoned.receipt");
+    cluster.run_command(&payment).assert_exit(0);
+    let feed = cluster.run_command("feed --account bob").assert_exit(0);
+    let (_, cursor) = feed.stderr.trim().rsplit_once("--from ").unwrap();
+    stop_settled_network(&mut cluster);
+    for name in MAJORITY.iter().chain(&["genesis.toml"]) {
+        copy_path(&cluster, name, &format!("abandoned-{name}"));
+    }
+    delete_data(&cluster, &MAJORITY);
+    recover_validators(&mut cluster);
+    assert_network_continues(&mut cluster, 0, &balance);
+
+    cluster
+        .run_command("verify --genesis genesis.toml kept.receipt")
+        .assert_exit(0);
+    cluster
+        .run_command("verify --genesis genesis.toml abandoned.receipt")
+        .assert_exit(1)
+        .assert_contains("the block is abandoned");
+    cluster
+        .run_command("verify --genesis validator-2/genesis.toml abandoned.receipt")
+        .assert_exit(1);
+
+    // The quorum of the abandoned chain runs again, in place of the recovered nodes.
+    stop_nodes(&mut cluster);
+    for name in MAJORITY {
+        copy_path(&cluster, name, &format!("recovered-{name}"));
+        copy_path(&cluster, &format!("abandoned-{name}"), name);
+        cluster.start_node(name);
+    }
+    MAJORITY
+        .iter()
+        .for_each(|name| wait_for_voter(&cluster, name, 0));
+    let lookup = "lookup --from alice --sequence 77 --timeout";
+    cluster.run_command(&format!("{lookup} 3")).assert_exit(1);
+    let copy_genesis = |cluster: &Cluster, name| {
+        fs::copy(cluster.get_path(name), cluster.get_path("genesis.toml")).unwrap()
+    };
+    copy_genesis(&cluster, "abandoned-genesis.toml");
+    cluster.run_command(&format!("{lookup} 100")).assert_exit(0);
+    copy_genesis(&cluster, "validator-2/genesis.toml");
+    stop_nodes(&mut cluster);
+
+    // A client without the decision gets no answer from the recovered nodes.
+    for name in MAJORITY {
+        copy_path(&cluster, &format!("recovered-{name}"), name);
+    }
+    cluster.start_validators();
+    cluster
+        .list_validators()
+        .iter()
+        .for_each(|name| wait_for_voter(&cluster, name, 0));
+    cluster
+        .run_command(&format!("feed --account bob --timeout 100 --from {cursor}"))
+        .assert_exit(1)
+        .assert_contains("from before a recovery");
+    copy_genesis(&cluster, "abandoned-genesis.toml");
+    cluster
+        .run_command("balance bob --timeout 3")
+        .assert_exit(1);
+}
+
+#[test]
+fn second_recovery_keeps_the_blocks_and_the_change_that_follow_the_first() {
+    let mut cluster = start_cluster(3);
+    for epoch in 0..2 {
+        let payment = format!("{PAY} --receipt {epoch}.receipt");
+        cluster.run_command(&payment).assert_exit(0);
+        let balance = stop_settled_network(&mut cluster);
+        delete_data(&cluster, &MAJORITY);
+        recover_validators(&mut cluster);
+        let names = cluster.list_validators();
+        names
+            .iter()
+            .for_each(|name| wait_for_voter(&cluster, name, epoch));
+        assert_eq!(read_balance(&cluster), balance);
+        apply_change(&cluster, &format!("--quota member-0={}", 30 + epoch));
+        names
+            .iter()
+            .for_each(|name| wait_for_voter(&cluster, name, epoch + 1));
+    }
+    cluster.run_command(PAY).assert_exit(0);
+    for epoch in 0..2 {
+        let command = format!("verify --genesis genesis.toml {epoch}.receipt");
+        cluster.run_command(&command).assert_exit(0);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ use tonic::metadata::MetadataValue;
 use crate::{
     NodeError, NodeIndex,
     context::GroupContext,
-    epochs::{follow_changes, parse_epoch},
+    epochs::{check_recovery, follow_changes, parse_epoch},
     proto::{CERTIFICATE_GROUP_KEY, SubmitRequest},
     transport::{Endpoint, RpcClient},
 };
@@ -241,7 +241,9 @@ async fn run_stream(
         .metadata_mut()
         .insert_bin(CERTIFICATE_GROUP_KEY, certificate_group);
     let (metadata, mut stream, _) = rpc_client.submit(request).await?.into_parts();
-    let epoch = parse_epoch(&metadata.into_headers());
+    let headers = metadata.into_headers();
+    check_recovery(context, &headers)?;
+    let epoch = parse_epoch(&headers);
     Box::pin(follow_changes(context, &mut rpc_client, epoch)).await?;
 
     let handler = responses::ResponseHandler {

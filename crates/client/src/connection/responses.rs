@@ -16,7 +16,7 @@ use vatrena_types::{
 use super::{CopyTable, Event};
 use crate::{
     Committed, NodeError, NodeIndex, Settled,
-    certificates::{CertificateCache, HeightStatement},
+    certificates::CertificateCache,
     context::GroupContext,
     epochs::follow_announcement,
     proto::{self, CertificateKind, GetCertificateRequest, SubmitResponse, submit_response},
@@ -244,7 +244,9 @@ impl ResponseHandler<'_> {
 
     /// Returns the certificate on `statement` from the cache, from `attached`, from another
     /// connection, or from a fetch. Later responses wait meanwhile; they are for later blocks.
-    async fn obtain_certificate<T: HeightStatement>(
+    async fn obtain_certificate<
+        T: vatrena_types::BlockStatement + borsh::BorshDeserialize + PartialEq,
+    >(
         &self,
         cache: &CertificateCache<T>,
         kind: CertificateKind,

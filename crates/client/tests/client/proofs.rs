@@ -1,7 +1,7 @@
 //! Only a proof or a quorum yields a final answer.
 
-use vatrena_client::{SubmitError, proto::RefusalCause};
-use vatrena_types::{Outcome, testing::parse_account};
+use vatrena_client::{ClientGroup, ClientOptions, SubmitError, proto::RefusalCause};
+use vatrena_types::{Digest, Height, Outcome, RecoveryRecord, testing::parse_account};
 
 use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
 
@@ -47,6 +47,46 @@ async fn half_of_the_committee_cannot_end_a_submission() {
                 SubmitError::Unknown { .. } | SubmitError::NotSent { .. }
             ),
             "{behavior:?}: {error}"
+        );
+    }
+}
+
+/// Every validator lies, so only the certificate can show that the block is abandoned.
+#[tokio::test]
+async fn client_with_the_record_of_a_recovery_accepts_no_receipt_of_an_abandoned_block() {
+    let mock = MockNetwork::start(3, &[Behavior::ClaimRecovery; 3]).await;
+    mock.append_payments(1);
+    let above_agreed_block = RecoveryRecord {
+        number: 1,
+        id: Digest([1; 32]),
+        agreed_height: Height(0),
+        agreed_hash: Digest::ZERO,
+        disputed_ranges: Vec::new(),
+        kept_blocks: Vec::new(),
+    };
+    let outside_dispute = RecoveryRecord {
+        agreed_height: Height(100),
+        ..above_agreed_block.clone()
+    };
+    let on_other_branch = RecoveryRecord {
+        disputed_ranges: vec![(Height(1), Height(99))],
+        kept_blocks: Vec::from_iter((1..100).map(|height| (Height(height), Digest::ZERO))),
+        ..outside_dispute.clone()
+    };
+    for (record, is_kept) in [
+        (outside_dispute, true),
+        (above_agreed_block, false),
+        (on_other_branch, false),
+    ] {
+        let group = ClientGroup::new(&mock.network.genesis.with_recoveries(&[record]));
+        let client = group.create_client(ClientOptions {
+            timeout: std::time::Duration::from_secs(if is_kept { 100 } else { 2 }),
+            ..ClientOptions::default()
+        });
+        let result = client.get_settlement(parse_account(ACCOUNT_NAME), 1).await;
+        assert_eq!(
+            result.ok().map(|settled| settled.is_some()),
+            is_kept.then_some(true)
         );
     }
 }

@@ -3,7 +3,7 @@
 mod epochs;
 mod lost_files;
 mod random;
-mod recovery;
+pub mod recovery;
 mod upgrade;
 
 use anyhow::Result;

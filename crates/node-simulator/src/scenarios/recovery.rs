@@ -3,12 +3,13 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context as _, Result};
+use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tracing::info;
 use vatrena_node::recovery::{apply_decision, inspect_node};
 use vatrena_recovery::{Decision, MemberDirectory, decide_recovery};
 use vatrena_simulated_kernel::Crash;
-use vatrena_types::Digest;
+use vatrena_types::{Digest, Genesis, RecoveryRecord};
 
 use super::VALIDATOR_COUNT;
 use crate::{
@@ -25,6 +26,8 @@ use crate::{
 const SURVIVOR: usize = 0;
 const WIPED_MEMBER: usize = 1;
 const LAGGING_MEMBER: usize = 2;
+
+static PUBLISHED_RECORDS: Mutex<Vec<RecoveryRecord>> = Mutex::new(Vec::new());
 
 pub fn recover_network(cluster: &mut Cluster) -> Result<()> {
     // From here on, the survivor is in every quorum, so it has every confirmed payment.
@@ -59,6 +62,7 @@ pub fn recover_network(cluster: &mut Cluster) -> Result<()> {
                 get_node_directory(&root).0.into(),
                 Some(identify_directory(member)),
                 u64::MAX,
+                &[],
             )
         })
     };
@@ -80,8 +84,36 @@ pub fn recover_network(cluster: &mut Cluster) -> Result<()> {
     for member in 0..VALIDATOR_COUNT {
         apply_with_crashes(member, &decision).with_context(|| format!("apply on node {member}"))?;
     }
+    let records = decision.list_records();
+    PUBLISHED_RECORDS.lock().clone_from(&records);
     approval.map_or(Ok(()), |approval| wait_for_change(cluster, approval))?;
+    cluster.genesis = cluster.genesis.with_recoveries(&records);
     wait_for_recovery(cluster)
+}
+
+/// Runs `run_client` with `genesis`. Whenever the members publish a recovery, it cancels that and runs it again with
+/// the updated file, as the operator of a client does.
+pub async fn restart_at_recovery<T>(
+    genesis: &Genesis,
+    run_client: impl AsyncFn(&Genesis) -> T,
+) -> T {
+    let mut genesis = genesis.clone();
+    loop {
+        let wait_for_records = async {
+            loop {
+                let records = PUBLISHED_RECORDS.lock().clone();
+                match records == *genesis.recoveries {
+                    true => tokio::time::sleep(Duration::from_secs(1)).await,
+                    false => return records,
+                }
+            }
+        };
+        let records = tokio::select! {
+            records = wait_for_records => records,
+            result = run_client(&genesis) => return result,
+        };
+        genesis = genesis.with_recoveries(&records);
+    }
 }
 
 fn apply_with_crashes(member: usize, decision: &Decision) -> Result<()> {

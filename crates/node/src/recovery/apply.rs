@@ -7,9 +7,8 @@ use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::WalRecord;
 use vatrena_recovery::{Decision, MemberDirectory, NodePlan};
 use vatrena_storage::{
-    BlockStore, DirectoryLock, LogCursor, MAX_TEXT_FILE_BYTES, NodeDirectory, RecoveryPlan, Wal,
-    commit_recovery, create_directory, disk::DiskPath, sync_directory, write_atomically,
-    write_checksummed,
+    BlockStore, DirectoryLock, LogCursor, NodeDirectory, RecoveryPlan, Wal, commit_recovery,
+    create_directory, disk::DiskPath, sync_directory, write_atomically, write_checksummed,
 };
 use vatrena_types::{Height, RecoveryPoint, encode};
 
@@ -216,32 +215,15 @@ fn replace_changes(files: &NodeFiles, decision: &Decision, path: DiskPath) -> Re
     Ok(())
 }
 
-/// Removes the abandoned changes from the genesis file. The others stay, since the member's clients read it too.
-/// The file is replaced in any case, so that the directory never matches its report again.
+/// Adds the recovery to the genesis file, which the member's clients read too, and removes the abandoned changes.
+/// The file is replaced, so that the directory never matches its report again.
 fn rewrite_genesis(files: &NodeFiles, decision: &Decision) -> Result<()> {
-    let (genesis, path) = (
-        files.read_genesis()?,
-        files.get_path(NodeDirectory::get_genesis_path),
-    );
-    let is_agreed = |boundary: &_| {
-        decision
-            .changes
-            .iter()
-            .any(|agreed| agreed.boundary == *boundary)
-    };
-    let content = match genesis
-        .list_changes(0)
-        .iter()
-        .find(|change| !is_agreed(&change.boundary))
-    {
-        Some(abandoned) => genesis
-            .find_epoch(abandoned.boundary.height)
-            .format_toml()
-            .into_bytes(),
-        None => path.read_file(MAX_TEXT_FILE_BYTES)?,
-    };
+    let path = files.get_path(NodeDirectory::get_genesis_path);
+    let text = decision
+        .build_genesis(&files.read_genesis()?)?
+        .format_toml();
     back_up_file(files, decision, &path)?;
-    Ok(write_atomically(path, &content)?)
+    Ok(write_atomically(path, text.as_bytes())?)
 }
 
 /// Stores the decision's headers, some of which may be in no block store. The node then fetches the others.

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use vatrena_consensus::{VoteCertificate, WalRecord};
 use vatrena_recovery::{
-    BlockCertificate, MemberDirectory, Report, iter_sample_heights, list_batches,
+    BlockCertificate, MAX_KEPT_BLOCKS, MemberDirectory, Report, iter_sample_heights, list_batches,
 };
 use vatrena_storage::{
     BatchReader, HeightStore, LogCursor, LogGap, NodeDirectory, disk::DiskPath, read_checksummed,
@@ -24,11 +24,13 @@ const MAX_LISTED_BLOCKS: usize = 16_384;
 const RECENT_BLOCK_COUNT: u64 = 256;
 
 /// Returns the report of the node in `directory`, which is that of `member`. The assembled log is read from its
-/// end until `verified_bytes` are checked, and older blocks count as intact.
+/// end until `verified_bytes` are checked, and older blocks count as intact. Beside its samples, the report has
+/// the hash of each block in `hashed_ranges`.
 pub fn inspect_node(
     directory: DiskPath,
     member: Option<MemberDirectory>,
     verified_bytes: u64,
+    hashed_ranges: &[(Height, Height)],
 ) -> Result<Report> {
     let files = NodeFiles(directory);
     let genesis = files.read_genesis()?;
@@ -40,6 +42,7 @@ pub fn inspect_node(
             chain_id: genesis.compute_chain_id(),
             member,
             has_fork_evidence: files.find_path(fork::get_path)?.is_some(),
+            recovery_lists: vec![genesis.recoveries.to_vec()],
             change_lists: vec![genesis.list_changes(0)],
             highest_hash: log
                 .read_header(log.highest_height)?
@@ -48,7 +51,7 @@ pub fn inspect_node(
         },
     };
     inspection.add_changes()?;
-    inspection.add_samples()?;
+    inspection.add_samples(hashed_ranges)?;
     inspection.add_assembled_blocks(verified_bytes)?;
     inspection.add_unassembled_blocks()?;
     let certificates =
@@ -138,7 +141,7 @@ impl Inspection<'_> {
         Ok(())
     }
 
-    fn add_samples(&mut self) -> Result<()> {
+    fn add_samples(&mut self, hashed_ranges: &[(Height, Height)]) -> Result<()> {
         let own_height = self.log.own_height;
         for height in Height::iter_range(own_height.saturating_sub(RECENT_BLOCK_COUNT)..=own_height)
         {
@@ -153,7 +156,13 @@ impl Inspection<'_> {
             .iter()
             .flatten()
             .map(|change| change.boundary.height + 1);
-        for height in iter_sample_heights(self.log.own_height).chain(first_heights) {
+        let hashed_heights = (hashed_ranges.iter())
+            .flat_map(|&(first, last)| Height::iter_range(first..=last.min(own_height)))
+            .take(MAX_KEPT_BLOCKS);
+        for height in iter_sample_heights(own_height)
+            .chain(first_heights)
+            .chain(hashed_heights)
+        {
             if let Some(header) = self.log.read_own_header(height)? {
                 self.report.own_chain.insert(height, header.get_hash());
             }
@@ -381,6 +390,7 @@ impl Inspection<'_> {
             .map_or(0, |point| point.number);
         if let Some(stored) = self.files.read_decision()? {
             report.recovery_number = report.recovery_number.max(stored.decision.number);
+            report.recovery_lists.push(stored.decision.list_records());
             report.headers.extend(stored.decision.headers);
             report
                 .earlier_certificates
@@ -409,8 +419,14 @@ impl Inspection<'_> {
             {
                 let certificates = self.add_wal_headers(&path)?;
                 self.report.earlier_certificates.extend(certificates);
+                // An interrupted application may not have copied the genesis file.
+                let genesis = NodeFiles(path).read_genesis();
+                (self.report.recovery_lists)
+                    .extend(genesis.map(|genesis| genesis.recoveries.to_vec()));
             }
         }
+        self.report.recovery_lists.retain(|list| !list.is_empty());
+        self.report.recovery_lists.dedup();
         Ok(())
     }
 }

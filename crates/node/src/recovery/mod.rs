@@ -55,6 +55,35 @@ pub fn read_member(directory: &Path) -> Result<Option<MemberDirectory>> {
     }))
 }
 
+/// Returns `genesis` with the records of `applied`, the node's last recovery. The file lacks them if an older copy
+/// has replaced it. Fails if the node has not applied the last recovery of the file.
+pub(crate) fn restore_records(
+    directory: &NodeDirectory,
+    genesis: &Genesis,
+    applied: Option<&RecoveryPoint>,
+) -> Result<Genesis> {
+    let listed_number = genesis.get_recovery_number();
+    let applied = applied
+        .filter(|point| point.number > listed_number)
+        .with_context(|| {
+            format!(
+                "genesis.toml lists recovery {listed_number}, which this node has not applied; run \
+             `vatrena recovery apply --dir DIR DECISION` with the members' decision"
+            )
+        })?;
+    let stored = NodeFiles(directory.0.clone().into()).read_decision()?;
+    let stored = stored
+        .filter(|stored| stored.decision.compute_point() == *applied)
+        .with_context(|| {
+            format!(
+                "data/ is from after recovery {}, which genesis.toml lacks; run \
+             `vatrena recovery apply --genesis genesis.toml DECISION` with the members' decision",
+                applied.number
+            )
+        })?;
+    Ok(stored.decision.build_genesis(genesis)?)
+}
+
 /// A node's directory on a disk.
 struct NodeFiles(DiskPath);
 

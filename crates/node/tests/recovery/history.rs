@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{prelude::*, rngs::StdRng};
 use vatrena_types::{
     Batch, BlockFields, BlockHeader, CertifiedChange, ChangeAction, CommitVote, Digest,
-    FinalizedBlock, Genesis, ResultHeader, Signer, VoteSetting,
+    FinalizedBlock, Genesis, ResultCertificate, ResultHeader, Signer, VoteSetting,
     testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
@@ -71,17 +71,20 @@ impl Block {
         }])
     }
 
-    fn enter_next_epoch(&self) -> Self {
-        let certificate = self.network.certify_statement(ResultHeader {
+    pub fn certify_results(&self) -> ResultCertificate {
+        self.network.certify_statement(ResultHeader {
             height: self.header.height,
             block_hash: self.header.get_hash(),
             timestamp_ms: self.header.timestamp_ms,
             results_root: Digest::ZERO,
-        });
+        })
+    }
+
+    fn enter_next_epoch(&self) -> Self {
         let change = CertifiedChange {
             change: self.create_admission(),
             boundary: self.header.clone(),
-            certificate: certificate.into(),
+            certificate: self.certify_results().into(),
         };
         let mut genesis: Genesis = self.network.genesis.clone();
         genesis.apply_changes(&[change.into()]).unwrap();

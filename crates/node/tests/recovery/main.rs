@@ -7,7 +7,7 @@ mod random_faults;
 
 use rand::{SeedableRng, rngs::StdRng};
 use vatrena_consensus::WalRecord;
-use vatrena_node::recovery::{Application, apply_decision, resume_recovery};
+use vatrena_node::recovery::{Application, apply_decision, inspect_node, resume_recovery};
 use vatrena_recovery::{Decision, DecisionError, decide_recovery};
 use vatrena_storage::Wal;
 use vatrena_types::{BlockFields, BlockHeader, Height, RecoveryPoint};
@@ -99,6 +99,45 @@ fn node_that_is_far_behind_keeps_its_log_up_to_a_common_sample() {
     assert_eq!(
         nodes[1].apply_decision(&decision).unwrap(),
         Application::KeptUpTo(Height(1_000))
+    );
+}
+
+#[test]
+fn hashes_of_a_fork_far_below_the_agreed_block_come_from_a_second_inspection() {
+    let (chain, random) = (create_chain(5_000), &mut StdRng::seed_from_u64(1));
+    let sibling = Block {
+        is_certified: true,
+        ..chain[1_003].create_child(random, false)
+    };
+    let abandoned_chain = [&chain[..=1_003], std::slice::from_ref(&sibling)].concat();
+    let nodes = create_nodes(&chain, &[Progress::create_uniform(5_000)]);
+    nodes[1].write_chain(
+        &abandoned_chain,
+        Progress::create_uniform(1_004),
+        &mut DurableData::default(),
+    );
+    let genesis = &chain[0].network.genesis;
+    let decide_with_hashes = |ranges: &[(Height, Height)]| {
+        let reports = Vec::from_iter(
+            nodes
+                .iter()
+                .map(|node| inspect_node(node.get_root(), node.member, u64::MAX, ranges).unwrap()),
+        );
+        let decision = decide_recovery(genesis, &reports, Some(chain[5_000].header.get_hash()))
+            .unwrap()
+            .0;
+        let committee = decision.build_genesis(genesis).unwrap().build_committee();
+        let verdicts = [&sibling, &chain[1_003], &chain[1_004], &chain[1_005]]
+            .map(|block| block.certify_results().verify_finality(&committee).is_ok());
+        (verdicts, decision.list_incomplete_ranges())
+    };
+    let (verdicts, ranges) = decide_with_hashes(&[]);
+    // Only block 1,004 is among the samples.
+    assert_eq!(verdicts, [false, false, true, false]);
+    assert_eq!(ranges, [(Height(1_001), Height(2_028))]);
+    assert_eq!(
+        decide_with_hashes(&ranges),
+        ([false, true, true, true], Vec::new())
     );
 }
 

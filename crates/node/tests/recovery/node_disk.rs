@@ -107,7 +107,7 @@ impl NodeDisk {
 
     pub fn inspect_files(&self, verified_bytes: u64) -> Report {
         let mutation_count = self.disk.get_mutation_count();
-        let report = inspect_node(self.get_root(), self.member, verified_bytes).unwrap();
+        let report = inspect_node(self.get_root(), self.member, verified_bytes, &[]).unwrap();
         assert_eq!(
             self.disk.get_mutation_count(),
             mutation_count,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{prelude::*, rngs::StdRng};
-use vatrena_recovery::{ChainSummary, Decision, DecisionError, decide_recovery};
+use vatrena_recovery::{ChainSummary, Decision, DecisionError, Report, decide_recovery};
 use vatrena_storage::{BatchStore, BlockStore, read_checksummed};
 use vatrena_types::{CertifiedChange, Digest, Genesis, Height};
 
@@ -150,7 +150,33 @@ impl Scenario {
             keeps_all || !abandoned.is_empty(),
             "a committed block is abandoned silently"
         );
+        self.assert_clients_accept_only_agreed_blocks(&decision, agreed_chain, &reports);
         Some((decision, agreed_chain))
+    }
+
+    /// Asserts that a client with the decision accepts the results of each block of `agreed_chain`, and those of
+    /// no other finalized block of a node's own chain.
+    fn assert_clients_accept_only_agreed_blocks(
+        &self,
+        decision: &Decision,
+        agreed_chain: &[Block],
+        reports: &[Report],
+    ) {
+        let genesis = decision
+            .build_genesis(&agreed_chain[0].network.genesis)
+            .unwrap();
+        let committee = genesis.build_committee();
+        for block in self.chains.iter().flat_map(|chain| &chain[1..]) {
+            let (height, hash) = (block.header.height, block.header.get_hash());
+            let is_agreed = (agreed_chain.get(height.0 as usize))
+                .is_some_and(|agreed| agreed.header == block.header);
+            let is_reported = self.durable.committed.contains(&hash)
+                && (reports.iter()).any(|report| report.own_chain.get(&height) == Some(&hash));
+            let result = block.certify_results().verify_finality(&committee);
+            if is_agreed || is_reported {
+                assert_eq!(result.is_ok(), is_agreed, "block {height}: {result:?}");
+            }
+        }
     }
 }
 

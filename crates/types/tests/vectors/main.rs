@@ -7,6 +7,7 @@ mod assertions;
 mod clearing;
 mod nonces;
 mod payment_ids;
+mod recovery;
 mod rules;
 mod version_2;
 

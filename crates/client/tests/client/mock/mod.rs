@@ -58,6 +58,8 @@ pub enum Behavior {
     ServeLastCopy,
     /// Like [`Self::ServeLastCopy`], without the holders.
     OmitHolders,
+    /// States that it has applied recovery 1, and serves the chain from before that.
+    ClaimRecovery,
     OmitCertificates,
     /// States member 1 as the holder of every account, which is member 0.
     NameWrongMember,

@@ -273,12 +273,18 @@ impl Ledger for MockValidator {
                 };
                 events.then(send_event).boxed()
             });
-        Ok(Response::new(
+        let mut response = Response::new(
             stream::iter([first_response])
                 .chain(answers)
                 .map(Ok)
                 .boxed(),
-        ))
+        );
+        if self.get_behavior() == Behavior::ClaimRecovery {
+            response
+                .metadata_mut()
+                .insert(vatrena_client::proto::RECOVERY_KEY, 1.into());
+        }
+        Ok(response)
     }
 
     async fn get_certificate(
