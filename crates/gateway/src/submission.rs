@@ -9,7 +9,7 @@ use vatrena_payment_file::{
     Action, FollowUpFields, MessageHeader, MessageType, PaymentFile, PaymentSummary, ReadOptions,
     ReasonCode, ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
 };
-use vatrena_payments::{Agent, FileOptions, Finding, Inquiry, PlannedRow, Status};
+use vatrena_payments::{Agent, Decision, FileOptions, Finding, Inquiry, PlannedRow, Status};
 use vatrena_sender::Answer;
 use vatrena_types::{self as types, Outcome};
 
@@ -119,17 +119,19 @@ impl Submission<'_> {
     }
 
     async fn send_row(self, row: &mut PlannedRow) -> Result<TransferStatus, HttpError> {
+        self.decide_row(row).await?;
+        Ok(row.get_iso_status())
+    }
+
+    async fn decide_row(self, row: &mut PlannedRow) -> Result<Decision, HttpError> {
         let signer = row
             .signer
             .or(row.payment.transfer.map(|transfer| transfer.payer));
         let signer = signer.ok_or_else(|| {
             HttpError::create_unavailable("the key of the settlement account is missing")
         })?;
-        self.gateway
-            .sender
-            .send_row(row, signer, self.snapshot.get_key(signer)?)
-            .await?;
-        Ok(row.get_iso_status())
+        let key = self.snapshot.get_key(signer)?;
+        Ok(self.gateway.sender.send_row(row, signer, key).await?)
     }
 
     async fn send_references(self, message: ReferringMessage) -> Result<MessageReport, HttpError> {
@@ -266,10 +268,18 @@ impl Submission<'_> {
         let mut row = self.agent.plan_follow_up(
             message_type,
             (inquiry, fields),
-            &original,
+            original,
             self.snapshot.get_void_signer(),
         );
-        self.send_row(&mut row).await
+        let decision = self.decide_row(&mut row).await?;
+        let holder = decision
+            .receipt
+            .filter(|_| decision.status != Status::Settled);
+        let resent_row = holder.and_then(|holder| {
+            self.agent
+                .recognize_resending(message_type, (inquiry, fields), &holder)
+        });
+        Ok(resent_row.unwrap_or(row).get_iso_status())
     }
 
     async fn find_payment(self, inquiry: &Inquiry) -> Result<Finding<Settled>, HttpError> {

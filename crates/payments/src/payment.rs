@@ -279,7 +279,22 @@ impl Payment {
         let other = Transfer::from_transaction(transaction)
             .filter(|_| transaction.get_original().is_none());
         self.has_same_transfer(transaction)
+            || self.follows_reused_id(transaction)
             || other.is_some_and(|other| own.may_be_settled_by(other))
+    }
+
+    /// Returns whether `transaction` follows another payment than this does, but one with an id in common. A sender
+    /// finds the original by its id, so its resending gets a later payment once that id has expired.
+    fn follows_reused_id(&self, transaction: &Transaction) -> bool {
+        let originals = self
+            .details
+            .original
+            .as_deref()
+            .zip(transaction.get_original());
+        originals.is_some_and(|(own, other)| {
+            let (own, other) = (&own.transaction, &other.transaction);
+            own.get_id() != other.get_id() && own.get_claims().any(|claim| other.has_claim(&claim))
+        })
     }
 
     /// Returns whether `transaction` moves or reserves the same amount between the same accounts, and follows

@@ -74,12 +74,12 @@ impl Sender {
         row: &mut PlannedRow,
         signer: AccountId,
         key: &impl MessageSigner,
-    ) -> Result<(), SendError> {
+    ) -> Result<Decision, SendError> {
         let decision = self
             .send_or_void(&row.payment, row.get_void_reason(), (signer, key))
             .await?;
         row.record_decision(&decision, self.get_genesis());
-        Ok(())
+        Ok(decision)
     }
 
     async fn send_or_void(

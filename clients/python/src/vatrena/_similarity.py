@@ -25,7 +25,7 @@ def may_be_paid_by(own: Transaction, other: Transaction) -> bool:
     """Settlement between agents replaces a customer's account by one like `bank-a.EUR`."""
     first, second = own.body.operation, other.body.operation
     if not (isinstance(first, Pay | Reserve) and isinstance(second, Pay | Reserve)):
-        return has_same_transfer(own, other)
+        return has_same_transfer(own, other) or _follows_reused_id(own, other)
     suffix = f".{first.currency}"
     accounts = (own.body.payer, first.payee), (other.body.payer, second.payee)
     if not any(payer.endswith(suffix) and payee.endswith(suffix) for payer, payee in accounts):
@@ -34,6 +34,14 @@ def may_be_paid_by(own: Transaction, other: Transaction) -> bool:
         left == right or left.endswith(suffix) != right.endswith(suffix)
         for left, right in zip(*accounts, strict=True)
     )
+
+
+def _follows_reused_id(own: Transaction, other: Transaction) -> bool:
+    """A caller may find the original by its id, and gets a later payment once that has expired."""
+    first, second = own.get_original(), other.get_original()
+    if first is None or second is None or first.id == second.id:
+        return False
+    return any(map(second.has_claim, first.list_claims()))
 
 
 def _describe_transfer(transaction: Transaction) -> object:

@@ -379,18 +379,32 @@ async fn find_payment(
             )?
         }
     };
-    let id = id
-        .uetr
-        .map(PaymentId::Uetr)
-        .or(id.reference.clone().map(PaymentId::Reference));
-    let claim = Claim::Payment {
-        member,
-        id: id.context("an id is required")?,
-    };
-    let settled = session
-        .get_reader()
-        .get_settlement_by_claim(claim.clone())
-        .await?;
+    let ids = [
+        id.uetr.map(PaymentId::Uetr),
+        id.reference.clone().map(PaymentId::Reference),
+    ];
+    let claims = Vec::from_iter(
+        ids.into_iter()
+            .flatten()
+            .map(|id| Claim::Payment { member, id }),
+    );
+    let claim = Vec::from_iter(claims.iter().map(Claim::to_string)).join(" and ");
+    let mut settled = None;
+    // A resending may have added one id, and then only the lookup of that one finds both.
+    for claim in &claims {
+        settled = session
+            .get_reader()
+            .get_settlement_by_claim(claim.clone())
+            .await?;
+        settled.take_if(|found| {
+            !claims
+                .iter()
+                .all(|claim| found.receipt.transaction.has_claim(claim))
+        });
+        if settled.is_some() {
+            break;
+        }
+    }
     let settled = settled.with_context(|| format!("no payment of {from} has {claim}"))?;
     let decision = session.get_sender().decide_current_status(settled).await?;
     let receipt = match (decision.status, &decision.receipt) {

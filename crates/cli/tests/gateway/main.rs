@@ -244,6 +244,66 @@ async fn a_message_that_misquotes_its_payment_has_no_effect() {
     assert_balances(&devnet, ["999990.00", "1000010.00"]);
 }
 
+/// The network has no id window, and the bank has sent a second payment with the id of the first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_message_about_a_rejected_duplicate_or_about_a_return_does_not_select_the_payment() {
+    let devnet = start_devnet();
+    let debtor = Hub::open_connection(&devnet, 0).await;
+    assert_eq!(
+        debtor
+            .post_message(&format_payment("T1", "10.00", false))
+            .await,
+        "ACSC"
+    );
+    let request = format_status_request("T1");
+    let add_creditor = |bic| {
+        let agent = format!("<CdtrAgt><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></CdtrAgt>");
+        request.replace("</OrgnlTxRef>", &format!("{agent}</OrgnlTxRef>"))
+    };
+    for (message, expected) in [
+        (add_creditor(BIC_B), "ACSC"),
+        (request.replace(BIC_A, "NONEDEFF"), "PDNG NARR"),
+        (request.replace("OrgnlTxId", "OrgnlInstrId"), "PDNG NARR"),
+        (add_creditor("BANKCCCC"), "PDNG NARR"),
+        (add_creditor("NONEDEFF"), "PDNG NARR"),
+        (
+            request.replace(
+                "<OrgnlTxId>",
+                "<OrgnlEndToEndId>OTHER</OrgnlEndToEndId><OrgnlTxId>",
+            ),
+            "PDNG NARR",
+        ),
+        (
+            request.replace(
+                "<OrgnlTxRef>",
+                "<OrgnlTxRef><IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt>",
+            ),
+            "PDNG NARR",
+        ),
+        (
+            format_recall("C1", "T1").replace(BIC_B, "BANKCCCC"),
+            "RJCT NARR",
+        ),
+    ] {
+        assert_eq!(debtor.post_message(&message).await, expected, "{message}");
+    }
+    let group = "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+    let recall = format_recall("C2", "T1").replace("<OrgnlTxId>", &format!("{group}<OrgnlTxId>"));
+    let (code, body) = debtor
+        .client
+        .send_request("/v1/messages", Some(recall))
+        .await
+        .unwrap();
+    assert!(
+        code == 400 && body.contains("only to a payment"),
+        "{code} {body}"
+    );
+    assert_eq!(
+        debtor.post_message(&format_recall("C2", "T1")).await,
+        "ACTC"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn payments_are_recalled_and_returned_once() {
     let devnet = start_devnet();

@@ -10,7 +10,7 @@ use vatrena_types::{
 };
 
 use super::{Agent, Finding, Inquiry};
-use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer};
+use crate::{Payment, PaymentKind, PlannedRow, RowStatus, StatusContext, Transfer};
 
 impl Agent<'_> {
     /// Fails if the follow-ups among `inquiries` cannot be sent, whatever their originals.
@@ -43,7 +43,48 @@ impl Agent<'_> {
         self,
         message_type: MessageType,
         (inquiry, fields): (&Inquiry, &FollowUpFields),
-        original: &Finding<SettlementReceipt>,
+        original: Finding<SettlementReceipt>,
+        void_signer: AccountId,
+    ) -> PlannedRow {
+        let original = original.map_found(|receipt| Original::from_receipt(&receipt));
+        self.plan_with_original(message_type, (inquiry, fields), original, void_signer)
+    }
+
+    /// Returns the row for `fields` with the status `Settled`, if `holder` shows that this message was sent before.
+    ///
+    /// A message names its original only by ids. If those have expired since the first attempt, a resending finds no
+    /// original or another one, so it must be compared under the original that `holder` carries.
+    pub fn recognize_resending(
+        self,
+        message_type: MessageType,
+        (inquiry, fields): (&Inquiry, &FollowUpFields),
+        holder: &SettlementReceipt,
+    ) -> Option<PlannedRow> {
+        let original = holder.transaction.get_original().filter(|original| {
+            holder.proof.outcome == Outcome::Settled
+                && inquiry
+                    .iter_claims()
+                    .any(|claim| original.transaction.has_claim(&claim))
+        })?;
+        let (original, signer) = (
+            Finding::Found(original.clone().into()),
+            holder.transaction.get_body().payer,
+        );
+        let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
+        let context = StatusContext {
+            horizon: self.get_horizon(),
+            genesis_version: self.genesis.version,
+        };
+        let decision = row.payment.compute_status(holder, &[], context)?;
+        row.record_decision(&decision, self.genesis);
+        row.status.is_settled().then_some(row)
+    }
+
+    fn plan_with_original(
+        self,
+        message_type: MessageType,
+        (inquiry, fields): (&Inquiry, &FollowUpFields),
+        original: Finding<Box<Original>>,
         void_signer: AccountId,
     ) -> PlannedRow {
         let kind = match message_type {
@@ -82,7 +123,6 @@ impl Agent<'_> {
                             .unwrap_or_default()
                             .into();
                 }
-                payment.details.original = Some(Original::from_receipt(receipt));
                 payment.payee_member = match kind {
                     PaymentKind::Recall(_) => self.genesis.find_settling_member(transfer.payee),
                     _ => receipt
@@ -90,6 +130,7 @@ impl Agent<'_> {
                         .get_payment_header()
                         .map(|header| header.member),
                 };
+                payment.details.original = Some(receipt);
                 row.signer = Some(transfer.payer);
             }
             Err(refusal) => row.refusals.push(refusal),
@@ -97,12 +138,12 @@ impl Agent<'_> {
         row
     }
 
-    fn derive_transfer<'a>(
+    fn derive_transfer(
         self,
         kind: PaymentKind,
         (inquiry, fields): (&Inquiry, &FollowUpFields),
-        original: &'a Finding<SettlementReceipt>,
-    ) -> Result<(Transfer, &'a SettlementReceipt), Refusal> {
+        original: Finding<Box<Original>>,
+    ) -> Result<(Transfer, Box<Original>), Refusal> {
         let refuse_original = |cause: &str| ReasonCode::NoOriginal.with_message(cause);
         let Finding::Found(receipt) = original else {
             self.check_quoted_date(inquiry)?;

@@ -2,16 +2,17 @@
 
 use anyhow::{Context, Result, ensure};
 use vatrena_payment_file::{
-    Action, MessageType, PaymentSummary, ReasonCode, Reference, Refusal, TransferStatus,
-    is_equivalent_text,
+    Action, ID_ATTRIBUTES, MessageType, PaymentSummary, ReasonCode, Reference, Refusal,
+    TransferStatus, is_equivalent_text, quote_cell,
 };
 use vatrena_types::{
-    Claim, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt, Transaction,
-    ValidatorIndex,
+    Claim, IdField, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt,
+    Transaction, ValidatorIndex,
 };
 
 use super::Agent;
-use crate::{Decision, PaymentKind};
+use crate::payment::get_attribute;
+use crate::{Decision, PaymentKind, Transfer};
 
 /// A [`Reference`] whose agents are resolved.
 #[derive(Debug)]
@@ -20,6 +21,10 @@ pub struct Inquiry {
     /// The member that owns the ids.
     member: ValidatorIndex,
     namespace: IdNamespace,
+    /// The member that it names as the debtor agent.
+    debtor: Option<ValidatorIndex>,
+    /// The member that it names as the creditor agent, or as the receiver of a recall.
+    creditor: Option<ValidatorIndex>,
     /// Never empty.
     ids: Vec<PaymentId>,
 }
@@ -124,6 +129,17 @@ impl Agent<'_> {
             );
             Ok(())
         };
+        // The ids of returns, recalls and payments may overlap.
+        if let Some((_, definition)) = &reference.message
+            && message_type != MessageType::StatusRequest
+        {
+            ensure!(
+                parse_namespace(&reference) == IdNamespace::Payment,
+                "OrgnlMsgNmId is {}, but a {} can refer only to a payment; quote the ids and the message of that",
+                quote_cell(definition),
+                message_type.get_name()
+            );
+        }
         let (member, namespace) = match message_type {
             MessageType::StatusRequest => match parse_namespace(&reference) {
                 IdNamespace::Payment => (debtor.unwrap_or(self.member), IdNamespace::Payment),
@@ -143,6 +159,8 @@ impl Agent<'_> {
             reference,
             member,
             namespace,
+            debtor,
+            creditor,
             ids,
         })
     }
@@ -167,7 +185,7 @@ impl Agent<'_> {
     }
 
     /// Fails if what `inquiry` quotes shows that it means another payment than `transaction`, which has its ids.
-    /// A network with an id window lets a bank use an id again.
+    /// A bank may have sent a second payment with the same id, which was rejected or, after the id window, paid.
     pub fn check_quotation(
         self,
         inquiry: &Inquiry,
@@ -176,6 +194,35 @@ impl Agent<'_> {
         let reference = &inquiry.reference;
         if reference.date != transaction.get_business_date() && transaction.is_version_6() {
             self.check_quoted_date(inquiry)?;
+            // A resending may change the date only if it has a UUID.
+            let is_uuid = |id: &PaymentId| matches!(id.to_canonical(), PaymentId::Uetr(_));
+            if let Some((stated, own)) = reference.date.zip(transaction.get_business_date())
+                && !inquiry.ids.iter().any(is_uuid)
+            {
+                return Err(ReasonCode::Narrative.with_message(format_args!(
+                    "the payment with these ids is dated {own}, and not {stated}"
+                )));
+            }
+        }
+        if inquiry.namespace == IdNamespace::Payment {
+            let contradictions = [
+                (
+                    self.contradicts_debtor(inquiry, transaction),
+                    "another debtor agent",
+                ),
+                (
+                    self.contradicts_creditor(inquiry, transaction),
+                    "another creditor agent",
+                ),
+                (
+                    has_id_in_other_field(inquiry, transaction),
+                    "this id in another element",
+                ),
+            ];
+            if let Some((_, difference)) = contradictions.iter().find(|(is_found, _)| *is_found) {
+                return Err(ReasonCode::Narrative
+                    .with_message(format_args!("the payment with these ids has {difference}")));
+            }
         }
         let stated_id = reference
             .ids
@@ -187,13 +234,48 @@ impl Agent<'_> {
             .map(|details| &details.end_to_end_id)
             .filter(|id| !id.is_empty());
         if let Some((stated_id, own_id)) = stated_id.zip(own_id)
-            && self.genesis.get_rules().id_window_days.is_some()
             && !is_equivalent_text(stated_id.as_bytes(), own_id.as_bytes())
         {
             return Err(ReasonCode::Narrative
                 .with_message("the payment with these ids has another EndToEndId"));
         }
         self.check_quoted_amount(reference, transaction)
+    }
+
+    /// Returns whether `inquiry` names a debtor agent that is no member, and that the payment in `transaction` does
+    /// not name. A `Void` names none, and may be the rejection for that very agent.
+    fn contradicts_debtor(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
+        let stated_ids = &inquiry.reference.agents.debtor;
+        let own_id = transaction
+            .get_payment_header()
+            .and_then(|header| header.debtor_agent.as_ref());
+        !stated_ids.is_empty()
+            && inquiry.debtor.is_none()
+            && Transfer::from_transaction(transaction).is_some()
+            && own_id.is_none_or(|id| !stated_ids.contains(id))
+    }
+
+    /// Returns whether `inquiry` names another creditor agent than the payment in `transaction` has.
+    fn contradicts_creditor(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
+        let Some(transfer) = Transfer::from_transaction(transaction) else {
+            return false;
+        };
+        let stated_ids = &inquiry.reference.agents.creditor;
+        let own_id = transaction
+            .get_payment_header()
+            .and_then(|header| header.creditor_agent.as_ref());
+        let find_agent = || {
+            self.genesis
+                .find_member(&self.directory.find_agent(own_id?)?.name)
+        };
+        let own_member = self
+            .genesis
+            .find_settling_member(transfer.payee)
+            .or_else(find_agent);
+        let is_stated = inquiry.creditor.is_some() || !stated_ids.is_empty();
+        // The directory may have changed since the payment.
+        let has_same_id = own_id.is_some_and(|id| stated_ids.contains(id));
+        is_stated && own_member.is_some() && own_member != inquiry.creditor && !has_same_id
     }
 
     /// Fails if the network may have forgotten the ids of a payment with the date that `inquiry` quotes.
@@ -272,12 +354,42 @@ impl Agent<'_> {
     }
 }
 
+/// Returns whether `inquiry` has found `transaction` by a `TxId` that is only its `InstrId`, or the reverse. The
+/// ledger has one namespace for both, but a bank may count them separately.
+fn has_id_in_other_field(inquiry: &Inquiry, transaction: &Transaction) -> bool {
+    let Some(details) = transaction
+        .get_details()
+        .filter(|_| transaction.is_version_6())
+    else {
+        return false;
+    };
+    let parse_id = |field| inquiry.reference.ids.parse_id(field).ok().flatten();
+    let (field, own_id) = match parse_id(IdField::Reference) {
+        Some(_) => (IdField::Reference, &details.reference),
+        None => (IdField::InstructionId, &details.instruction_id),
+    };
+    let is_lookup_id = |id: &PaymentId| inquiry.ids.contains(id);
+    let Some(PaymentId::Reference(stated)) = parse_id(field)
+        .filter(is_lookup_id)
+        .map(|id| id.to_canonical())
+    else {
+        return false;
+    };
+    let own_text = own_id
+        .as_ref()
+        .map(|id| id.as_str())
+        .or(get_attribute(details, ID_ATTRIBUTES[field as usize]));
+    own_text != Some(stated.as_str())
+}
+
 /// A status request names a return, a recall or a refusal by `OrgnlMsgNmId`.
 fn parse_namespace(reference: &Reference) -> IdNamespace {
     let definition = reference
         .message
         .as_ref()
-        .map_or("", |(_, definition)| definition);
+        .map_or_else(String::new, |(_, definition)| {
+            definition.to_ascii_lowercase()
+        });
     [
         (MessageType::Return, IdNamespace::Return),
         (MessageType::Recall, IdNamespace::Recall),

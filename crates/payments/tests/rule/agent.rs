@@ -1,9 +1,9 @@
 //! What the creditor's bank gets of a pacs.008, from an honest and from a lying debtor's bank.
 
-use vatrena_payment_file::{MessageType, ReadOptions, Request, validate_message};
+use vatrena_payment_file::{Action, MessageType, ReadOptions, Request, validate_message};
 use vatrena_payments::{
-    Agent, Attempt, Delivery, FileOptions, Payer, Payment, PaymentKind, Rejection, Status,
-    StatusContext, Transfer, Withholding,
+    Agent, Attempt, Delivery, FileOptions, Finding, Inquiry, Payer, Payment, PaymentKind,
+    Rejection, Status, StatusContext, Transfer, Withholding,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
 use vatrena_types::{
@@ -54,6 +54,22 @@ impl Banks {
             member: ValidatorIndex(index),
             now_ms: NOW_MS,
         }
+    }
+
+    /// Returns the inquiry of a return of 1.00 of the payment T1.
+    fn parse_return(&self) -> Inquiry {
+        let xml = "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09\"><PmtRtr><GrpHdr><MsgId>M</MsgId>\
+            <CreDtTm>2027-01-09T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\
+            <TxInf><RtrId>R1</RtrId><OrgnlTxId>T1</OrgnlTxId><RtrdIntrBkSttlmAmt Ccy=\"EUR\">1.00</RtrdIntrBkSttlmAmt>\
+            <InstdAgt><FinInstnId><BICFI>BANKAAAA</BICFI></FinInstnId></InstdAgt></TxInf></PmtRtr></Document>";
+        let Ok(Request::References(message)) = Request::parse(xml.into(), &ReadOptions::default())
+        else {
+            unreachable!("the message is a valid pacs.004");
+        };
+        let inquiries = self
+            .create_agent(1)
+            .create_inquiries(MessageType::Return, message.references);
+        inquiries.unwrap().remove(0)
     }
 
     fn plan_payments(&self, version: &str, content: &str) -> anyhow::Result<Vec<Payment>> {
@@ -379,4 +395,37 @@ fn an_instant_payment_is_pending_until_its_resolution() {
         compute_status(&[execute_payment(&other, Outcome::TimedOut, true)]),
         Status::Reserved
     );
+}
+
+#[test]
+fn a_resent_return_is_not_rejected_after_the_id_of_its_original_was_used_again() {
+    let banks = Banks::new();
+    let (agent, inquiry) = (banks.create_agent(1), banks.parse_return());
+    let Action::FollowUp(fields) = &inquiry.reference.action else {
+        unreachable!("a return is a follow-up");
+    };
+    let plan_return = |date: &str| {
+        let mut payment = banks.create_payment();
+        payment.details.business_date = date.parse().ok();
+        let original = Finding::Found(execute_payment(&payment, Outcome::Settled, true));
+        let signer = parse_account("member-1.EUR");
+        agent
+            .plan_follow_up(MessageType::Return, (&inquiry, fields), original, signer)
+            .payment
+    };
+    let holder = execute_payment(&plan_return("2027-01-08"), Outcome::Settled, true);
+    let context = StatusContext {
+        horizon: Day::MIN,
+        genesis_version: 5,
+    };
+    let decision = plan_return("2027-01-10").compute_status(&holder, &[], context);
+    assert_eq!(
+        decision.unwrap().status,
+        Status::Withheld(Withholding::SimilarPayment)
+    );
+    let recognize_message =
+        |holder| agent.recognize_resending(MessageType::Return, (&inquiry, fields), holder);
+    assert!(recognize_message(&holder).is_some_and(|row| row.status.is_settled()));
+    let rejected = execute_payment(&plan_return("2027-01-08"), Outcome::InsufficientFunds, true);
+    assert!(recognize_message(&rejected).is_none());
 }
