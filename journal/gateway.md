@@ -44,3 +44,11 @@ the incoming message 9%, and signing 6%. The 8 cores allow 400 µs for one messa
 | At most 32 concurrent signatures | Not measured. Before it, an overloaded token could block every thread of the runtime |
 
 Not tried: decrypting only the entries that yield a message, not parsing a payment again at its resolution, and a cheaper compression level. The first two matter most for instant payments.
+
+## What a message quotes
+
+A model that wrote none of the code got false statuses from two assumptions. The first was that ids alone select a payment, unless the network has an id window. But a rejected duplicate has the id of a settled payment on every network, and the counters of `TxId`, `InstrId` and `RtrId` may overlap.
+Now every quoted field that a resending cannot change must agree: the agents, the amount, the `EndToEndId`, the element of the id, the type of the original message, and the date unless a UUID is quoted.
+
+The second was that the original is a part of what a return states. The hub states only its id, and the gateway looks that up, so the same bytes got another original once the id was used again, and a settled return got `RJCT`.
+Looking up the return's own id first would add a proof of absence to every return. Instead, a duplicate is compared again under the original that its holder carries, which needs no read.

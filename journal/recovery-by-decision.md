@@ -54,5 +54,19 @@ by a file identity that no copy has and that `apply` destroys. A token written b
 At first only the epoch of the recovery started in a high view. A signature covers only the number of its epoch, so a block of an abandoned later epoch with the same keys passed for a fork, and stopped the node.
 Now every later epoch starts there too, and the view alone dates a block. A state certificate has no view, but the header in a snapshot's offer has. A fork can begin below the agreed block, so an empty node takes no snapshot from before the recovery.
 
-**Not solved for clients.** A client can refuse an abandoned receipt only if it gets the decision from outside the network. The statements of settlements and balances have no view, so it would also need a bound on their
-timestamps, or a signing domain per recovery, with which no client verifies anything until it has the decision. Neither was built.
+## Clients
+
+At first, clients accepted the receipts of abandoned blocks: their signatures are valid, and the statements of settlements and balances have no view.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to date results and states | A bound on timestamps; a signing domain per recovery | The domain. A bound needs clocks, and fails if an unreported quorum keeps running. With the domain, a client without the decision verifies nothing new, so it cannot mix the two chains unnoticed |
+| Which statements get the domain | All; those without a view | Only results, states, assertions and head bounds. Consensus and a later recovery keep verifying abandoned votes as before |
+| How a client learns of it | From nodes, since any certificate in the new domain proves that a quorum has applied it; from its genesis file | The file. Retired keys could otherwise rewind a client, a liar that is asked first would still succeed, and a bank must reconcile before it continues anyway. Nodes state the number only for the error message |
+| A fork that begins below the agreed block | Certify the kept blocks again; list the abandoned hashes; list the kept ones | The kept ones, from the last common block to 1,024 above the abandoned tip. Certifying again would execute up to the whole log, and a list of abandoned hashes would miss the unreported ones. A height without a hash is refused, so `decide` asks for a denser report |
+| Stored heights, changes and cursors | Tell the operator to delete them; bind them to the recovery | Bind them. A cursor above the agreed block would silently skip the payments at the reused heights |
+
+The list holds 40,000 hashes, because the genesis file has 4 MiB. If both chains of a fork are longer than that, clients refuse the rest of the kept blocks beside the abandoned ones. A fork that no report has is not listed.
+The cursors of the libraries are plain positions, so only the commands and the gateway check theirs.
+
+`test-vectors/recovery.json` has each kind of receipt with and without the record. Without it, which is the earlier behavior, the verifiers accept all six receipts of abandoned or undecided blocks. The random recovery test checks each decision against the blocks of both chains.
