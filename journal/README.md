@@ -109,6 +109,8 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Model checking rules whose safety depends on time](model-checker.md)
 - [The simulator, and the holes that it found](simulator.md)
 - [Simulating the whole node](node-simulator.md)
+- [Known failures of other systems, and their tests here](failures-of-other-systems.md)
+- [The checks of release 0.6.0](release-0.6.0.md)
 - [Independent fault tests of the redesigns](fault-tests-of-0.6.0.md)
 - [Independent tests of the object store, of changes without a restart, and of the fixed deadlines](fault-tests-of-stores-and-changes.md)
 - [Independent check of the promises](promise-check.md)

@@ -1,5 +1,5 @@
 //! Runs whole nodes and their clients on the simulated kernel, under seeded faults, and checks the history.
-//! `docs/testing.md` describes its use.
+//! `README.md` of this crate describes what it models and checks.
 //!
 //! The kernel also answers `getrandom`, so the thread-local generators of `rand` follow from the seed.
 

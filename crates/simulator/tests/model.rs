@@ -1,4 +1,4 @@
-//! Exhaustive searches that finish in seconds. `docs/testing.md` lists the larger ones.
+//! Exhaustive searches that finish in seconds. `README.md` of this crate lists the larger ones.
 
 use vatrena_simulator::model::{ModelConfig, ModelMutation, check_model};
 
