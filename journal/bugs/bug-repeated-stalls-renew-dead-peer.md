@@ -1,6 +1,6 @@
 # Repeated stalls restart the wait for a silent peer
 
-**Open. Found by** a model that wrote none of the code.
+**Partly fixed. Found by** a model that wrote none of the code.
 
 **Symptom.** With n = 3 and Δ = 200 ms, one validator hung permanently. From 20 s later, another was paused for 2.5 s every 30 s. No block was finalized during those 180 s, in 2 of 2 runs.
 With the same pauses from 100 s after the hang, every payment settled. Nothing is lost.
@@ -15,8 +15,24 @@ So neither expires while interruptions are less than 66 s apart, although [S4](.
 3. A sum of shorter intervals proves nothing. The peer may resume during this validator's stall, fail to connect, finish its own recovery with the answers of f + 1 others, commit-vote in a later view, and stall again. This validator sees the same silence as from a crashed peer.
 4. A stall of 2.5 s cannot hide all of that, but it can split the peer's running time into two parts that are each shorter than `startup_timeout_ms`. Excluding that needs a bound on reconnection across stalls, which neither S3 nor the model gives.
 
-Blame timers [are extended](../stall-safety.md#one-primitive), but no safety proof depends on them. For n = 3, step 3 lacks the f + 1 other peers, so a narrower rule may be provable there, or for short stalls. None was attempted.
+**Fix.** The argument assumes that the silent peer may have signed something unseen. That is false if its connection closed while this validator was running: the peer then stalled first, and waits in its own recovery for this validator's answer.
+S4 calls such a peer *known to be stalled* once it has had the time to reconnect, and a recovery that lacks only those ends after 6 s instead of 66 s. [Lemma 6](../../docs/protocol.md#proofs) has the proof.
+That also shortens the halt after a single stall within a minute of a peer's loss.
+
+Three conditions are needed, and each has a test in `crates/consensus/tests/rules/recovery.rs`.
+
+| Condition | The fork without it |
+|---|---|
+| The connection closed outside a recovery | The own stall closed it, and the peer signed afterwards. The simulator finds this fork within 60 seeds |
+| It had carried a message | One side completes a handshake and the other stalls before that, so each knows the other to be stalled |
+| It stayed closed for `startup_timeout_ms` + 10Δ | One stalled peer ends its recovery with the answer that another gave just before it stalled |
+
+The proof needs the stalled peer to notice that its connection is closed. If the other host is suspended by then, only the idle timeout of 20Δ shows that. A recovery waited at most `startup_timeout_ms` for a connection that seemed open, which by default is no longer from Δ = 250 ms on.
+That was a gap in the earlier rule too, found by reading, and the wait may now last 30Δ.
+
+**Open.** The network still halts if the peer went silent during the first stall, or within 8 s before it: 2 s until the connection closes, and 6 s to reconnect. For stalls of `startup_timeout_ms` or more, step 3 shows that no rule can do better for a peer that went silent during one.
+The rule also needs that no other responder is recovering.
 
 **Workaround.** Restart the hung validator, or keep the other from stalling for 66 s.
 
-**Test.** `repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer`, in `crates/consensus/tests/cluster/known_issues.rs`, is expected to fail. Its control, with the first interruption after 100 s, passes.
+**Tests.** In `crates/consensus/tests/cluster/known_issues.rs`, `repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer` passes, and `repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_at_the_first` is expected to fail.

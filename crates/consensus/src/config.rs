@@ -35,7 +35,7 @@ pub struct Config {
     /// The longest that the driver delays a lazy message. Default: zero.
     pub lazy_delay: Duration,
     /// The shortest time without an input after which a peer may have closed its connection (S4).
-    /// Must exceed Δ. Default: 15Δ.
+    /// Must exceed Δ, and the driver must close a connection that is silent for twice as long. Default: 15Δ.
     pub long_stall: Duration,
     /// The longest stall of a correct validator. Must be equal on all. Default: [`MAX_STALL`].
     pub max_stall: Duration,
@@ -204,6 +204,17 @@ impl Settings {
     /// Returns the time within which a correct peer ends a stall, reconnects and answers (S4).
     pub fn get_absence_timeout(&self) -> Duration {
         self.max_stall + self.max_stall / DRIFT_MARGIN_DIVISOR + self.startup_timeout
+    }
+
+    /// Returns the time within which a correct peer reconnects, unless a stall interrupts it (S4).
+    pub fn get_reconnection_timeout(&self) -> Duration {
+        self.startup_timeout + self.long_stall
+    }
+
+    /// Returns the longest wait for the input of a connection that seems open (S4). If the peer has closed it and
+    /// was then suspended, only the driver's idle timeout shows that, after twice `long_stall`.
+    pub fn get_max_drain_time(&self) -> Duration {
+        self.startup_timeout.max(3 * self.long_stall)
     }
 
     /// Returns how long the answers to a poll count at least: a round trip, and Δ for handling. It must

@@ -87,6 +87,8 @@ struct Peer {
     /// From then on, a disconnected peer is faulty even if it is only stalled.
     absent_at: Duration,
     disconnected_at: Duration,
+    /// Whether a message has arrived since the last connection opened. Only then does the peer know of it.
+    has_used_connection: bool,
     muted_until: Duration,
     has_started: bool,
     round_trip: Option<Duration>,
@@ -105,6 +107,10 @@ pub(crate) struct Peers {
     timely: ValidatorSet,
     /// The peers that let blocks be committed without their commit votes.
     passive: ValidatorSet,
+    /// The disconnected peers whose connection closed after the last recovery, and so not for an own stall.
+    departed: ValidatorSet,
+    /// See [`Self::get_stalled`].
+    stalled: ValidatorSet,
     quorum_round_trip: Duration,
 }
 
@@ -117,6 +123,8 @@ impl Peers {
             live: ValidatorSet::default(),
             timely: ValidatorSet::default(),
             passive: ValidatorSet::default(),
+            departed: ValidatorSet::default(),
+            stalled: ValidatorSet::default(),
             quorum_round_trip: Duration::ZERO,
         };
         peers.update_quorum_round_trip();
@@ -166,6 +174,33 @@ impl Peers {
 
     pub fn mark_connected(&mut self, peer: ValidatorIndex) {
         self.connected.insert(peer);
+        self.departed.remove(peer);
+        self.stalled.remove(peer);
+        self.get_peer(peer).has_used_connection = false;
+    }
+
+    /// S4: returns the peers that are *known to be stalled*. Each is faulty, or is in a recovery that expects
+    /// this validator's answer, and all that it signed before that recovery has arrived here.
+    pub fn get_stalled(&self) -> ValidatorSet {
+        self.stalled
+    }
+
+    /// Call if the connection to `peer` has closed while this validator was neither starting nor recovering.
+    pub fn mark_departed(&mut self, peer: ValidatorIndex) {
+        if self.peers[peer].has_used_connection {
+            self.departed.insert(peer);
+        }
+    }
+
+    /// Call when a recovery starts. The departed peers that had the time to reconnect before `interrupted_at`
+    /// become known to be stalled.
+    pub fn classify_departed_peers(&mut self, interrupted_at: Duration) {
+        let timeout = self.settings.get_reconnection_timeout();
+        for peer in std::mem::take(&mut self.departed).iter() {
+            if self.peers[peer].disconnected_at + timeout <= interrupted_at {
+                self.stalled.insert(peer);
+            }
+        }
     }
 
     /// Takes over from the previous epoch's `earlier` until when each of `peers` may be only stalled.
@@ -207,6 +242,7 @@ impl Peers {
             return false;
         }
         state.heard_at = now;
+        state.has_used_connection = true;
         if state.has_started {
             self.live.insert(peer);
         }

@@ -204,7 +204,7 @@ impl Consensus {
         } else if gains.wall_step >= self.settings.delta / 2 {
             // The clock may have been set after a pause that the kernel did not notice. That is too late
             // for any guarantee, and it may be a mere correction, so no single peer is awaited.
-            self.restart_recovery(ValidatorSet::default(), Duration::ZERO);
+            self.restart_recovery(previous_time, ValidatorSet::default(), Duration::ZERO);
         }
         self.verification_allowance = self.get_verification_allowance(&input);
         let had_live_quorum = self.peers.has_live_quorum();

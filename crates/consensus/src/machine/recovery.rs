@@ -106,13 +106,19 @@ impl Consensus {
         let (settings, now) = (self.settings, self.clock.now);
         let recent_start = now.saturating_sub(settings.long_stall);
         let stall = self.clock.sum_recent_stalls(recent_start) + suspension;
-        let drain_time = (4 * settings.delta + 4 * stall).min(settings.startup_timeout);
+        let drain_time = (4 * settings.delta + 4 * stall).min(settings.get_max_drain_time());
         let expected_peers = self.peers.renew_presence(interrupted_at, now);
-        self.restart_recovery(expected_peers, drain_time);
+        self.restart_recovery(interrupted_at, expected_peers, drain_time);
     }
 
-    pub(super) fn restart_recovery(&mut self, expected_peers: ValidatorSet, drain_time: Duration) {
+    pub(super) fn restart_recovery(
+        &mut self,
+        interrupted_at: Duration,
+        expected_peers: ValidatorSet,
+        drain_time: Duration,
+    ) {
         let now = self.clock.now;
+        self.peers.classify_departed_peers(interrupted_at);
         self.nonce = self.nonce.wrapping_add(1);
         let mut recovery = Recovery {
             follows_interruption: true,
@@ -171,15 +177,22 @@ impl Consensus {
             return true;
         }
         let has_current_answer = recovery.current_responders.len() > settings.fault_limit;
-        let reconnected_at = recovery.started_at + settings.startup_timeout;
         if recovery.is_startup && recovery.responders.contains_all(&recovery.lost_peers) {
-            return (has_current_answer && !is_joining) || clock.has_expired(reconnected_at);
+            return (has_current_answer && !is_joining)
+                || clock.has_expired(recovery.started_at + settings.startup_timeout);
         }
+        // Either a current responder is correct, or no stalled peer can have ended its recovery (Lemma 6).
+        let lacks_only_stalled_peers = (self.peers.get_stalled())
+            .union(&recovery.current_responders)
+            .contains_all(&recovery.expected_peers.union(&recovery.responders));
         clock.has_expired(if recovery.get_missing_peers().is_empty() {
             recovery.drained_at
-        } else if has_current_answer || settings.is_removed(RemovedRule::StallTimeout) {
+        } else if has_current_answer
+            || lacks_only_stalled_peers
+            || settings.is_removed(RemovedRule::StallTimeout)
+        {
             // A missing peer that is correct is in a long stall by then, and will recover as well.
-            reconnected_at + settings.long_stall
+            recovery.started_at + settings.get_reconnection_timeout()
         } else {
             recovery.started_at + settings.get_absence_timeout()
         })

@@ -30,8 +30,9 @@ impl Consensus {
     pub(super) fn handle_disconnection(&mut self, peer: ValidatorIndex) {
         self.peers.mark_disconnected(peer, self.clock.now);
         self.own_lane.acknowledgements.forget_peer(peer);
-        if let Some(recovery) = &mut self.recovery {
-            recovery.record_disconnection(peer);
+        match &mut self.recovery {
+            Some(recovery) => recovery.record_disconnection(peer),
+            None => self.peers.mark_departed(peer),
         }
     }
 

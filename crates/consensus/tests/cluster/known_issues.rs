@@ -63,13 +63,23 @@ fn finalizes_between_interruptions(silence: Duration) -> bool {
     block_counts.last() > block_counts.first()
 }
 
-/// S4: each interruption restarts the timeout for a peer that was not yet absent at the first one.
+/// S4: the peer is absent after 100 s, and known to be stalled after 7 s.
+#[test]
+fn repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer() {
+    for silence_ms in [100_000, 20_000, 7_000] {
+        assert!(
+            finalizes_between_interruptions(milliseconds(silence_ms)),
+            "no block was finalized after a silence of {silence_ms} ms"
+        );
+    }
+}
+
+/// S4: each interruption restarts the timeout for a peer that had no time to reconnect before the first one.
 #[test]
 #[should_panic(expected = "no block was finalized between the interruptions")]
-fn repeated_stalls_do_not_restart_the_timeout_for_a_silent_peer() {
-    assert!(finalizes_between_interruptions(milliseconds(100_000)));
+fn repeated_stalls_do_not_halt_a_network_whose_peer_fell_silent_at_the_first() {
     assert!(
-        finalizes_between_interruptions(milliseconds(20_000)),
+        finalizes_between_interruptions(milliseconds(1_000)),
         "no block was finalized between the interruptions"
     );
 }

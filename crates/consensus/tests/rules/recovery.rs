@@ -64,6 +64,87 @@ fn a_recovery_waits_for_peers_that_fell_silent_before_it_but_not_for_crashed_one
     }
 }
 
+/// Returns a validator whose last three peers were disconnected for `downtime_ms` before an interruption.
+fn interrupt_after_downtime(downtime_ms: u64) -> Subject {
+    let (mut subject, _) = propose_first_block();
+    disconnect_peers(&mut subject, false);
+    subject.advance_time(downtime_ms);
+    subject.apply_input(Input::InputInterrupted);
+    subject
+}
+
+#[test]
+fn f_current_answers_end_a_recovery_early_if_the_other_peers_had_the_time_to_reconnect() {
+    for (downtime_ms, source, expected_s) in [
+        (5_750, StateSource::Current, 5),
+        (5_749, StateSource::Current, 66),
+        (5_750, StateSource::Stored, 66),
+    ] {
+        let mut subject = interrupt_after_downtime(downtime_ms);
+        receive_answers(&mut subject, 3, source);
+        assert_eq!(measure_recovery_s(&mut subject), Some(expected_s));
+        assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
+    }
+}
+
+/// The peer may have got this validator's answer, and then signed.
+#[test]
+fn a_stalled_peer_that_reconnects_during_a_recovery_is_awaited() {
+    let mut subject = interrupt_after_downtime(10_000);
+    let peer = subject.list_peers()[5];
+    subject.apply_input(Input::Connected(peer));
+    subject.apply_input(Input::Disconnected(peer));
+    receive_answers(&mut subject, 3, StateSource::Current);
+    assert_eq!(measure_recovery_s(&mut subject), Some(66));
+}
+
+/// The peer may have stalled before the end of the handshake, and may know this validator to be stalled.
+#[test]
+fn a_connection_without_a_message_does_not_show_that_its_peer_is_stalled() {
+    let (mut subject, _) = propose_first_block();
+    disconnect_peers(&mut subject, false);
+    let peer = subject.list_peers()[5];
+    subject.apply_input(Input::Connected(peer));
+    subject.apply_input(Input::Disconnected(peer));
+    for _ in 0..1_000 {
+        subject.skip_time(10);
+        subject.apply_input(Input::Tick);
+    }
+    subject.apply_input(Input::InputInterrupted);
+    receive_answers(&mut subject, 3, StateSource::Current);
+    assert_eq!(measure_recovery_s(&mut subject), Some(66));
+}
+
+/// The own stall may have closed the connection, and the peer may have signed after that.
+#[test]
+fn a_connection_that_closes_during_a_recovery_does_not_show_that_its_peer_is_stalled() {
+    let (mut subject, _) = propose_first_block();
+    subject.apply_input(Input::InputInterrupted);
+    disconnect_peers(&mut subject, false);
+    subject.advance_time(10_000);
+    subject.apply_input(Input::InputInterrupted);
+    let (nonce, source) = (2, StateSource::Current);
+    subject.receive_from_peers(3, &Message::StateEnd { nonce, source });
+    assert_eq!(measure_recovery_s(&mut subject), Some(66));
+}
+
+/// A peer that has closed its connection and was then suspended sends no reset.
+#[test]
+fn a_recovery_outlasts_the_idle_timeout_of_a_silent_connection_whatever_the_startup_timeout() {
+    let mut subject = Subject::new();
+    subject.config.parameters.startup_timeout_ms = 1_000;
+    subject.restart_machine();
+    subject.finish_startup(1);
+    let idle_timeout_ms = 2 * subject.config.long_stall.as_millis() as u64;
+    subject.suspended_ms += 10_000;
+    subject.apply_input(Input::Tick);
+    let (nonce, source) = (2, StateSource::Current);
+    subject.receive_from_peers(3, &Message::StateEnd { nonce, source });
+    subject.advance_time(idle_timeout_ms + 100);
+    disconnect_peers(&mut subject, false);
+    assert_eq!(measure_recovery_s(&mut subject), Some(60));
+}
+
 #[test]
 fn more_than_f_current_answers_end_a_recovery_early_with_an_abstention() {
     for (source, expected_s) in [(StateSource::Current, 5), (StateSource::Stored, 66)] {

@@ -145,7 +145,7 @@ impl World {
         // Honest peers answer once their own faults have ended. Byzantine ones need not.
         let timeout = match correct_count > self.committee.get_fault_limit() {
             _ if self.byzantine.is_empty() => Duration::ZERO,
-            true => self.scenario.get_startup_timeout() + 12 * self.delta,
+            true => self.scenario.get_startup_timeout().max(20 * self.delta) + 12 * self.delta,
             false => self.scenario.get_startup_timeout() + self.scenario.max_stall,
         };
         if correct_count < self.committee.get_quorum() {
