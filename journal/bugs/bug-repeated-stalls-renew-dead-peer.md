@@ -28,7 +28,8 @@ Three conditions are needed, and each has a test in `crates/consensus/tests/rule
 | It stayed closed for `startup_timeout_ms` + 10Δ | One stalled peer ends its recovery with the answer that another gave just before it stalled |
 
 The proof needs the stalled peer to notice that its connection is closed. If the other host is suspended by then, only the idle timeout of 20Δ shows that. A recovery waited at most `startup_timeout_ms` for a connection that seemed open, which by default is no longer from Δ = 250 ms on.
-That was a gap in the earlier rule too, found by reading, and the wait may now last 30Δ.
+That was a gap in the earlier rule too, found by reading, and the wait may now last 30Δ. A review by a model that wrote none of the change found no fork in the new rule, but the same gap after a short stall:
+the wait was then far below the idle timeout, although a suspended peer may hold a lock behind a closed window. The short wait now ends only once each such peer has been heard again.
 
 **Open.** The network still halts if the peer went silent during the first stall, or within 8 s before it: 2 s until the connection closes, and 6 s to reconnect. For stalls of `startup_timeout_ms` or more, step 3 shows that no rule can do better for a peer that went silent during one.
 The rule also needs that no other responder is recovering.

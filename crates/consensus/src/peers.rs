@@ -160,6 +160,10 @@ impl Peers {
         self.peers[peer].disconnected_at
     }
 
+    pub fn were_heard_since(&self, peers: ValidatorSet, time: Duration) -> bool {
+        peers.iter().all(|peer| self.peers[peer].heard_at >= time)
+    }
+
     pub fn get_timely(&self) -> ValidatorSet {
         self.timely
     }

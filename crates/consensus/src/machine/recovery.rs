@@ -186,7 +186,12 @@ impl Consensus {
             .union(&recovery.current_responders)
             .contains_all(&recovery.expected_peers.union(&recovery.responders));
         clock.has_expired(if recovery.get_missing_peers().is_empty() {
-            recovery.drained_at
+            // A suspended host delivers nothing, so a silent connection gets the time to close.
+            let unanswered = recovery.expected_peers.subtract(&recovery.responders);
+            match self.peers.were_heard_since(unanswered, recovery.drained_at) {
+                true => recovery.drained_at,
+                false => recovery.started_at + settings.get_max_drain_time(),
+            }
         } else if has_current_answer
             || lacks_only_stalled_peers
             || settings.is_removed(RemovedRule::StallTimeout)

@@ -145,6 +145,20 @@ fn a_recovery_outlasts_the_idle_timeout_of_a_silent_connection_whatever_the_star
     assert_eq!(measure_recovery_s(&mut subject), Some(60));
 }
 
+/// A peer's lock may wait behind a closed window while its host is suspended.
+#[test]
+fn a_recovery_from_a_short_stall_outlasts_the_idle_timeout_of_a_silent_connection() {
+    let (mut subject, _) = propose_first_block();
+    subject.apply_input(Input::InputInterrupted);
+    receive_answers(&mut subject, 3, StateSource::Current);
+    for _ in 0..2 * subject.config.long_stall.as_millis() {
+        subject.skip_time(1);
+        subject.apply_input(Input::Tick);
+    }
+    disconnect_peers(&mut subject, false);
+    assert_eq!(measure_recovery_s(&mut subject), Some(64));
+}
+
 #[test]
 fn more_than_f_current_answers_end_a_recovery_early_with_an_abstention() {
     for (source, expected_s) in [(StateSource::Current, 5), (StateSource::Stored, 66)] {
