@@ -2,6 +2,28 @@
 //!
 //! Block timestamps never decrease, and payments expire by them. If a quorum followed a wrong time
 //! source for one block, every payment would be expired until that time came.
+//!
+//! A block's timestamp is the leader's ledger time, or the parent's plus 1 ms. After a forward step that no
+//! correction explains, ledger time follows the wall clock at 1/64 of the elapsed time. The step is measured from
+//! the latest of the first reading, the last finalized block and a proposal that f + 1 peers have echoed, each
+//! advanced by the monotonic clock. A correct validator has accepted either block, so by C1.4 its timestamp, less
+//! the skew, is no later than that validator's ledger time or the log.
+//!
+//! | A step is followed at once | Why |
+//! |---|---|
+//! | Up to ten minutes, from start-up until the validator has seen a block proposed and finalized that is not ahead of its clock | The first reading may be the wrong one, and a restart would accept the new one |
+//! | Up to 2 (skew + 14Δ) afterwards | By C1.4 and the commit's deadline, that block proves a time that is at most so far behind |
+//! | Any, once it has lasted for `startup_timeout_ms` and for 1/100 of its size, or nothing was finalized for that long | Nodes and clients refuse answers that are old by their wall clocks, so nothing is served until ledger time follows |
+//!
+//! So a validator whose clock is corrected votes again at once, unless it has restarted with a clock over ten
+//! minutes behind and knows no block of the last ten minutes. Then it is faulty until f + 1 peers echo a
+//! proposal, which the correct ones do unless n is odd and f are faulty, or until the last row applies.
+//!
+//! While the parent is over 2 (skew + 14Δ) ahead of ledger time, the log is *dated ahead*: the leader proposes
+//! every min(I, Δ/2), and each block advances the timestamp by a quarter of that. By C1.6, a Byzantine leader
+//! reaches three quarters of the clocks' rate at most. A quorum whose clocks stay ahead through a start-up can
+//! date the log ahead by ten minutes plus 100 times that start-up's duration, or by any amount at the network's
+//! first start.
 
 use std::time::Duration;
 

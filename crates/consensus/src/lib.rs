@@ -1,6 +1,6 @@
 //! Availability and consensus of the Vatrena ledger, as a deterministic state machine without IO.
 //!
-//! `docs/protocol.md` states the rules (A1-A5, C0-C9, S1-S5) and their proofs; the code cites them by number.
+//! `docs/protocol.md` states the rules (A1-A5, C0-C11, S1-S5) and their proofs; the code cites them by number.
 //!
 //! # Driving the machine
 //!
@@ -15,6 +15,21 @@
 //!    that exceeds its receiver's budget.
 //! 3. If a stall may have kept messages from reaching this host, [`Input::InputInterrupted`]
 //!    precedes the next barrier.
+//!
+//! # Bounds on a peer's cost
+//!
+//! | Resource | Bound |
+//! |---|---|
+//! | Message size | 4,096 bytes per 64 validators; the encoder and the decoder enforce it |
+//! | Signature checks | A certificate is verified only if it raises the view, the lock or the finalized height, as one batch. A leader signature is verified once. Votes, blames and attestations are verified in batches, when they can form a quorum. A complaint is verified only by the leader, on its request, or when it is overdue |
+//! | Header hashes | Only for the leader's proposals, and while a header is being fetched |
+//! | Invalid signatures | The sender is ignored for 10 s |
+//! | Requests | Per peer, with small bursts: 2 headers and 6 messages of availability certificates per min(I, Δ/2); 4 commit certificates per Δ; one state per 4Δ; one owner poll and complaint per 100 ms; one old certificate a second |
+//! | Rounds | 32W leader signatures, and 2W headers and rounds of commit votes, ahead of the certified round; 4W rounds behind it |
+//! | Blames | The views of one term |
+//! | Tickets | One for each of the next two terms, verified only if it is nominated |
+//! | Polls | 2(W + n) from the leader |
+//! | Held batches | 16,384 unordered ones per lane |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -2,6 +2,25 @@
 //!
 //! Each is the longest that a correct leader needs if every step takes the *hop allowance* h. The time that
 //! blocks take never changes it, because Byzantine validators can choose that time.
+//!
+//! Three things extend the deadlines:
+//!
+//! | Cause | Effect | What Byzantine validators gain |
+//! |---|---|---|
+//! | A quorum answers the probes only within a round trip r | h is at least r, up to Δ | They can make r that of the slowest correct peer |
+//! | The round trip to the leader exceeds 2h | It replaces two of the six hops of P | A Byzantine leader adds at most 2Δ - 2h |
+//! | k > 4 terms of the last 30 minutes ended at a deadline | h is `hop_ms` × 2^((k - 4) / 8), up to Δ | A run of Byzantine leaders raises h for the later ones |
+//!
+//! | For n = 64 and Δ = 100 ms | h = 40 ms | The leader also answers probes late | h = Δ |
+//! |---|---|---|---|
+//! | The longest wait before a leader that does not deliver is replaced | 690 ms | 810 ms | 1.4 s |
+//! | The bound of Theorem 5 | 1.8 s | 1.9 s | 2.5 s |
+//! | Each further leader that delivers nothing | 670 ms | 790 ms | 1.2 s |
+//!
+//! Each later term adds 2Δ, two hops and a sync for the view change, and 2h more if the blames are split. The
+//! leader alone cannot spend the commits' budget of 10Δ. If it delivers a batch to no correct validator, its term
+//! ends 11Δ earlier. If it delivers the batch to one, the others fetch the block and commit it, unless one of
+//! them refuses it for its lock or its clock.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -1,4 +1,9 @@
 //! Heartbeats, and the fetching and serving of certificates and headers (C8).
+//!
+//! Echoes and heartbeats carry the finalized height. A validator that peers have been ahead of for h/2 asks 1, 4,
+//! then 16 of them for their commit certificate, preferring those that have delivered. It fetches a missing
+//! header by hash in the same way. If an ancestor is not found within 2Δ, or the gap exceeds 16 blocks, it
+//! finalizes without it, and the node fills the gap over the bulk plane.
 
 use std::time::Duration;
 

@@ -1,4 +1,13 @@
 //! Complaints against a leader that does not order a lane (A5): making and monitoring them.
+//!
+//! After a failed poll, the owner tries the highest batch that q validators have acknowledged, without those that
+//! acknowledged the polled one and did not attest. If the same validators withhold every attestation, that costs
+//! one poll per complaint, since the next batch is one that a quorum holds. Otherwise each further poll at least
+//! halves the distance to the oldest unordered tip. Each failed poll adds max(100 ms, 2.5h) to the bound of
+//! Theorem 5.
+//!
+//! Every validator times a complaint, and lists it in a *notice* to the leader. The leader asks for the
+//! complaints that it lacks after a barrier, so a late leader gets each only once.
 
 use std::{
     collections::{BTreeMap, VecDeque},

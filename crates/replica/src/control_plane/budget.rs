@@ -3,6 +3,11 @@
 //! A barrier skips a peer that has exhausted its receive budget. So the sender keeps within a smaller
 //! budget, and safety does not depend on the message counts below: they only decide whether a frame
 //! ever has to wait.
+//!
+//! A receiver charges each frame its length and about 5 KB. For n = 64 and Δ = 100 ms, a sender may spend 6 MB/s
+//! with a burst of 1.2 MB. The receiver allows a sixth more for the drift of both clocks. Its burst is two of the
+//! sender's, since one can be charged before a stall and written after it, plus the traffic of 1.5Δ for the
+//! delays in between. Signatures on results are dropped while half of the burst is spent, and peers fetch them.
 
 use std::time::Duration;
 
