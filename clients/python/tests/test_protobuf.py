@@ -15,7 +15,7 @@ def test_generated_module_is_current(tmp_path: Path) -> None:
         return [
             "-m",
             "grpc_tools.protoc",
-            "-Icrates/client/proto",
+            "-Icrates/proto/proto",
             *outputs,
             "vatrena/v1/ledger.proto",
         ]

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
-use vatrena_client::transport::HTTP2_PROTOCOL;
 use vatrena_network::tls::{Identity, build_server_config};
+use vatrena_proto::transport::HTTP2_PROTOCOL;
 use vatrena_types::SecretKey;
 
 fn main() -> Result<()> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
-use vatrena_client::proto::{
+use vatrena_proto::{
     Absence, GetAccountRequest, GetSettlementRequest, get_account_response, get_settlement_response,
 };
 use vatrena_types::{AbsenceNonce, Assertion, Day, Height, Predicate};

@@ -17,8 +17,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tonic::Status;
-use vatrena_client::{CredentialCertificate, Grant, Scope, proto::Refusal};
 use vatrena_ledger::Ledger;
+use vatrena_proto::{CredentialCertificate, Grant, Refusal, Scope};
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{read_checksummed, write_checksummed};
 use vatrena_types::{
@@ -606,7 +606,7 @@ impl Principals {
 #[cfg(test)]
 mod tests {
     use tokio_rustls::rustls::pki_types::pem::PemObject;
-    use vatrena_client::Credential;
+    use vatrena_proto::Credential;
     use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 
     use super::*;

@@ -12,11 +12,11 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_load_control::{
     AdmissionLimits, AdmissionWindow, LaneProgress, OVERLOAD_RETRY_AFTER, SETTLEMENT_DELAY,
     TRANSACTION_OVERHEAD_BYTES,
 };
+use vatrena_proto::{Refusal, RefusalCause};
 use vatrena_types::{Parameters, Transaction};
 
 use crate::{
@@ -345,7 +345,7 @@ impl ApiState {
 #[cfg(test)]
 mod tests {
     use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
-    use vatrena_client::{Credential, Grant};
+    use vatrena_proto::{Credential, Grant};
     use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 
     use super::*;

@@ -16,9 +16,8 @@ use tonic::{
     body::Body,
     server::{Grpc, UnaryService},
 };
-use vatrena_client::{
-    CredentialCertificate,
-    proto::{GetChangesRequest, GetChangesResponse, SmallBufferCodec},
+use vatrena_proto::{
+    CredentialCertificate, GetChangesRequest, GetChangesResponse, SmallBufferCodec,
 };
 use vatrena_replica::change_sync::MAX_CHANGES_PER_MESSAGE;
 use vatrena_types::{Genesis, MemberStatus, PublicKey, encode};

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use vatrena_client::proto::{CertificateKind, Commit, submit_response::Event};
+use vatrena_proto::{CertificateKind, Commit, submit_response::Event};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Committee, Height,
     Parameters, Transaction, ValidatorIndex, encode,

@@ -21,11 +21,10 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 use tonic::{Code, Status, body::Body, codegen::Service};
-use vatrena_client::{
-    proto::{EPOCH_KEY, RECOVERY_KEY, ledger_server::LedgerServer},
-    transport::configure_socket,
-};
 use vatrena_network::ClientKey;
+use vatrena_proto::{
+    EPOCH_KEY, RECOVERY_KEY, ledger_server::LedgerServer, transport::configure_socket,
+};
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
 use crate::{

@@ -49,5 +49,5 @@ pub struct ApiContext {
     pub stages: Arc<StageLatencies>,
     pub metrics: Arc<ApiMetrics>,
     /// Supplies every field but `has_complete_log`, `is_caught_up` and `lacks_disk_space`.
-    pub read_readiness: Box<dyn Fn() -> vatrena_client::proto::Readiness + Send + Sync>,
+    pub read_readiness: Box<dyn Fn() -> vatrena_proto::Readiness + Send + Sync>,
 }

@@ -1,7 +1,7 @@
 //! The hook through which a test harness makes the API misbehave.
 
 use tonic::Status;
-use vatrena_client::proto::{
+use vatrena_proto::{
     GetAccountRequest, GetAccountResponse, GetFeedResponse, GetHeadResponse, GetSettlementRequest,
     GetSettlementResponse, ReadLogRequest, ReadLogResponse, SubmitResponse,
 };

@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use tonic::Status;
-use vatrena_client::get_lease_duration;
+use vatrena_proto::get_lease_duration;
 use vatrena_replica::{
     Membership,
     freshness::{Action, FreshnessMachine, Input, Lease},

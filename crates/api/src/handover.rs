@@ -5,11 +5,11 @@ use std::time::Duration;
 use hyper::Request;
 use tokio::sync::Mutex;
 use tonic::Status;
-use vatrena_client::proto::{
+use vatrena_execution::EnterEpoch;
+use vatrena_proto::{
     OfferChangeRequest, OfferChangeResponse,
     handover_server::{Handover, HandoverServer},
 };
-use vatrena_execution::EnterEpoch;
 use vatrena_replica::Membership;
 use vatrena_runtime::SharedWatch;
 use vatrena_types::{Genesis, MAX_CHANGE_BYTES, decode};

@@ -1,7 +1,7 @@
 //! `GetHead`, with the proof that the log had no later block when the client created its nonce.
 
 use tonic::Status;
-use vatrena_client::proto::{GetHeadRequest, GetHeadResponse};
+use vatrena_proto::{GetHeadRequest, GetHeadResponse};
 use vatrena_types::{AbsenceNonce, HeadProof, Height, encode};
 
 use crate::{

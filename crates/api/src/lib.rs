@@ -103,7 +103,7 @@ struct ApiState {
     committed_batches: CommittedBatches,
     log_permits: LogPermits,
     standard_services: StandardServices,
-    handover: vatrena_client::proto::handover_server::HandoverServer<HandoverService>,
+    handover: vatrena_proto::handover_server::HandoverServer<HandoverService>,
     shards: Vec<tokio::runtime::Handle>,
 }
 

@@ -12,12 +12,12 @@ use tokio::{
     time::sleep,
 };
 use tonic::Status;
-use vatrena_client::Scope;
-use vatrena_client::proto::{
+use vatrena_ledger::SettledBlock;
+use vatrena_proto::Scope;
+use vatrena_proto::{
     BlockOutcomes, EndOfSettlements, LogContent, MAX_STRIPE_COUNT, ReadLogRequest, ReadLogResponse,
     Settlement, read_log_response::Item,
 };
-use vatrena_ledger::SettledBlock;
 use vatrena_storage::LogError;
 use vatrena_types::{Batch, FinalizedBlock, Height, encode};
 

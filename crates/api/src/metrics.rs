@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tonic::Code;
-use vatrena_client::proto::RefusalCause;
+use vatrena_proto::RefusalCause;
 
 use crate::freshness::NOT_CAUGHT_UP_MESSAGE;
 

@@ -12,8 +12,8 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, RwLock};
-use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_proto::{Refusal, RefusalCause};
 use vatrena_types::{Genesis, MAX_VALIDATORS, Role, ValidatorIndex};
 
 use crate::admission::refuse_over_quota;

@@ -12,8 +12,8 @@ use parking_lot::{Condvar, Mutex};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use tonic::Status;
-use vatrena_client::MAX_READ_QUEUE_DELAY;
 use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_proto::MAX_READ_QUEUE_DELAY;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 
 use crate::{ApiState, access::Principal};

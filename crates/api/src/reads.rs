@@ -11,11 +11,8 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 use tonic::{Code, Status};
-use vatrena_client::{
-    Scope,
-    proto::{self, get_account_response, get_settlement_response},
-};
 use vatrena_execution::LookupError;
+use vatrena_proto::{self as proto, Scope, get_account_response, get_settlement_response};
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
     AccountId, Claim, Day, Height, NameError, SettlementReceipt, Transaction, encode,

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
-use vatrena_client::proto::{Commit, Settlement, submit_response::Event};
 use vatrena_execution::LookupError;
+use vatrena_proto::{Commit, Settlement, submit_response::Event};
 use vatrena_types::{
     CommitProof, Height, Outcome, SettlementReceipt, Transaction, encode, merkle::MerkleTree,
 };

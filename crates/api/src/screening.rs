@@ -8,9 +8,9 @@
 
 use std::time::Duration;
 
-use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
+use vatrena_proto::{Refusal, RefusalCause};
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{DEFAULT_MAX_ACCOUNTS, Operation, Outcome, Role, Transaction};
 

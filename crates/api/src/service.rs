@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::BoxStream};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
-use vatrena_client::proto::{self, ledger_server::Ledger};
+use vatrena_proto::{self as proto, ledger_server::Ledger};
 
 use crate::{
     ApiFilter, ApiState, absence,

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use vatrena_client::proto::{
+use vatrena_proto::{
     CertificateGroupId, CertificateKind, NewEpoch, Refusal, SubmitResponse, submit_response::Event,
 };
 use vatrena_types::{Genesis, Height, encode};
@@ -363,7 +363,7 @@ impl<'a> Deliveries<'a> {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use vatrena_client::proto::Settlement;
+    use vatrena_proto::Settlement;
     use vatrena_types::testing::TestNetwork;
 
     use super::*;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
-use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
+use vatrena_proto::{CertificateKind, Settlement, submit_response::Event};
 use vatrena_types::{Height, Outcome, SettlementReceipt, Transaction, encode};
 
 use crate::{

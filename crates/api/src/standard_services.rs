@@ -11,7 +11,7 @@ use tonic_health::{
     pb::health_server::{self, HealthServer},
     server::{HealthReporter, HealthService},
 };
-use vatrena_client::proto::{FILE_DESCRIPTOR_SET, ledger_server};
+use vatrena_proto::{FILE_DESCRIPTOR_SET, ledger_server};
 
 use crate::connection::MAX_READ_REQUEST_BYTES;
 

@@ -8,9 +8,7 @@ use futures_util::{
 };
 use prost::Message;
 use tonic::Status;
-use vatrena_client::proto::{
-    SubmitBatchesRequest, SubmitBatchesResponse, SubmitRequest, SubmitResponse,
-};
+use vatrena_proto::{SubmitBatchesRequest, SubmitBatchesResponse, SubmitRequest, SubmitResponse};
 
 const MAX_BATCH_REQUESTS: usize = 1_024;
 /// A message ends with the response that takes it past this size.
@@ -58,7 +56,7 @@ pub(crate) fn join_responses(
 #[cfg(test)]
 mod tests {
     use tonic::Code;
-    use vatrena_client::proto::submit_response::Event;
+    use vatrena_proto::submit_response::Event;
 
     use super::*;
 

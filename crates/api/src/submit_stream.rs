@@ -12,10 +12,8 @@ use std::{
 use futures_util::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
-use vatrena_client::Scope;
-use vatrena_client::proto::{
-    Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
-};
+use vatrena_proto::Scope;
+use vatrena_proto::{Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event};
 use vatrena_replica::Membership;
 use vatrena_runtime::SharedWatch;
 use vatrena_types::{Digest, Genesis, Transaction, TransactionError};

@@ -30,8 +30,8 @@ use tokio_rustls::{
     },
     server::TlsStream,
 };
-use vatrena_client::transport::HTTP2_PROTOCOL;
 use vatrena_network::tls::{Identity, build_server_config};
+use vatrena_proto::transport::HTTP2_PROTOCOL;
 use vatrena_replica::Membership;
 use vatrena_runtime::SharedWatch;
 use vatrena_types::SecretKey;
@@ -207,8 +207,8 @@ mod tests {
         TlsConnector,
         rustls::pki_types::{PrivateKeyDer, pem::PemObject},
     };
-    use vatrena_client::{Credential, Grant};
     use vatrena_network::tls::{build_client_config, get_server_name};
+    use vatrena_proto::{Credential, Grant};
     use vatrena_types::{
         Digest,
         testing::{derive_key, parse_account},

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tonic::Status;
-use vatrena_client::{MAX_ACCOUNT_MEMBER_NAMES, Scope, proto};
+use vatrena_proto::{self as proto, MAX_ACCOUNT_MEMBER_NAMES, Scope};
 use vatrena_types::{AccountId, Digest, Height, NameError, Role};
 
 use crate::reads::Read;

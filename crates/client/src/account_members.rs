@@ -9,8 +9,6 @@ use vatrena_types::{AccountId, ValidatorIndex};
 
 use crate::{Client, NodeError, ReadError, proto::GetAccountMembersRequest, transport::RpcClient};
 
-/// The most names in one call of `GetAccountMembers`.
-pub const MAX_ACCOUNT_MEMBER_NAMES: usize = 2_048;
 const MAX_CACHED_ACCOUNTS: usize = 1 << 16;
 
 /// An account never changes its member, so no entry expires.
@@ -39,7 +37,7 @@ impl Client {
         Ok(member)
     }
 
-    /// Returns the member of each customer account in `names`, of which there are at most [`MAX_ACCOUNT_MEMBER_NAMES`].
+    /// Returns the member of each customer account in `names`, of which there are at most [`crate::MAX_ACCOUNT_MEMBER_NAMES`].
     pub async fn list_account_members(&self, names: &[AccountId]) -> Result<Members, ReadError> {
         let request = &GetAccountMembersRequest {
             names: names.iter().map(AccountId::to_string).collect(),

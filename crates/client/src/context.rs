@@ -140,7 +140,9 @@ impl GroupContext {
         let genesis = self.get_genesis();
         let create_endpoint = |key, address: &str| {
             let mut endpoint = Endpoint::new(key, address);
-            endpoint.credential = self.credential.clone();
+            if let Some(credential) = &self.credential {
+                endpoint.set_credential(credential.clone());
+            }
             Arc::new(endpoint)
         };
         let create_other = |(key, address): &(PublicKey, String)| {

@@ -15,7 +15,7 @@ use vatrena_types::{CertifiedChange, ChangeError, Committee, Genesis, decode};
 use crate::{
     NodeError,
     context::GroupContext,
-    proto::{EPOCH_KEY, GetChangesRequest, NewEpoch, RECOVERY_KEY},
+    proto::{GetChangesRequest, NewEpoch, RECOVERY_KEY, parse_stated_number},
     transport::RpcClient,
 };
 
@@ -61,24 +61,11 @@ impl KnownEpoch {
     }
 }
 
-/// Returns the epoch that a node states in the `headers` of a response.
-pub(crate) fn parse_epoch(headers: &HeaderMap) -> u64 {
-    let epoch = headers
-        .get(EPOCH_KEY)
-        .and_then(|text| text.to_str().ok()?.parse().ok());
-    epoch.unwrap_or(0)
-}
-
 /// Fails if the `headers` of a response state another last recovery than the group knows. The node is then on
 /// another chain. This only explains the failure: the signatures keep the chains apart.
 pub(crate) fn check_recovery(context: &GroupContext, headers: &HeaderMap) -> Result<(), NodeError> {
-    let stated = headers
-        .get(RECOVERY_KEY)
-        .and_then(|text| text.to_str().ok()?.parse().ok());
-    let (stated, known) = (
-        stated.unwrap_or(0u16),
-        context.get_genesis().get_recovery_number(),
-    );
+    let stated = parse_stated_number(headers, RECOVERY_KEY);
+    let known = context.get_genesis().get_recovery_number().into();
     match stated.cmp(&known) {
         Ordering::Equal => Ok(()),
         Ordering::Less => Err(NodeError::Connection(format!(

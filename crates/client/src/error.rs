@@ -7,7 +7,7 @@ use vatrena_types::{
 };
 
 use crate::proto::{Refusal, RefusalCause};
-use crate::{ClientGroup, NodeIndex, witnesses::Witnesses};
+use crate::{ClientGroup, NodeIndex, transport::ConnectError, witnesses::Witnesses};
 
 /// Why one validator did not deliver a verified answer. It says nothing about the others.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -48,6 +48,12 @@ pub enum NodeError {
     /// the network may have forgotten.
     #[error("{0}")]
     Inconclusive(String),
+}
+
+impl From<ConnectError> for NodeError {
+    fn from(error: ConnectError) -> Self {
+        Self::Connection(error.0)
+    }
 }
 
 impl NodeError {

@@ -128,7 +128,7 @@ impl ClientGroup {
     ///
     /// If the group has a clone or a client.
     pub fn with_credential(self, credential: Credential) -> Self {
-        let keyring = credential.keyring.clone();
+        let keyring = credential.get_keyring().clone();
         self.replace_secrets(Some(credential), keyring)
     }
 

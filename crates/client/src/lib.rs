@@ -1,4 +1,4 @@
-//! The verifying client library of the Vatrena ledger, and its gRPC definitions.
+//! The verifying client library of the Vatrena ledger.
 //!
 //! The library trusts only the genesis file. It verifies every answer, never returns a state older
 //! than one that it has returned before or than the call, and moves to another validator when one is down, slow or
@@ -20,14 +20,12 @@
 
 mod account_members;
 mod backlog;
-mod call_stream;
 mod certificates;
 pub mod change_check;
 mod client;
 mod clock;
 mod connection;
 mod context;
-mod credential;
 mod current_height;
 mod demotions;
 mod encryption;
@@ -39,7 +37,6 @@ mod group;
 mod log_reader;
 mod payer_confirmation;
 mod probe;
-pub mod proto;
 mod quorum_reads;
 mod read_limiter;
 mod reads;
@@ -48,25 +45,22 @@ mod scoped_log;
 mod settlement_reads;
 mod statement;
 mod submission;
-pub mod transport;
+mod witnesses;
 
-pub use account_members::MAX_ACCOUNT_MEMBER_NAMES;
 pub use client::{Client, ClientOptions};
-pub use credential::{
-    Credential, CredentialCertificate, CredentialError, Grant, Scope, compute_revocation_delay,
-    get_lease_duration, get_max_state_age_ms, get_revocation_delay,
-};
 pub use encryption::EncryptionError;
 pub use error::{NodeError, ReadError, SubmitError};
 pub use feed::{FeedPage, FeedReader};
 pub use group::{ClientGroup, GroupStatistics};
 pub use log_reader::{LogReader, OpenReservations, VerifiedBlock};
-pub use proto::LogContent;
-pub use read_limiter::MAX_READ_QUEUE_DELAY;
 pub use receipts::{Committed, Settled};
 pub use scoped_log::ScopedLogReader;
 pub use statement::StatementReader;
 pub use submission::{Submission, SubmissionHistory};
 pub use vatrena_load_control::{NodeIndex, ValidatorHealth};
 pub use vatrena_payload::{Keyring, Payload, PayloadError};
-mod witnesses;
+pub use vatrena_proto::{
+    self as proto, Credential, CredentialCertificate, CredentialError, Grant, LogContent,
+    MAX_ACCOUNT_MEMBER_NAMES, MAX_READ_QUEUE_DELAY, Scope, compute_revocation_delay,
+    get_lease_duration, get_max_state_age_ms, get_revocation_delay, transport,
+};

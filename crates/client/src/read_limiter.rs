@@ -10,11 +10,8 @@ use tokio::{
 };
 use vatrena_flow::{RateLimit, RateLimiter};
 
-use crate::NodeError;
+use crate::{MAX_READ_QUEUE_DELAY, NodeError};
 
-/// A group, and a node for each credential, refuses new reads while one has been queued this long. A
-/// longer queue would start each read just before its timeout, and complete none.
-pub const MAX_READ_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Reads in flight. A balance waits for a checkpoint that includes the client's payment.
 const MAX_CONCURRENT_READS: usize = 4_096;
 /// Reads that start during one pass of the runtime over its ready tasks.

@@ -15,10 +15,8 @@ use std::{
 
 use anyhow::Result;
 use tokio::task::{JoinHandle, JoinSet};
-use vatrena_client::{
-    Credential, Grant,
-    proto::{GetChangesRequest, OfferChangeRequest},
-    transport::Endpoint,
+use vatrena_proto::{
+    Credential, GetChangesRequest, Grant, OfferChangeRequest, transport::Endpoint,
 };
 use vatrena_replica::Membership;
 use vatrena_runtime::{

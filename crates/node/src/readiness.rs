@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use vatrena_client::proto::{MemberLink, Readiness};
+use vatrena_proto::{MemberLink, Readiness};
 use vatrena_replica::Membership;
 use vatrena_runtime::{SharedWatch, latency::LatencyStatistics};
 use vatrena_types::{MemberStatus, ValidatorIndex};

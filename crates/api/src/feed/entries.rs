@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tonic::Status;
-use vatrena_client::proto::Settlement;
 use vatrena_ledger::SettledBlock;
+use vatrena_proto::Settlement;
 use vatrena_types::{FeedCursor, ResultHeader, encode};
 
 use crate::{ApiState, reads::to_unavailable};

@@ -10,10 +10,7 @@ use std::{
 
 use futures_util::future::join_all;
 use tonic::Status;
-use vatrena_client::{
-    Scope,
-    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
-};
+use vatrena_proto::{FeedRange, GetFeedRequest, GetFeedResponse, Scope, Settlement};
 use vatrena_storage::feed_index::FeedListing;
 use vatrena_types::{
     Assertion, FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_RANGES, MAX_FEED_RANGE_RESULTS,

@@ -13,7 +13,7 @@ use tokio::{
     task::JoinSet,
 };
 use tonic::Status;
-use vatrena_client::proto::{GetFeedRequest, GetFeedResponse};
+use vatrena_proto::{GetFeedRequest, GetFeedResponse};
 
 use super::PageReader;
 use crate::{ApiState, buffers::Charge, connection::Connection};

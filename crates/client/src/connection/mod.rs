@@ -18,8 +18,8 @@ use tonic::metadata::MetadataValue;
 use crate::{
     NodeError, NodeIndex,
     context::GroupContext,
-    epochs::{check_recovery, follow_changes, parse_epoch},
-    proto::{CERTIFICATE_GROUP_KEY, SubmitRequest},
+    epochs::{check_recovery, follow_changes},
+    proto::{CERTIFICATE_GROUP_KEY, EPOCH_KEY, SubmitRequest, parse_stated_number},
     transport::{Endpoint, RpcClient},
 };
 
@@ -243,7 +243,7 @@ async fn run_stream(
     let (metadata, mut stream, _) = rpc_client.submit(request).await?.into_parts();
     let headers = metadata.into_headers();
     check_recovery(context, &headers)?;
-    let epoch = parse_epoch(&headers);
+    let epoch = parse_stated_number(&headers, EPOCH_KEY);
     Box::pin(follow_changes(context, &mut rpc_client, epoch)).await?;
 
     let handler = responses::ResponseHandler {

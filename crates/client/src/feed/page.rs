@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vatrena_types::{
     Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
-    MAX_FEED_PAGE_ENTRIES, MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate,
-    SettlementProof, SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
+    MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate, SettlementProof,
+    SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
 };
 
 use crate::{
@@ -19,8 +19,6 @@ const VERIFICATION_GROUP_COUNT: usize = 128;
 
 /// The bytes of a transaction and its unchecked proof, with the verified certificate of the proof's header.
 type CertifiedEntry = (bytes::Bytes, SettlementProof, Arc<ResultCertificate>);
-/// Exceeds the size of any proof.
-const MAX_SHARED_PROOF_BYTES: usize = 4_096;
 
 /// All entries of a feed between two cursors.
 #[derive(Debug, Clone)]
@@ -80,48 +78,6 @@ impl FeedPage {
     }
 }
 
-impl GetFeedResponse {
-    /// Removes from each proof the end that it shares with the previous one. Within a batch, that is the
-    /// block's header, the batch's path and the upper part of the result's path.
-    pub fn compress_proofs(&mut self) {
-        let mut previous_proof = bytes::Bytes::new();
-        for entry in &mut self.entries {
-            let byte_pairs = entry.proof.iter().rev().zip(previous_proof.iter().rev());
-            let shared_bytes = byte_pairs
-                .take_while(|(own, previous)| own == previous)
-                .count();
-            previous_proof = entry.proof.clone();
-            entry.proof.truncate(entry.proof.len() - shared_bytes);
-            self.shared_proof_bytes.push(shared_bytes as u32);
-        }
-    }
-
-    fn decode_proofs(&self) -> Result<Vec<SettlementProof>, NodeError> {
-        let entry_count = self.entries.len();
-        if entry_count > MAX_FEED_PAGE_ENTRIES {
-            return Err(NodeError::create_invalid_answer(format!(
-                "the page has {entry_count} entries, expected at most {MAX_FEED_PAGE_ENTRIES}"
-            )));
-        }
-        let (mut encoding, mut proofs) = (Vec::new(), Vec::with_capacity(entry_count));
-        for (index, entry) in self.entries.iter().enumerate() {
-            let shared_bytes = self
-                .shared_proof_bytes
-                .get(index)
-                .map_or(0, |&count| count as usize);
-            if shared_bytes > encoding.len().min(MAX_SHARED_PROOF_BYTES) {
-                return Err(NodeError::create_invalid_answer(format!(
-                    "entry {index} shares {shared_bytes} bytes with a proof of {} bytes",
-                    encoding.len()
-                )));
-            }
-            encoding.splice(..encoding.len() - shared_bytes, entry.proof.iter().copied());
-            proofs.push(decode(&encoding)?);
-        }
-        Ok(proofs)
-    }
-}
-
 pub(super) async fn verify_page(
     context: &Arc<GroupContext>,
     (subject, checks_signatures): (FeedSubject, bool),
@@ -129,7 +85,7 @@ pub(super) async fn verify_page(
     response: GetFeedResponse,
     validator_index: NodeIndex,
 ) -> Result<FeedPage, NodeError> {
-    let proofs = response.decode_proofs()?;
+    let proofs = response.decode_proofs().map_err(NodeError::InvalidAnswer)?;
     let (certificates, end) = verify_ranges(context, subject, start, &response.ranges, &proofs)?;
     let mut page = FeedPage {
         entries: Vec::with_capacity(proofs.len()),

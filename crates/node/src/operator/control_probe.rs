@@ -22,8 +22,8 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use vatrena_client::transport::connect_by_name;
 use vatrena_network::{Challenge, Plane};
+use vatrena_proto::transport::connect_by_name;
 use vatrena_replica::Membership;
 use vatrena_types::{Digest, MemberStatus, SecretKey, Validator, ValidatorIndex};
 

@@ -6,7 +6,7 @@ use std::{io::ErrorKind, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::timeout};
-use vatrena_client::transport::connect_by_name;
+use vatrena_proto::transport::connect_by_name;
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use super::collector::OperatorContext;

@@ -1,9 +1,10 @@
 //! The messages, client and server generated from `proto/vatrena/v1/ledger.proto`.
 
-use std::{marker::PhantomData, sync::Arc};
+use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
+use tonic::codegen::http::HeaderMap;
 use tonic_prost::{ProstDecoder, ProstEncoder};
 use vatrena_types::{
     Certificate, Claim, FeedCursor, FeedPartition, FeedSubject, Height, PaymentId, ValidatorIndex,
@@ -26,6 +27,21 @@ pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 
 /// The value of [`CERTIFICATE_GROUP_KEY`].
 pub type CertificateGroupId = [u8; 16];
+
+/// The most names in one call of `GetAccountMembers`.
+pub const MAX_ACCOUNT_MEMBER_NAMES: usize = 2_048;
+
+/// A client group, and a node for each credential, refuses new reads while one has been queued this long. A
+/// longer queue would start each read just before its timeout, and complete none.
+pub const MAX_READ_QUEUE_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns the number that a node states under `key` in the `headers` of a response, or 0.
+pub fn parse_stated_number(headers: &HeaderMap, key: &str) -> u64 {
+    let number = headers
+        .get(key)
+        .and_then(|text| text.to_str().ok()?.parse().ok());
+    number.unwrap_or(0)
+}
 
 /// The largest `stripe_count` of a [`ReadLogRequest`].
 pub const MAX_STRIPE_COUNT: u32 = 16;

@@ -9,7 +9,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     tonic_prost_build::configure()
         .build_transport(false)
         .bytes(".")
-        .codec_path("crate::proto::SmallBufferCodec")
+        .codec_path("crate::SmallBufferCodec")
         .compile_fds(descriptors)?;
     Ok(())
 }

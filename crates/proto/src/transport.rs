@@ -32,10 +32,8 @@ use vatrena_network::tls;
 use vatrena_types::PublicKey;
 
 use crate::{
-    Credential, NodeError,
-    call_stream::CallStream,
-    epochs::parse_epoch,
-    proto::{CertificateGroupId, handover_client::HandoverClient, ledger_client::LedgerClient},
+    CertificateGroupId, Credential, EPOCH_KEY, call_stream::CallStream,
+    handover_client::HandoverClient, ledger_client::LedgerClient, parse_stated_number,
 };
 
 const ORIGIN: &str = "https://vatrena";
@@ -59,6 +57,11 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 /// The server writes one frame per system call, so the default of 16 KiB slows log reads.
 const MAX_FRAME_BYTES: u32 = 256 << 10;
+
+/// The address of a node, and why no connection to it was opened.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("connection failed: {0}")]
+pub struct ConnectError(pub String);
 
 /// The generated client on one connection. It verifies no answer.
 pub type RpcClient = LedgerClient<Http2Channel>;
@@ -108,12 +111,12 @@ async fn race_addresses<T, F: Future<Output = io::Result<T>>>(
 
 /// How to reach and authenticate one node.
 pub struct Endpoint {
-    pub(crate) key: PublicKey,
+    pub key: PublicKey,
     is_pinned: bool,
     address: String,
     /// Differs per node, so that no node can claim the certificates that another one sends.
-    pub(crate) certificate_group: CertificateGroupId,
-    pub(crate) credential: Option<Credential>,
+    pub certificate_group: CertificateGroupId,
+    credential: Option<Credential>,
     connector: OnceLock<TlsConnector>,
 }
 
@@ -142,7 +145,7 @@ impl Endpoint {
     }
 
     /// Opens a connection, which stays open until the client and all its calls are dropped.
-    pub async fn connect(&self) -> Result<RpcClient, NodeError> {
+    pub async fn connect(&self) -> Result<RpcClient, ConnectError> {
         Ok(LedgerClient::with_origin(
             self.open_channel().await?,
             http::Uri::from_static(ORIGIN),
@@ -151,10 +154,10 @@ impl Endpoint {
 
     /// Like [`Self::connect`]. The answer to a read waits until `known_epoch` has reached the epoch that it
     /// states, which the connection's `Submit` stream causes.
-    pub(crate) async fn connect_group(
+    pub async fn connect_group(
         &self,
         known_epoch: watch::Receiver<u64>,
-    ) -> Result<RpcClient, NodeError> {
+    ) -> Result<RpcClient, ConnectError> {
         let channel = Http2Channel {
             known_epoch: Some(known_epoch),
             ..self.open_channel().await?
@@ -166,7 +169,7 @@ impl Endpoint {
     }
 
     /// Like [`Self::connect`], for the service by which validators pass changes on.
-    pub async fn connect_handover(&self) -> Result<HandoverClient<Http2Channel>, NodeError> {
+    pub async fn connect_handover(&self) -> Result<HandoverClient<Http2Channel>, ConnectError> {
         Ok(HandoverClient::with_origin(
             self.open_channel().await?,
             http::Uri::from_static(ORIGIN),
@@ -174,7 +177,7 @@ impl Endpoint {
     }
 
     /// Like [`Self::connect`], for the node's other services, such as gRPC health.
-    pub async fn open_channel(&self) -> Result<Http2Channel, NodeError> {
+    pub async fn open_channel(&self) -> Result<Http2Channel, ConnectError> {
         let channel = connect_by_name(&self.address, |stream| self.perform_handshakes(stream));
         let result = tokio::time::timeout(CONNECT_TIMEOUT, channel).await;
         let result = result.unwrap_or_else(|_| {
@@ -182,7 +185,7 @@ impl Endpoint {
                 "no handshake within {CONNECT_TIMEOUT:?}"
             )))
         });
-        result.map_err(|error| NodeError::Connection(format!("{}: {error}", self.address)))
+        result.map_err(|error| ConnectError(format!("{}: {error}", self.address)))
     }
 
     async fn perform_handshakes(&self, stream: TcpStream) -> io::Result<Http2Channel> {
@@ -245,7 +248,7 @@ impl Service<http::Request<Body>> for Http2Channel {
         Box::pin(async move {
             let response = response.await?;
             if let Some(mut known_epoch) = known_epoch {
-                let epoch = parse_epoch(response.headers());
+                let epoch = parse_stated_number(response.headers(), EPOCH_KEY);
                 _ = known_epoch.wait_for(|&known| known >= epoch).await;
             }
             Ok(response)
