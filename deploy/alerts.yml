@@ -78,4 +78,4 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "At the present load, the data disk of {{ $labels.instance }} is full within 6 hours"
-          action: "Move sealed segments away with `vatrena archive`, or enlarge the disk"
+          action: "Give the node a working object store (docs/object-store.md), or enlarge the disk"

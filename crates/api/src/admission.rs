@@ -45,7 +45,7 @@ const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 const STARTING_MESSAGE: &str = "the validator is starting";
 const FOLLOWER_MESSAGE: &str = "the node is a follower; submit to a validator";
 const STOPPING_MESSAGE: &str = "the validator is stopping";
-const DISK_SHARE_MESSAGE: &str = "the validator's lane has used its share of the disks; submit to another validator, or run vatrena archive on all validators";
+const DISK_SHARE_MESSAGE: &str = "the validator's lane has used its share of the disks; submit to another validator, or give all validators an object store";
 
 /// Refuses a transaction that no validator can accept.
 pub(crate) fn refuse_permanently(cause: RefusalCause, message: impl ToString) -> Refusal {

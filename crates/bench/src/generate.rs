@@ -18,7 +18,7 @@ use vatrena_storage::write_atomically;
 use vatrena_types::{AccountId, Currency, Digest, GENESIS_VERSION, Genesis, Parameters, Validator};
 
 use crate::history::INITIAL_BALANCE;
-use crate::host::remove_path;
+use crate::host::{create_store_config, remove_path};
 use crate::identity::{
     add_member_keys, derive_epoch_key, derive_key, format_account_id, get_currency,
 };
@@ -78,6 +78,9 @@ pub fn generate_network(
             let node = directory.get_node_directory(validator);
             write_node_directory(&node, &genesis, Some(&accounts_path), &config, &key)?;
             write_later_keys(workload, &node, validator)?;
+            if config.store.is_some() {
+                vatrena_node::store::initialize_store(&node)?;
+            }
             old_ids_path
                 .iter()
                 .try_for_each(|path| link_old_ids(path, &node))
@@ -176,9 +179,10 @@ fn build_node_config(plan: &Plan, validator: usize) -> Result<NodeConfig> {
         .unwrap_or(Ipv4Addr::UNSPECIFIED.into());
     let bulk_mbit_s = (plan.workload.get_bulk_mbit_s(validator))
         .map_or(UNCAPPED_MBIT_S, |mbit_s| mbit_s.ceil() as u64);
-    let config = plan
-        .get_ports(validator)?
-        .create_config(listen_address, bulk_mbit_s);
+    let config = NodeConfig {
+        store: plan.workload.archive.then(create_store_config),
+        ..(plan.get_ports(validator)?).create_config(listen_address, bulk_mbit_s)
+    };
     override_fields(config, &plan.workload.node)
 }
 

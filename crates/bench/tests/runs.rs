@@ -156,7 +156,6 @@ fn archived_and_discarded_log_is_fully_checked() {
     let workload = SMALL_WORKLOAD
         .replace("size = 256", "size = 30000")
         .replace("log_readers = 1", "");
-    // A segment is archived only below a run of the sequence index, which a restart writes early.
     let fault = "[[fault]]\nkind = \"kill\"\nat_s = 2.9\nduration_s = 0.1\nvalidators = [0]";
     fixture.write_file("archive.toml", &(workload + fault));
     fixture.run_command(
@@ -166,8 +165,12 @@ fn archived_and_discarded_log_is_fully_checked() {
     );
     let report = fixture.read_report();
     assert_fully_checked(&report);
-    let segments = fixture.get_path("run/validator-0/data/batches/segments");
-    assert!(segments.exists() && !segments.join("0000000000.segment").exists());
+    // The directory exists once a segment is uploaded. That of block 1 has been checked and deleted.
+    let objects = fixture
+        .get_path("run/validator-0/store/log/000000")
+        .read_dir();
+    let mut names = objects.unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(!names.any(|name| name.as_encoded_bytes().starts_with(b"000000000001-")));
     let [minute] = &report.minutes[..] else {
         panic!("expected 1 entry in {:?}", report.minutes);
     };

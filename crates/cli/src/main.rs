@@ -123,8 +123,6 @@ enum Command {
     Store(commands::store::Command),
     /// Build a node's data directory from its object store
     Restore(commands::store::RestoreArguments),
-    /// Move a node's sealed segments to another file system
-    Archive(commands::archive::Arguments),
 }
 
 fn main() {
@@ -220,7 +218,6 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Follower(command) => commands::follower::run_command(command),
         Command::Store(command) => commands::store::run_command(command),
         Command::Restore(arguments) => commands::store::run_restore(arguments),
-        Command::Archive(arguments) => commands::archive::run_command(arguments),
         Command::Node(arguments) => commands::node::run_command(arguments),
         Command::Audit(arguments) => commands::audit::run_command(arguments),
     }

@@ -3,26 +3,22 @@
 //! That user controls the node's directory, so root trusts no link or directory that it may have placed.
 
 use std::ffi::CString;
-use std::fs::{self, Metadata};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid};
 use vatrena_node::config::NodeDirectory;
-use vatrena_storage::sync_directory;
 
 const ROOT_ID: u32 = 0;
 /// Ends the resolution of a loop of links.
 const MAX_PATH_ENTRIES: usize = 1_024;
-const SHARED_WRITE_MODE: u32 = 0o022;
-const STICKY_MODE: u32 = 0o1000;
 
 /// Continues as the owner of the node's batches, so that the node can read whatever this process
-/// writes and reads back. Root first creates `output_directory` for that user, if only root controls
-/// its path. Returns the user id.
-pub fn switch_to_node_user(node: &NodeDirectory, output_directory: &Path) -> Result<u32> {
+/// writes and reads back.
+pub fn switch_to_node_user(node: &NodeDirectory) -> Result<()> {
     let batches_directory = node.get_batches_directory();
     let mut entries = Vec::new();
     list_path_entries(&batches_directory, &mut entries)
@@ -36,7 +32,7 @@ pub fn switch_to_node_user(node: &NodeDirectory, output_directory: &Path) -> Res
             "{} belongs to user {user_id}; run the command as that user or as root",
             batches_directory.display()
         );
-        return Ok(user_id);
+        return Ok(());
     }
     let data_directory = node.get_data_directory();
     let data_entry = (data_directory.clone(), data_directory.metadata()?);
@@ -50,15 +46,10 @@ pub fn switch_to_node_user(node: &NodeDirectory, output_directory: &Path) -> Res
         );
     }
     if user_id == ROOT_ID {
-        return Ok(user_id);
+        return Ok(());
     }
-    create_owned_directory(output_directory, user_id, group_id).with_context(|| {
-        let path = output_directory.display();
-        format!("cannot create {path} for user {user_id}")
-    })?;
     switch_user(user_id.into(), group_id.into())
-        .with_context(|| format!("cannot switch to user {user_id}"))?;
-    Ok(user_id)
+        .with_context(|| format!("cannot switch to user {user_id}"))
 }
 
 /// Like [`switch_to_node_user`], for a node without data. Its user is the owner of its key.
@@ -87,38 +78,6 @@ fn switch_user(user_id: Uid, group_id: Gid) -> Result<()> {
     }
     setgid(group_id)?;
     Ok(setuid(user_id)?)
-}
-
-/// Creates the missing directories of `path` for a user. It does nothing if anyone but root could
-/// redirect the path, and so leaves the creation to that user's own permissions.
-fn create_owned_directory(path: &Path, user_id: u32, group_id: u32) -> Result<()> {
-    let path = std::path::absolute(path)?;
-    let is_missing = |path: &&Path| {
-        (path.symlink_metadata()).is_err_and(|error| error.kind() == ErrorKind::NotFound)
-    };
-    let missing_directories: Vec<_> = path.ancestors().take_while(is_missing).collect();
-    let Some(parent) = missing_directories.last().and_then(|path| path.parent()) else {
-        return Ok(());
-    };
-    let mut entries = Vec::new();
-    list_path_entries(parent, &mut entries)?;
-    let is_protected = |(_, metadata): &(_, Metadata)| {
-        let is_shared = metadata.mode() & SHARED_WRITE_MODE != 0;
-        metadata.uid() == ROOT_ID
-            && (metadata.is_symlink() || !is_shared || metadata.mode() & STICKY_MODE != 0)
-    };
-    if !entries.iter().all(is_protected) {
-        return Ok(());
-    }
-    // Creation fails on a link that has appeared since, and the user gets each parent last.
-    for directory in missing_directories.iter().rev() {
-        fs::create_dir(directory)?;
-        sync_directory(directory.parent().expect("the root directory exists"))?;
-    }
-    for directory in missing_directories {
-        lchown(directory, Some(user_id), Some(group_id))?;
-    }
-    Ok(())
 }
 
 /// Appends each directory and link that the resolution of `path` passes, and last its result.

@@ -2,14 +2,14 @@
 
 mod harness;
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::SystemTime};
 
 use harness::Signal;
 use harness::changes::{prepare_change, submit_change};
 use harness::cluster::{Cluster, overwrite_range};
 use vatrena_node::operator::{FindingCode, MemberState};
 use vatrena_node::{control::Phase, scan::DataKind};
-use vatrena_storage::{BatchStore, NodeDirectory, is_archive_read_at_restart, write_checksummed};
+use vatrena_storage::{BatchStore, NodeDirectory, write_checksummed};
 use vatrena_types::ValidatorIndex;
 
 const DAMAGED: &str = "validator-0";
@@ -250,11 +250,17 @@ fn rebuilt_state_needs_no_archive_at_the_next_restart() {
         eprintln!("deleting {name}");
         cluster.stop_node(DAMAGED, Signal::TERM);
         fs::remove_dir_all(directory.get_data_directory().join(name)).unwrap();
+        let started_at = SystemTime::now();
         cluster.start_node(DAMAGED);
         cluster.send_payments(1);
         assert_serves_log(&cluster);
-        harness::wait_until("the rebuilt state is written", || {
-            is_archive_read_at_restart(&directory).is_ok_and(|is_read| !is_read)
+        let read_time = |path: PathBuf| path.metadata().and_then(|file| file.modified()).ok();
+        harness::wait_until("both snapshots and then a run are written", || {
+            let snapshot_time = read_time(directory.get_snapshot_directory().join("previous"));
+            let mut runs = cluster.list_files("validator-0/data/sequence-index");
+            runs.retain(|path| path.extension() == Some("run".as_ref()));
+            snapshot_time > Some(started_at)
+                && runs.into_iter().map(read_time).max() > Some(snapshot_time)
         });
         cluster.stop_node(DAMAGED, Signal::KILL);
         fs::rename(&archive, &unmounted).unwrap();

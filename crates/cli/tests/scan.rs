@@ -11,7 +11,8 @@ use vatrena_node::config::read_genesis;
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{FindingCode, StatusReport};
 use vatrena_node::scan::DataKind;
-use vatrena_storage::{Archive, BatchStore, HeightStore, list_sealed_segments};
+use vatrena_storage::{BatchStore, HeightStore};
+use vatrena_testkit::{archive_segment, list_closed_segments};
 use vatrena_types::{Batch, Digest, Height, Signer, testing::TestNetwork};
 
 const NODE: &str = "validator-0";
@@ -208,9 +209,9 @@ fn assert_fetches_copy_lost_before_a_rebuild(store_name: &str, kind: DataKind) {
     }
     copy.sync_records().unwrap();
     drop(copy);
-    let segments = list_sealed_segments(&path, 0).unwrap();
-    let archive = Archive::initialize(path.parent().unwrap(), cluster.get_path("archive")).unwrap();
-    let copies = [0, 1, 2].map(|index| archive.move_segment(&segments[index]).unwrap());
+    let segments = list_closed_segments(&path);
+    let copies =
+        [0, 1, 2].map(|index| archive_segment(&segments[index], &cluster.get_path("archive")));
     copies[2].remove_file().unwrap();
     // The write-ahead log has a second copy of the headers of so short a chain.
     fs::remove_dir_all(cluster.get_path(NODE).join("data/wal")).unwrap();

@@ -72,21 +72,8 @@ fn wiped_validator_executes_without_the_old_log_and_then_completes_it() {
     let report = wait_for_execution(&cluster, WIPED);
     assert_eq!(report.missing_heights, Some(missing_heights));
 
-    // A log that exceeds the disk must be archived while it is fetched.
     cluster.send_payments(300);
     wait_for_execution(&cluster, WIPED);
-    wait_until("a segment above the snapshot is archived", || {
-        // A restart writes a run of the index.
-        cluster.stop_node(WIPED, Signal::TERM);
-        cluster.start_node(WIPED);
-        wait_for_execution(&cluster, WIPED);
-        (cluster.run_command(&format!(
-            "archive --dir {WIPED} --to archive --keep 0 --init"
-        )))
-        .assert_exit(0);
-        cluster.is_first_segment_archived("validator-0")
-    });
-
     cluster.stop_node(WIPED, Signal::TERM);
     set_backfill_paused(&cluster, WIPED, false);
     cluster.start_node(WIPED);

@@ -15,7 +15,9 @@ use vatrena_node::config::read_genesis;
 use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::FindingCode;
 use vatrena_storage::BatchStore;
-use vatrena_types::{Batch, Digest, Signer, Transaction, TransactionBody, testing::TestNetwork};
+use vatrena_types::{
+    Batch, Digest, Signer, Transaction, TransactionBody, ValidatorIndex, testing::TestNetwork,
+};
 
 const DAMAGED: &str = "validator-0";
 
@@ -83,16 +85,8 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
     for name in ["validator-1", "validator-2"] {
         cluster.cover_payments(name);
         cluster.archive_segments(name, "archive");
-        let command = format!("archive --dir {name} --to archive --keep 0");
-        cluster
-            .run_command(&command)
-            .assert_exit(0)
-            .assert_contains("archived 0 segments");
         let segments = cluster.list_files(&format!("{name}/data/batches/segments"));
         assert!(segments.len() == 1 && cluster.is_first_segment_archived(name));
-        // A restart empties the cache of recent batches.
-        cluster.stop_node(name, Signal::TERM);
-        cluster.start_node(name);
     }
     cluster.cover_payments(DAMAGED);
     cluster.archive_segments(DAMAGED, "archive");
@@ -102,10 +96,6 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
     cluster.start_node(DAMAGED);
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
-    // The new disk's segments have the numbers of the old disk's.
-    cluster.cover_payments(DAMAGED);
-    cluster.archive_segments(DAMAGED, "archive");
-    assert!(cluster.is_first_segment_archived("validator-0"));
     cluster.assert_passes_audit(DAMAGED);
     cluster.assert_passes_audit("validator-1");
 
@@ -144,31 +134,9 @@ fn lone_validator_restarts_without_its_archive() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.send_payments(300);
-    let command = "archive --dir validator-0 --to archive --keep 0";
-    cluster
-        .run_command(command)
-        .assert_exit(1)
-        .assert_contains("--init");
-    assert!(!cluster.get_path("archive").exists());
-    let output = cluster
-        .run_command(&format!("{command} --init"))
-        .assert_exit(0);
-    output
-        .assert_contains("archived 0 segments")
-        .assert_contains("which a restart would read");
-
     cluster.cover_payments(DAMAGED);
-    // No file can grow beyond 512 KiB, as on a full archive.
-    let script = format!("trap '' XFSZ; ulimit -f 1024; exec \"$0\" {command}");
-    let mut limited = Command::new("sh");
-    limited.args(["-c", &script, env!("CARGO_BIN_EXE_vatrena")]);
-    let output = harness::Output::capture_command(limited.current_dir(cluster.get_path("")));
-    output.assert_exit(1).assert_contains("disk full");
-    assert!(cluster.list_archived_segments("archive").is_empty());
-
+    cluster.archive_segments(DAMAGED, "archive");
     cluster.send_payments(300);
-    let output = cluster.run_command(command).assert_exit(0);
-    output.assert_contains("which a restart would read");
     assert!(cluster.is_first_segment_archived("validator-0"));
 
     cluster.stop_node(DAMAGED, Signal::KILL);
@@ -187,71 +155,10 @@ fn lone_validator_restarts_without_its_archive() {
             .values()
             .all(|counts| counts.found_count == 0)
     );
-    let output = cluster.run_command(command).assert_exit(1);
-    output.assert_contains("mount the archive");
 
     fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
     cluster.assert_serves_payments(DAMAGED);
     cluster.assert_passes_audit(DAMAGED);
-}
-
-#[test]
-fn segments_become_archivable_before_a_small_disk_is_full() {
-    const SMALL: &str = "validator-2";
-    let mut cluster = Cluster::create_stopped(3);
-    // No space is usable. The other validators take the payments.
-    cluster.edit_config(SMALL, |config| config.min_free_disk_mib = Some(1 << 30));
-    cluster.start_validators();
-    cluster.wait_for_report(SMALL, "the scan runs", |report| report.scan.pass_count > 0);
-    cluster.send_payments(400);
-    harness::wait_until("a segment is archived", || {
-        cluster.send_payments(5);
-        (cluster.run_command(&format!(
-            "archive --dir {SMALL} --to archive --keep 0 --init"
-        )))
-        .assert_exit(0);
-        cluster.is_first_segment_archived(SMALL)
-    });
-}
-
-#[test]
-fn gap_in_the_sequence_index_keeps_no_segment_once_one_is_lost() {
-    let mut cluster = Cluster::create_stopped(1);
-    cluster.start_validators();
-    cluster.send_payments(400);
-    cluster.cover_payments(DAMAGED);
-    let directory = vatrena_storage::NodeDirectory(cluster.get_path(DAMAGED));
-    harness::wait_until("a run covers every payment", || {
-        vatrena_storage::plan_archive(&directory, 0).is_ok_and(|plan| plan.required_count == 0)
-    });
-    cluster.stop_node(DAMAGED, Signal::TERM);
-    // `archive` reads only the names. As in a rebuild under load, only the newest heights have a run.
-    for path in cluster.list_files("validator-0/data/sequence-index") {
-        let name = path.file_name().unwrap().to_str().unwrap();
-        if let Some((_, last_height)) = name
-            .strip_suffix(".run")
-            .and_then(|stem| stem.split_once('-'))
-        {
-            fs::rename(
-                &path,
-                path.with_file_name(format!("{last_height}-{last_height}.run")),
-            )
-            .unwrap();
-        }
-    }
-    let command = "archive --dir validator-0 --to archive --keep 0 --init";
-    let segments = cluster.list_files("validator-0/data/batches/segments");
-    cluster.run_command(command).assert_exit(0);
-    assert!(
-        segments[1].exists(),
-        "a rebuild from the own disk has lost its segments"
-    );
-    fs::remove_file(&segments[0]).unwrap();
-    cluster.run_command(command).assert_exit(0);
-    assert!(
-        !segments[1].exists(),
-        "the segment is kept for a rebuild that needs its space"
-    );
 }
 
 #[test]
@@ -450,6 +357,28 @@ fn running_node_indexes_batches_that_are_restored_after_a_rebuild() {
     }
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+/// No block follows the restore, so only the restored entries can cause a checkpoint.
+#[test]
+fn index_entries_of_restored_batches_are_written_without_a_later_block() {
+    let mut cluster = start_loaded_cluster();
+    let copies = remove_batch_index_and_copies(&mut cluster);
+    for name in ["validator-1", "validator-2"] {
+        cluster.stop_node(name, Signal::TERM);
+    }
+    cluster.start_node(DAMAGED);
+    cluster.wait_for_report(DAMAGED, "a scan", |report| report.scan.end_height > 0);
+    for (path, contents) in copies {
+        fs::write(path, contents).unwrap();
+    }
+    let directory = cluster.get_path("validator-0/data/batches");
+    harness::wait_until("the index file has every entry", || {
+        let (reader, _) = BatchStore::open_checkpointed(&directory, 3).unwrap();
+        let mut lanes = ValidatorIndex::enumerate(reader.get_assembled_lane_heights());
+        lanes.all(|(lane, height)| (1..=height).all(|height| reader.is_indexed(lane, height)))
+    });
     cluster.assert_passes_audit(DAMAGED);
 }
 

@@ -11,7 +11,6 @@ use vatrena_simulated_kernel::{Crash, ProcessId, access_kernel, get_elapsed_time
 use vatrena_types::{Genesis, MemberStatus, ValidatorIndex, ValidatorSet};
 
 use crate::{
-    archives::Archiver,
     history::SharedHistory,
     network::{MIN_FREE_DISK_BYTES, get_disk, get_node_directory, get_node_host, install_node},
     node_process::NodeProcess,
@@ -29,7 +28,6 @@ pub struct Coalition {
 #[derive(Default)]
 pub struct Node {
     pub process: Option<ProcessId>,
-    pub archiver: Archiver,
     /// Whether a fault has ever corrupted one of its files.
     pub has_corrupt_files: bool,
     /// Whether such a fault has hit the header of a segment or of a record, which the scan does not read.
@@ -49,9 +47,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub coalition: Option<Coalition>,
     pub history: SharedHistory,
-    /// Whether each operator runs `vatrena archive` regularly.
-    pub has_archives: bool,
-    /// Whether about half of the nodes have an object store instead.
+    /// Whether about half of the nodes have an object store.
     has_stores: bool,
     snapshot_interval_blocks: u64,
     scheduled_actions: Vec<(Duration, Action)>,
@@ -71,7 +67,6 @@ impl Cluster {
             nodes: Vec::new(),
             coalition,
             history: SharedHistory::default(),
-            has_archives: false,
             has_stores,
             scheduled_actions: Vec::new(),
             snapshot_interval_blocks,
@@ -128,9 +123,6 @@ impl Cluster {
             }
             for member in 0..self.nodes.len() {
                 self.start_if_due(member);
-                if self.has_archives {
-                    self.nodes[member].archiver.start_if_due(member);
-                }
             }
             std::thread::sleep(remaining.min(SUPERVISION_INTERVAL) + Duration::from_nanos(1));
         }
@@ -187,7 +179,6 @@ impl Cluster {
             history: self.history.clone(),
             may_fail: node.may_fail.clone(),
             has_corrupt_manifest: node.has_corrupt_manifest.clone(),
-            has_archiver: self.has_archives,
         };
         node.process = Some(spawn_process(host, move |root| {
             process.run_main(&get_node_directory(&root))

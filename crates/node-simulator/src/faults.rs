@@ -14,12 +14,12 @@ use vatrena_simulated_kernel::{Crash, CrashTrigger, Host, access_kernel, get_ela
 use vatrena_testkit::MemoryDisk;
 
 use crate::{
-    archives::unmount_archive,
     cluster::{Cluster, Node},
     network::{
         CLIENT_COUNT, DATA_DIRECTORY, DISK_BYTES, MIN_FREE_DISK_BYTES, NODE_DIRECTORY,
         choose_value, get_client_host, get_disk, get_node_host, iter_hosts,
     },
+    store_volume::unmount_store,
 };
 
 /// With this free space, a node accepts payments, but pauses its backfill and its repairs.
@@ -55,7 +55,7 @@ pub enum Fault {
     SlowDisk,
     FullDisk,
     LowDiskSpace,
-    UnmountedArchive,
+    UnmountedStore,
     DeletedDerivedData,
     EmptyDisk,
     OldDisk,
@@ -76,7 +76,7 @@ impl Fault {
         Self::SlowDisk,
         Self::FullDisk,
         Self::LowDiskSpace,
-        Self::UnmountedArchive,
+        Self::UnmountedStore,
         Self::DeletedDerivedData,
     ];
     /// These make a validator forget what it has confirmed.
@@ -134,7 +134,7 @@ impl Fault {
             (Self::SlowDisk, _) => delay_syncs(cluster, member, duration),
             (Self::FullDisk, _) => fill_disk(cluster, member, random_range(0..50_000), duration),
             (Self::LowDiskSpace, _) => fill_disk(cluster, member, LOW_FREE_BYTES, duration),
-            (Self::UnmountedArchive, _) => unmount_archive(cluster, member, duration),
+            (Self::UnmountedStore, _) => unmount_store(cluster, member, duration),
             (Self::CorruptSectors, _) if random_bool(0.5) => {}
             _ => cluster.crash_node(member, Crash::Kill, duration),
         }

@@ -3,7 +3,6 @@
 //!
 //! The kernel also answers `getrandom`, so the thread-local generators of `rand` follow from the seed.
 
-mod archives;
 mod changes;
 mod checker;
 mod clients;
@@ -17,6 +16,7 @@ mod report;
 mod run;
 mod scenarios;
 mod seeds;
+mod store_volume;
 mod votes;
 
 use std::process::ExitCode;

@@ -222,9 +222,8 @@ pub fn install_node(
         batch_cache_mib: 1,
         segment_mib: 1,
         scan_interval_s: 2,
-        // It is on the volume of the archive, and so has its outages.
         store: has_store.then(|| vatrena_node::store::StoreConfig {
-            location: format!("../{}/store", crate::archives::MOUNT_POINT),
+            location: format!("../{}/store", crate::store_volume::MOUNT_POINT),
             seal_interval_s: 1,
             backup_interval_s: 2,
             verify_interval_s: 2,

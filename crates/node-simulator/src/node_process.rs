@@ -1,7 +1,6 @@
 //! The process of one node, and the exits that are no failure of the run.
 
 use std::{
-    cell::Cell,
     path::Path,
     sync::{
         Arc,
@@ -17,7 +16,6 @@ use vatrena_node::{
     config::{NodeDirectory, read_genesis},
     run_node,
 };
-use vatrena_storage::StorageError;
 
 use crate::{
     cluster::Coalition,
@@ -34,29 +32,22 @@ pub struct NodeProcess {
     pub history: SharedHistory,
     pub may_fail: Arc<AtomicBool>,
     pub has_corrupt_manifest: Arc<AtomicBool>,
-    pub has_archiver: bool,
 }
 
 impl NodeProcess {
     pub fn run_main(self, directory: &NodeDirectory) {
-        let (member, has_started) = (self.member, Cell::new(false));
+        let member = self.member;
         let result = match self.coalition {
             Some(coalition) => run_byzantine_node(directory, member, coalition),
             None => run_node(
                 &directory.0,
                 || VoteRecorder::create_hooks(member, &self.history),
-                |_| has_started.set(true),
+                |_| {},
             ),
         };
         let error = result.err().unwrap_or(anyhow!("no error"));
         let text = format!("{error:#}");
-        let is_locked = matches!(error.downcast_ref(), Some(StorageError::Locked { .. }));
-        if is_locked && self.has_archiver && !has_started.get() {
-            // `vatrena archive` locks a store of a stopped node while it adds that store to the manifest.
-            info!(error = text, "the archiver has prevented a start");
-        } else if text.contains("both copies of the manifest")
-            && self.has_corrupt_manifest.load(Relaxed)
-        {
+        if text.contains("both copies of the manifest") && self.has_corrupt_manifest.load(Relaxed) {
             info!("the operator removes a damaged manifest");
             _ = get_disk(member).remove_tree(Path::new(DATA_DIRECTORY).join("manifest"));
         } else if self.may_fail.load(Relaxed) {

@@ -49,7 +49,6 @@ fn random_faults_and_changes_break_no_promise() {
         "--seeds 64",
         &[
             "a crash was triggered, and a power loss has dropped writes",
-            "archived segments",
             "behavior: ",
             "change: Admission",
             "change: TransportKey",

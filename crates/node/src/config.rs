@@ -47,7 +47,7 @@ pub struct NodeConfig {
     /// The memory for recent batches. While execution lags, the batches that it needs take up to eight times
     /// as much in addition; beyond that it reads them from disk.
     pub batch_cache_mib: usize,
-    /// The size at which a batch segment is sealed, and can then be archived.
+    /// The size at which a batch segment is sealed, and can then be evicted.
     pub segment_mib: u32,
     /// The rate at which the background scan reads the stored files.
     pub scan_mib_s: u64,

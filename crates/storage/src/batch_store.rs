@@ -23,7 +23,7 @@ use self::quarantine::apply_cuts;
 pub(crate) use self::quarantine::quarantine_batches;
 pub use self::reindex::BatchReindexer;
 pub use self::search::BatchSearch;
-use crate::archive::{RestartSet, SegmentMonitor};
+use crate::SegmentMonitor;
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
@@ -241,14 +241,21 @@ impl BatchStore {
     pub fn lacks_pending_segment(directory: impl Into<DiskPath>) -> Result<bool> {
         let directory = &directory.into();
         let segments = SegmentStore::open_read_only(directory)?;
-        let needed = read_restart_set(&segments, &[])?;
-        Ok(
-            segments.list_numbers()?.last() < Some(&needed.first_scanned)
-                || segments
-                    .list_absent_numbers()?
-                    .iter()
-                    .any(|&number| needed.contains_segment(number)),
-        )
+        let contents = read_indexed_checkpoint(&segments)?;
+        let checkpoint = contents.map_or_else(Checkpoint::default, |(_, checkpoint)| checkpoint);
+        let first_scanned = checkpoint.replay_from.segment;
+        let pending = checkpoint.pending.iter();
+        let mut numbers = BTreeSet::from_iter(pending.map(|batch| batch.location.position.segment));
+        segments.read_state(|state| {
+            for (location, SignedBatchHeader { header, .. }) in &state.quarantined_batches {
+                if Some(&header.height) > checkpoint.lane_heights.get(usize::from(header.lane)) {
+                    numbers.insert(location.position.segment);
+                }
+            }
+        });
+        let is_needed = |number: &u32| *number >= first_scanned || numbers.contains(number);
+        Ok(segments.list_numbers()?.last() < Some(&first_scanned)
+            || segments.list_absent_numbers()?.iter().any(is_needed))
     }
 
     /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.
@@ -289,43 +296,6 @@ impl BatchStore {
             recovered,
         ))
     }
-}
-
-/// Returns the segments that the store reads when it opens, and those of the ordered
-/// batches above `executed_lane_heights`.
-pub(crate) fn read_restart_set(
-    segments: &SegmentStore,
-    executed_lane_heights: &[u64],
-) -> Result<RestartSet> {
-    let Some((index, checkpoint)) = read_indexed_checkpoint(segments)? else {
-        return Ok(RestartSet::ALL);
-    };
-    let pending = checkpoint.pending.iter();
-    let mut numbers: BTreeSet<_> = pending
-        .map(|batch| batch.location.position.segment)
-        .collect();
-    segments.read_state(|state| {
-        for (location, SignedBatchHeader { header, .. }) in &state.quarantined_batches {
-            if Some(&header.height) > checkpoint.lane_heights.get(usize::from(header.lane)) {
-                numbers.insert(location.position.segment);
-            }
-        }
-    });
-    let ranges = executed_lane_heights.iter().zip(&checkpoint.lane_heights);
-    for (lane, (&executed_height, &assembled_height)) in ranges.enumerate() {
-        for height in executed_height + 1..=assembled_height {
-            match index.get_entry(lane, height) {
-                Ok(location) => _ = numbers.insert(location.position.segment),
-                // The node fetches this batch from its peers, and appends it to the last segment.
-                Err(error) if error.is_corruption() => {}
-                Err(error) => return Err(error),
-            }
-        }
-    }
-    Ok(RestartSet {
-        first_scanned: checkpoint.replay_from.segment,
-        numbers,
-    })
 }
 
 #[derive(Debug)]

@@ -48,11 +48,6 @@ impl BlockStore {
         HeightStore::open_read_only(directory).map(Self::wrap_store)
     }
 
-    /// Opens a read-only view of the blocks that a possibly running node has stored so far.
-    pub fn open_unlocked(directory: impl Into<DiskPath>) -> Result<Self> {
-        HeightStore::open_unlocked(directory).map(Self::wrap_store)
-    }
-
     /// Stores `block` if its height is empty or corrupt, or if it adds a certificate, and returns
     /// whether it did. The block is readable at once, and durable after the next [`Self::sync_blocks`].
     ///

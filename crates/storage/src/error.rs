@@ -67,7 +67,7 @@ pub enum StorageError {
         oldest_release: String,
     },
     #[error(
-        "both copies of the manifest in {path} are damaged; move that directory away and, if the node has an archive, run `vatrena archive`, which restores the entries of the archived segments"
+        "both copies of the manifest in {path} are damaged; move that directory away, and the node lists its segments again"
     )]
     ManifestDamaged { path: PathBuf },
     /// Nothing tells the records that a recovery has set aside from the others.
@@ -75,11 +75,6 @@ pub enum StorageError {
         "the manifest lacks the recovery that wrote {path}, and that backup is damaged; restore either one or, if peers have the log, move the data directory away"
     )]
     RecoveryLost { path: PathBuf },
-    /// The directory lacks the identity that the manifest expects.
-    #[error(
-        "{path} is not an initialized archive of this node; mount the archive, or, if it is mounted, run the command once with --init"
-    )]
-    UnknownArchive { path: PathBuf },
     /// A segment is in an archive that is not mounted or does not work.
     #[error("{path} is archived at {target}, which cannot be read: {cause}; mount the archive")]
     ArchiveUnavailable {

@@ -12,7 +12,7 @@ use crate::error::{IoContext, Result, StorageError};
 /// Open descriptors per directory, not counting those that reads in progress still hold.
 const MAX_OPEN_FILES: usize = 8;
 
-/// A descriptor keeps the blocks of an archived file allocated, so none is cached for long.
+/// A descriptor keeps the blocks of an evicted file allocated, so none is cached for long.
 const MAX_DESCRIPTOR_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]

@@ -102,7 +102,7 @@ pub(crate) fn replace_file<T>(
 }
 
 /// Like [`replace_file`], for a `path` that other processes may write: the temporary name is unique.
-pub(crate) fn replace_shared_file<T>(
+fn replace_shared_file<T>(
     path: &DiskPath,
     create: impl FnOnce(&DiskPath) -> Result<T>,
 ) -> Result<T> {

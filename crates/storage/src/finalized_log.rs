@@ -225,7 +225,7 @@ impl FinalizedLog {
     }
 
     /// Like [`Self::read_required_batch`], but a batch of an unavailable archive is fetched only into spare
-    /// disk space. A rebuild reads the whole log, and `archive` cannot make space meanwhile.
+    /// disk space. A rebuild reads the whole log, which may exceed the disk.
     pub fn read_batch_for_rebuild(
         &self,
         lane: ValidatorIndex,

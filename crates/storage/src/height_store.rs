@@ -11,7 +11,6 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatrena_types::{Height, HeightSet};
 
-use crate::archive::{RestartSet, SegmentMonitor};
 use crate::disk::DiskPath;
 use crate::error::{Result, StorageError};
 use crate::files::{
@@ -24,7 +23,7 @@ use crate::record_log::{
 };
 use crate::recovery::Cut;
 use crate::segment_store::SegmentStore;
-use crate::{CHECKPOINT_FILE, DirectReader, SealedLog};
+use crate::{CHECKPOINT_FILE, DirectReader, SealedLog, SegmentMonitor};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -185,7 +184,7 @@ impl HeightStore {
         SegmentMonitor::new(self.reader.segments.clone())
     }
 
-    /// Closes the cached descriptors that may keep the space of an archived segment allocated.
+    /// Closes the cached descriptors that may keep the space of an evicted segment allocated.
     pub fn close_expired_files(&self) {
         self.reader.segments.files.close_expired();
     }
@@ -337,25 +336,6 @@ impl HeightStore {
             }
             corrupt_heights.insert(height);
         }
-    }
-
-    /// Returns the segments that the store in `directory` reads when it opens, and those of the values
-    /// from `first_height` on.
-    pub(crate) fn read_restart_set(
-        directory: impl Into<DiskPath>,
-        first_height: Height,
-    ) -> Result<RestartSet> {
-        let directory = &directory.into();
-        let (store, replay_from) =
-            Self::load_checkpoint(SegmentStore::open_read_only(directory)?, None)?;
-        let heights = store.get_heights();
-        let numbers = Height::iter_range(first_height..=heights.get_highest_height())
-            .filter(|&height| heights.contains_height(height))
-            .map(|height| Ok(store.index.get_entry(0, height.0)?.position.segment));
-        Ok(RestartSet {
-            first_scanned: replay_from.segment,
-            numbers: numbers.collect::<Result<_>>()?,
-        })
     }
 
     /// Makes every value stored before this call durable.

@@ -52,6 +52,7 @@ mod record_table;
 mod recovery;
 mod result_store;
 mod segment;
+mod segment_monitor;
 mod segment_store;
 pub mod sequence_index;
 mod snapshot_chunks;
@@ -59,10 +60,7 @@ pub mod snapshot_store;
 mod tier;
 mod wal;
 
-pub use archive::{
-    Archive, ArchivePlan, SealedSegment, SegmentMonitor, SegmentReport, is_archive_read_at_restart,
-    list_sealed_segments, plan_archive, set_archive_timeout,
-};
+pub use archive::set_archive_timeout;
 pub use batch_store::{
     BatchReader, BatchReindexer, BatchSearch, BatchStore, BatchWriter, Recovered,
 };
@@ -87,6 +85,7 @@ pub use record_log::{
 pub use recovery::{RecoveryPlan, RecoverySummary, commit_recovery, list_recoveries};
 pub use result_store::{ResultStore, read_result_record};
 pub use segment::MAX_RECORD_BYTES;
+pub use segment_monitor::{SegmentMonitor, SegmentReport};
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
 pub use tier::{
     ObjectClient, PutMode, RestoreSummary, SealedLog, TierConfig, TierReport, TierWorker,

@@ -5,7 +5,7 @@
 //! commit that replaces it, and an import can be repeated, so a crash at any step loses nothing.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use crate::disk::DiskPath;
@@ -14,15 +14,15 @@ use crate::files::{read_checksummed, remove_durably, sync_directory};
 use crate::manifest::{
     ArchivedCopy, Edit, KnownDamage, MAX_COMMIT_EDIT_COUNT, Manifest, StoreEdit, StoredPath,
 };
-use crate::node_directory::LOG_DIRECTORIES;
 use crate::segment_store::SegmentStore;
-use crate::{DirectoryLock, has_segments};
 
+/// A backup of the manifest from the import of a store's links. It replaces them if the manifest is lost.
+const IMPORT_BACKUP_FILE: &str = "archived.manifest";
 const INCOMPLETE_SEGMENTS_FILE: &str = "incomplete-segments";
 const RESERVE_FILE: &str = "reserve";
 const UNREPAIRED_FILE: &str = "scan/unrepaired";
 const FILE_VERSION: u32 = 1;
-/// This many of the first and of the last copies are probed in an archive without an identity.
+/// This many of the first and of the last copies are probed to tell whether an archive is mounted.
 const PROBED_COPY_COUNT: usize = 4;
 
 /// The size and the times of a file, and a digest of its records.
@@ -36,7 +36,8 @@ pub(crate) fn is_link(path: &DiskPath) -> bool {
 /// Returns the edits that add the store's unlisted files to the manifest. It accesses no archive.
 pub(crate) fn list_import_edits(store: &SegmentStore) -> Result<Vec<StoreEdit>> {
     let (mut edits, mut linked_numbers) = (Vec::new(), Vec::new());
-    for number in store.files.list_numbers()? {
+    let local_numbers = store.files.list_numbers()?;
+    for &number in &local_numbers {
         let path = store.files.get_path(number);
         match path.get_disk().read_link(&path) {
             Ok(target) => {
@@ -60,7 +61,37 @@ pub(crate) fn list_import_edits(store: &SegmentStore) -> Result<Vec<StoreEdit>> 
             result => result?.unwrap_or_default().into_keys().collect(),
         };
     edits.extend(incomplete_numbers.into_iter().map(StoreEdit::MarkUnindexed));
+    edits.extend(list_lost_copies(store, &local_numbers)?);
     Ok(edits)
+}
+
+fn get_backup_path(store: &SegmentStore) -> DiskPath {
+    store.get_store_directory().join(IMPORT_BACKUP_FILE)
+}
+
+/// Returns the edits that restore the copies which the backup of the import has, and the manifest has lost.
+fn list_lost_copies(store: &SegmentStore, local_numbers: &[u32]) -> Result<Vec<StoreEdit>> {
+    let mut backup = Manifest::read_backup(get_backup_path(store))?;
+    let backup = backup.stores.remove(&store.name).unwrap_or_default();
+    Ok(store.read_state(|state| {
+        let is_lost = |(number, _): &(u32, _)| {
+            local_numbers.binary_search(number).is_err()
+                && state.get_copy(*number).is_none()
+                && !state.is_evicted(*number)
+        };
+        let copies = backup.iter_copies().filter(is_lost);
+        copies
+            .map(|(number, copy)| StoreEdit::ArchiveSegment(number, copy.clone()))
+            .collect()
+    }))
+}
+
+/// Deletes the backup of the import once the store needs no archive.
+pub(crate) fn remove_unused_backup(store: &SegmentStore) -> Result<()> {
+    match store.read_state(|state| state.iter_copies().next().is_none()) {
+        true => remove_if_present(&get_backup_path(store)),
+        false => Ok(()),
+    }
 }
 
 fn describe_copy(target: &Path) -> ArchivedCopy {
@@ -86,29 +117,19 @@ pub(crate) fn import_store(store: &SegmentStore) -> Result<()> {
         store.commit_edits(chunk.to_vec())?;
     }
     remove_if_present(&directory.join(INCOMPLETE_SEGMENTS_FILE))?;
-    for edit in &edits {
-        if let StoreEdit::ArchiveSegment(number, _) = edit {
-            let path = store.files.get_path(*number);
-            path.remove_file().with_path("delete", &path)?;
-        }
+    let link_paths = Vec::from_iter(edits.iter().filter_map(|edit| match edit {
+        StoreEdit::ArchiveSegment(number, _) => Some(store.files.get_path(*number)),
+        _ => None,
+    }));
+    match link_paths.is_empty() {
+        true => remove_unused_backup(store)?,
+        false => store.manifest.write_backup(get_backup_path(store))?,
+    }
+    for path in link_paths {
+        path.remove_file().with_path("delete", &path)?;
     }
     sync_directory(store.files.get_directory())?;
     import_known_damage(&store.manifest)
-}
-
-/// Returns the manifest, after importing each store that is not in it. That fails while an earlier release runs,
-/// which could not follow the manifest.
-pub(crate) fn import_stopped_node(data_directory: &DiskPath) -> Result<Manifest> {
-    let manifest = Manifest::open(data_directory)?;
-    for name in LOG_DIRECTORIES {
-        let directory = data_directory.join(name);
-        let is_imported = manifest.get_state().stores.contains_key(name);
-        if !is_imported && has_segments(&directory)? {
-            let _lock = DirectoryLock::acquire_exclusive(&directory)?;
-            SegmentStore::open_writable(&directory)?;
-        }
-    }
-    manifest.refresh_state().map(|()| manifest)
 }
 
 fn remove_if_present(path: &DiskPath) -> Result<()> {
@@ -129,16 +150,25 @@ fn import_known_damage(manifest: &Manifest) -> Result<()> {
     remove_durably(&path)
 }
 
-/// Returns the files of which any shows that an archive without an identity is mounted: the marker that 0.5.0
-/// wrote beside `copy`, and other copies of this node.
-pub(crate) fn list_mount_evidence(manifest: &Manifest, copy: &ArchivedCopy) -> Vec<DiskPath> {
-    let get_path = |copy| crate::archive::get_copy_path(manifest, copy);
-    let state = manifest.get_state();
-    let iter_copies = || state.iter_copies_in(&copy.directory);
-    let others = iter_copies()
-        .take(PROBED_COPY_COUNT)
-        .chain(iter_copies().rev().take(PROBED_COPY_COUNT));
+/// Fails unless the archive of `copy` is mounted. It is if it has the marker that 0.5.0 wrote beside `copy`, or
+/// another copy of this node.
+pub(crate) fn check_mounted(store: &SegmentStore, copy: &ArchivedCopy) -> io::Result<()> {
+    let get_path = |copy: &_| crate::archive::get_copy_path(&store.manifest, copy);
     let mut paths = vec![get_path(copy).with_extension("marker")];
-    paths.extend(others.map(|(_, _, other)| get_path(other)));
-    paths
+    {
+        let state = store.manifest.get_state();
+        let iter_copies = || state.iter_copies_in(&copy.directory);
+        paths.extend(iter_copies().take(PROBED_COPY_COUNT).map(get_path));
+        paths.extend(iter_copies().rev().take(PROBED_COPY_COUNT).map(get_path));
+    }
+    let is_present = |path| {
+        let workers = &store.archive_workers;
+        workers
+            .call_with_timeout(path, DiskPath::read_metadata)
+            .is_ok()
+    };
+    match paths.iter().any(is_present) {
+        true => Ok(()),
+        false => Err(io::Error::other("the archive has no file of this node")),
+    }
 }

@@ -83,7 +83,7 @@ impl NodeDirectory {
         self.get_data_directory().join(RESULTS_DIRECTORY)
     }
 
-    /// Returns the stores whose sealed segments can be archived: batches, headers and results.
+    /// Returns the stores of the log: batches, headers and results.
     pub fn list_log_directories(&self) -> [PathBuf; 3] {
         LOG_DIRECTORIES.map(|name| self.get_data_directory().join(name))
     }

@@ -241,7 +241,7 @@ impl RecordLog {
                 .map(StoreEdit::MarkUnindexed),
         );
         segments.commit_edits(edits)?;
-        // The scan's descriptors would keep the space of a segment allocated after it is archived.
+        // The scan's descriptors would keep the space of a segment allocated after its eviction.
         segments.files.close_all();
         let log = Self {
             reader,
@@ -346,7 +346,6 @@ fn list_seal_edits(
         edits.push(StoreEdit::AddSegment(active_number));
     }
     for &number in local_numbers {
-        // `archive` may have moved the file meanwhile.
         if number < active_number
             && segments.get_sealed_bytes(number).is_none()
             && let Ok(metadata) = segments.files.get_path(number).read_metadata()
@@ -497,8 +496,7 @@ impl RecordReader {
         let has_sealed_size = || match self.segments.get_sealed_bytes(number) {
             Some(size_bytes) => size_bytes <= scan.file_bytes,
             None => self.segments.get_copy(number).is_some_and(|copy| {
-                compute_checksum(&*file, &path, |_, _| Ok(()))
-                    .is_ok_and(|checksum| Some(checksum) == copy.checksum)
+                compute_checksum(&*file).is_ok_and(|checksum| Some(checksum) == copy.checksum)
                     && file
                         .read_metadata()
                         .is_ok_and(|now| now.size_bytes == scan.file_bytes)

@@ -185,7 +185,6 @@ impl SegmentStore {
 
     /// Returns the numbers of all segments in ascending order, whether or not their files exist.
     pub fn list_numbers(&self) -> Result<Vec<u32>> {
-        // `archive` commits a segment before it removes the file, so this order misses none.
         let mut numbers = BTreeSet::from_iter(self.files.list_numbers()?);
         self.manifest.refresh_state()?;
         self.read_state(|state| numbers.extend(state.segments.keys()));
@@ -194,7 +193,7 @@ impl SegmentStore {
 
     /// Returns the segments that have neither a local file nor an archived copy. It accesses no archive.
     pub fn list_absent_numbers(&self) -> Result<BTreeSet<u32>> {
-        // A segment is created before its first commit, and archived before its removal.
+        // A segment is created before its first commit, and its eviction is committed before its removal.
         let last_listed = self.read_state(|state| state.segments.keys().next_back().copied());
         let local_numbers = self.files.list_numbers()?;
         let last_number = last_listed.max(local_numbers.last().copied());
@@ -220,18 +219,12 @@ impl SegmentStore {
     /// segment is missing from a location that is available.
     pub fn open_uncached(&self, number: u32, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let path = self.files.get_path(number);
-        let mut copy = self.get_copy(number);
+        let copy = self.get_copy(number);
         if copy.is_none() || !migration::is_link(&path) {
             match path.open_file(mode) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 result => return result,
             }
-            if self.read_state(|state| number < state.deleted_end_number) && copy.is_none() {
-                return Err(ErrorKind::NotFound.into());
-            }
-            // If this fails, the segment may have been archived.
-            self.manifest.refresh_state().map_err(io::Error::other)?;
-            copy = self.get_copy(number);
         }
         archive::open_copy(self, &copy.ok_or(ErrorKind::NotFound)?, mode)
     }
@@ -298,7 +291,7 @@ impl SegmentStore {
         Ok(())
     }
 
-    /// Returns false, and commits nothing, while another writer has the lock. A paused `archive` may keep it for ever.
+    /// Returns false, and commits nothing, while another writer has the lock.
     pub fn try_commit(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Result<bool> {
         match self
             .manifest

@@ -1,12 +1,14 @@
 //! Helpers for the tests that run real nodes. Networks with known keys are in `vatrena_types::testing`,
 //! behind that crate's `testing` feature.
 
+mod archive;
 mod disk;
 
 use std::time::{Duration, Instant};
 
 use vatrena_runtime::ports::PortReservation;
 
+pub use self::archive::{archive_segment, list_closed_segments};
 pub use self::disk::MemoryDisk;
 
 /// Bounds a hung test. It asserts nothing about speed.

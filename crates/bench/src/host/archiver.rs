@@ -1,22 +1,33 @@
-//! Keeps a validator's disk bounded in a long run: checks its log while it runs, and archives what was checked.
-//!
-//! No host can store such a log, so each verified copy is then deleted. To the node, its archive is not mounted.
+//! Keeps a host's disk bounded in a long run: checks the blocks that a validator has moved to its object store, and
+//! then deletes them, since no host can store such a log.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use vatrena_node::store::{StoreConfig, open_sealed_log};
 use vatrena_runtime::{ThreadHandle, spawn_thread};
-use vatrena_storage::{Archive, NodeDirectory, SealedSegment, plan_archive};
-use vatrena_types::Committee;
+use vatrena_storage::NodeDirectory;
+use vatrena_types::{Committee, Height};
 
 use super::HostState;
 use super::logs::LogScanner;
 
-const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Relative to the node's directory.
+const STORE_DIRECTORY: &str = "store";
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Checking must not delay the validator.
 const NICE_VALUE: i32 = 19;
+
+/// Returns a directory store whose objects the node never samples, since it would replace a deleted one.
+pub fn create_store_config() -> StoreConfig {
+    StoreConfig {
+        location: STORE_DIRECTORY.to_owned(),
+        verify_interval_s: StoreConfig::MAX_INTERVAL_S,
+        ..StoreConfig::default()
+    }
+}
 
 pub struct ArchiverHandle {
     stop_sender: Sender<()>,
@@ -38,8 +49,8 @@ impl ArchiverHandle {
             .start_handler(|_| _ = rustix::process::setpriority_process(None, NICE_VALUE))
             .build()?;
         let thread = spawn_thread("archiver", move || {
-            pool.install(move || archive_until_stopped(&directory, scanner, &stop_receiver))
-                .with_context(|| format!("cannot archive the log of validator {validator}"))
+            pool.install(move || check_until_stopped(&directory, scanner, &stop_receiver))
+                .with_context(|| format!("cannot check the store of validator {validator}"))
         })?;
         Ok(Self {
             stop_sender,
@@ -47,46 +58,45 @@ impl ArchiverHandle {
         })
     }
 
-    /// Returns the scanner, which has read every archived block.
+    /// Returns the scanner, which has read every deleted block.
     pub fn stop_archiver(self) -> Result<LogScanner> {
         drop(self.stop_sender);
         (self.thread.join()).unwrap_or_else(|_| Err(anyhow!("the archiver panicked")))
     }
 }
 
-fn archive_until_stopped(
+fn check_until_stopped(
     directory: &NodeDirectory,
     mut scanner: LogScanner,
     stop_receiver: &Receiver<()>,
 ) -> Result<LogScanner> {
-    while stop_receiver.recv_timeout(ARCHIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-        // It exists once the validator has opened its stores.
-        if !directory.get_results_directory().exists() {
-            continue;
+    loop {
+        let is_last_check =
+            stop_receiver.recv_timeout(CHECK_INTERVAL) != Err(RecvTimeoutError::Timeout);
+        if let Some(sealed_log) = open_sealed_log(directory)? {
+            let checked_height = sealed_log.get_sealed_height();
+            scanner.scan_sealed_log(sealed_log)?;
+            delete_segments(directory, checked_height)?;
         }
-        // The plan comes first, so that the scan covers its segments.
-        let plan = plan_archive(directory, 1)?;
-        scanner.scan_running_node(directory)?;
-        if !plan.segments.is_empty() {
-            archive_and_discard(directory, &plan.segments)?;
+        if is_last_check {
+            return Ok(scanner);
         }
     }
-    Ok(scanner)
 }
 
-/// A file that is missing from a mounted archive would be fetched from peers again. So each call has an archive of
-/// its own, which then disappears whole.
-fn archive_and_discard(directory: &NodeDirectory, segments: &[SealedSegment]) -> Result<()> {
-    let path = std::path::absolute(
-        directory
-            .0
-            .join(format!("archive-{}", vatrena_runtime::get_unix_time_ms())),
-    )?;
-    let archive = Archive::initialize(directory.get_data_directory(), &path)?;
-    for segment in segments {
-        archive.move_segment(segment)?;
+/// Deletes the objects `log/N/FIRST-LAST-DIGEST.segment` that end by `checked_height`.
+fn delete_segments(directory: &NodeDirectory, checked_height: Height) -> Result<()> {
+    for group in directory.0.join(STORE_DIRECTORY).join("log").read_dir()? {
+        for entry in group?.path().read_dir()? {
+            let path = entry?.path();
+            let parse_last_height = || {
+                let stem = path.file_name()?.to_str()?.strip_suffix(".segment")?;
+                stem.split('-').nth(1)?.parse::<Height>().ok()
+            };
+            if parse_last_height().is_some_and(|height| height <= checked_height) {
+                std::fs::remove_file(path)?;
+            }
+        }
     }
-    let discarded_path = path.with_extension("discarded");
-    std::fs::rename(&path, &discarded_path)?;
-    Ok(std::fs::remove_dir_all(discarded_path)?)
+    Ok(())
 }

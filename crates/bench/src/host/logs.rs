@@ -3,15 +3,19 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vatrena_execution::audit::audit_log;
-use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location, LogGap, NodeDirectory};
+use vatrena_storage::{
+    BatchReader, BatchStore, BlockStore, Location, LogGap, NodeDirectory, RecordKey, SealedLog,
+};
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, Operation,
-    ValidatorIndex, ValidatorSet,
+    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, Height, LaneEntry,
+    Operation, ValidatorIndex, ValidatorSet, decode,
 };
 
 use super::HostState;
@@ -245,31 +249,25 @@ impl LogScanner {
         }
     }
 
-    /// Reads the blocks up to the last checkpoint of the node's batches.
-    pub fn scan_running_node(&mut self, directory: &NodeDirectory) -> Result<()> {
-        let lane_count = self.last_header.lanes.len();
-        let (batches, assembled_height) =
-            BatchStore::open_checkpointed(&directory.get_batches_directory(), lane_count)?;
-        let log = StoredLog {
-            blocks: BlockStore::open_unlocked(&directory.get_blocks_directory())?,
-            assembled_height,
-            batches,
-            pending: HashMap::new(),
-        };
-        self.scan_blocks(
-            &log,
-            assembled_height.min(log.blocks.get_contiguous_height()),
-        )
+    /// Reads the blocks that a running node has sealed, and fails if one is incomplete.
+    pub fn scan_sealed_log(&mut self, sealed_log: Arc<SealedLog>) -> Result<()> {
+        self.scan_blocks(&*sealed_log, sealed_log.get_sealed_height())?;
+        ensure!(
+            self.block_sizes.len() == self.block_hashes.len(),
+            "the body of sealed block {} cannot be read",
+            self.block_sizes.len() + 1
+        );
+        Ok(())
     }
 
     /// Verifies the links of the headers up to `last_height`, and the bodies against them.
-    fn scan_blocks(&mut self, log: &StoredLog, last_height: Height) -> Result<()> {
+    fn scan_blocks(&mut self, log: &impl LogSource, last_height: Height) -> Result<()> {
         while self.last_header.height < last_height {
             let is_complete = self.block_sizes.len() == self.block_hashes.len();
             let heights = Height::iter_range(self.last_header.height + 1..=last_height);
             let mut headers = Vec::new();
             for height in heights.take(WINDOW_BLOCK_COUNT) {
-                let block = (log.blocks.get_block(height)?)
+                let block = (log.read_block(height)?)
                     .with_context(|| format!("block {height} is missing"))?;
                 ensure!(
                     block.header.extends_header(&self.last_header),
@@ -312,13 +310,47 @@ impl StoredLog {
             BatchStore::open_read_only(&directory.get_batches_directory(), lane_count)?;
         let pending = (recovered.pending.into_iter())
             .map(|(signed, location)| (signed.header.compute_id().digest, location));
+        let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
+        let sealed_log = vatrena_node::store::open_sealed_log(directory)?;
+        (blocks.get_height_store()).attach_sealed_log(sealed_log.as_ref());
+        batches.attach_sealed_log(sealed_log.as_ref());
         Ok(Self {
-            blocks: BlockStore::open_read_only(&directory.get_blocks_directory())?,
+            blocks,
             assembled_height: recovered.assembled_height,
             batches,
             pending: pending.collect(),
         })
     }
+}
+
+impl LogSource for StoredLog {
+    fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
+        Ok(self.blocks.get_block(height)?)
+    }
+
+    fn read_batch_bytes(&self, id: BatchId) -> Option<Bytes> {
+        match self.pending.get(&id.digest) {
+            Some(&location) => self.batches.read_batch(location).ok(),
+            None => self.batches.read_ordered(id.lane, id.height).ok()?,
+        }
+    }
+}
+
+impl LogSource for SealedLog {
+    fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
+        Ok(Some(decode(&self.read_record(RecordKey::Header(height))?)?))
+    }
+
+    fn read_batch_bytes(&self, id: BatchId) -> Option<Bytes> {
+        (self.read_record(RecordKey::Batch((id.lane, id.height)))).ok()
+    }
+}
+
+/// A stopped node's files, or a node's object store.
+trait LogSource: Sync {
+    fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>>;
+
+    fn read_batch_bytes(&self, id: BatchId) -> Option<Bytes>;
 
     fn read_body(
         &self,
@@ -365,11 +397,7 @@ impl StoredLog {
     }
 
     fn read_batch(&self, id: BatchId) -> Option<Batch> {
-        let bytes = match self.pending.get(&id.digest) {
-            Some(&location) => self.batches.read_batch(location).ok()?,
-            None => self.batches.read_ordered(id.lane, id.height).ok()??,
-        };
-        Batch::decode(bytes)
+        Batch::decode(self.read_batch_bytes(id)?)
             .ok()
             .filter(|batch| batch.get_id() == id)
     }

@@ -28,6 +28,7 @@ pub(crate) use process::ChildProcess;
 pub(crate) use status::{StatusClient, is_ready};
 
 use self::archiver::ArchiverHandle;
+pub(crate) use self::archiver::create_store_config;
 use self::supervisor::{Instruction, SupervisorHandle};
 use crate::clock::{RunClock, get_unix_time_s};
 use crate::load::{LoadReady, LoadResult};

@@ -17,7 +17,7 @@ pub struct MinuteEntry {
     pub commit_ms: Percentiles,
     pub settle_ms: Percentiles,
     pub validator_rss_bytes: u64,
-    /// Without archived segments.
+    /// Without the object store.
     pub validator_disk_bytes: u64,
     pub load_rss_bytes: u64,
     pub checker_rss_bytes: u64,

@@ -39,7 +39,7 @@ pub struct Workload {
     /// Every validator starts with this many payment ids in its index.
     #[serde(default)]
     pub old_id_count: u64,
-    /// Whether each host checks and archives its validators' logs during the run, and discards the archive.
+    /// Whether each validator has a directory store, whose blocks its host checks during the run and then deletes.
     #[serde(default)]
     pub archive: bool,
     /// Overrides of the genesis file's protocol parameters.

@@ -2,7 +2,6 @@
 
 pub mod account;
 mod approval;
-pub mod archive;
 pub mod audit;
 pub mod balance;
 pub mod change;

@@ -212,7 +212,7 @@ fn apply_to_genesis(path: &Path, decision: &Decision) -> Result<()> {
 fn apply_to_node(directory: &Path, decision: Decision, abandons_unreported: bool) -> Result<()> {
     let node = NodeDirectory(directory.to_owned());
     if node.get_batches_directory().try_exists()? {
-        switch_to_node_user(&node, &node.get_data_directory())?;
+        switch_to_node_user(&node)?;
     } else {
         switch_to_key_owner(&node)?;
     }

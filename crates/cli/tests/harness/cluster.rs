@@ -200,16 +200,18 @@ impl Cluster {
         });
     }
 
-    /// Archives every sealed segment of a node whose payments are [covered](Self::cover_payments).
-    pub fn archive_segments(&self, name: &str, archive_directory: &str) {
-        let command = format!("archive --dir {name} --to {archive_directory} --keep 0 --init");
-        wait_until("every sealed segment is archived", || {
-            !self
-                .run_command(&command)
-                .assert_exit(0)
-                .stdout
-                .contains("kept")
-        });
+    /// Archives, as 0.5.0 did, every closed segment of a running node whose payments are
+    /// [covered](Self::cover_payments), and restarts the node.
+    pub fn archive_segments(&mut self, name: &str, archive_directory: &str) {
+        self.wait_for_report(name, "its start", |_| true);
+        self.stop_node(name, Signal::TERM);
+        for directory in NodeDirectory(self.get_path(name)).list_log_directories() {
+            for path in vatrena_testkit::list_closed_segments(directory) {
+                vatrena_testkit::archive_segment(&path, &self.get_path(archive_directory));
+            }
+        }
+        self.start_node(name);
+        self.wait_for_report(name, "its start", |_| true);
     }
 
     pub fn is_first_segment_archived(&self, name: &str) -> bool {

@@ -144,8 +144,8 @@ fn owner_refuses_payments_before_the_holders_stop_its_lane() {
     let report = cluster.wait_for_report(NODE, "a refusal for its disk share", |report| {
         let refusals = submit_payments(&cluster, &endpoint, u64::MAX).unwrap_or_default();
         let finding = report.get_finding(Code::ApiRefusing);
-        refusals.iter().any(|text| text.contains("vatrena archive"))
-            && finding.is_some_and(|finding| finding.message.contains("vatrena archive"))
+        refusals.iter().any(|text| text.contains("object store"))
+            && finding.is_some_and(|finding| finding.message.contains("object store"))
     });
     let finding = report.get_finding(Code::ApiRefusing).unwrap();
     assert!(finding.parties.is_empty(), "{finding:?}");

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use vatrena_storage::RepairPriority;
+use vatrena_storage::{BatchStore, RepairPriority};
 use vatrena_types::Height;
 
 use super::append_payments;
@@ -40,17 +40,17 @@ fn feed_indexer_requires_a_corrupt_batch_and_a_client_does_not() {
 fn feed_indexer_requests_no_batch_of_an_unmounted_archive() {
     let mut cluster = start_cluster();
     let batches_directory = cluster.get_directory(0).get_batches_directory();
-    let segment = vatrena_storage::SealedSegment {
-        number: 0,
-        path: list_files(&batches_directory.join("segments"))
-            .remove(0)
-            .into(),
-        size_bytes: 0,
-    };
+    cluster.stop_nodes().unwrap();
+    // Each batch closes a segment, so the first segment can be archived.
+    let (mut writer, ..) = BatchStore::open_with_segment_bytes(&batches_directory, 1, 1).unwrap();
+    writer.append_batch(&cluster.blocks[0].1[0]).unwrap();
+    let lane_height = cluster.blocks.last().unwrap().0.header.lanes[0].height;
+    (writer.write_checkpoint(cluster.get_height(), &[lane_height])).unwrap();
+    drop(writer);
     let path = batches_directory.join("archive");
-    let archive =
-        vatrena_storage::Archive::initialize(batches_directory.parent().unwrap(), &path).unwrap();
-    archive.move_segment(&segment).unwrap();
+    vatrena_testkit::archive_segment(&list_files(&batches_directory.join("segments"))[0], &path);
+    cluster.start_nodes(0..1);
+    cluster.run_until_complete();
     fs::remove_dir_all(path).unwrap();
     // The cached descriptor stays readable until it expires.
     cluster.run_until(|cluster| {

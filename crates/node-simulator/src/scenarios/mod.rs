@@ -76,14 +76,12 @@ impl Scenario {
         } else {
             GENESIS_VERSION
         };
-        let mut cluster = Cluster::new(
+        Cluster::new(
             generate_genesis(validator_count, version)?,
             coalition,
             choose_value(&[8, 32, 4_096]),
             true,
-        )?;
-        cluster.has_archives = rand::random_bool(0.5);
-        Ok(cluster)
+        )
     }
 
     pub fn run_steps(self, cluster: &mut Cluster, seed: u64) -> Result<()> {

@@ -152,7 +152,7 @@ fn inject_faults(
     for fault in std::iter::once(first_fault).chain(later_faults) {
         let duration = match fault {
             // These matter only if another fault follows while they last.
-            Fault::LowDiskSpace | Fault::UnmountedArchive => Duration::from_secs(3),
+            Fault::LowDiskSpace | Fault::UnmountedStore => Duration::from_secs(3),
             _ => draw_duration(),
         };
         end = end.max(get_elapsed_time() + duration);

@@ -155,7 +155,7 @@ struct Driver {
     started_at: Instant,
     next_maintenance: Duration,
     received_bytes: u64,
-    /// The size of the batch store's sealed segments at start-up, without the archived ones.
+    /// The size of the batch store's sealed segments at start-up, on the local disk.
     segment_meter: LocalSegmentMeter,
 }
 

@@ -3,10 +3,10 @@
 //! `scan-log` walks the log by height, and `scan-state` the files that execution derives from it. They
 //! are two threads because a pass over a long log takes far longer than one over the state.
 
-mod archive_window;
 mod index_repair;
 mod log;
 mod lost_segments;
+mod restart_window;
 mod state;
 
 use std::{

@@ -12,13 +12,13 @@ use vatrena_storage::{
 };
 use vatrena_types::{Digest, Height};
 
-use super::{DataKind, PositionFile, ScanContext, archive_window::ArchiveWindow};
+use super::{DataKind, PositionFile, ScanContext, restart_window::RestartWindow};
 use crate::node::CHAIN_ID_FILE_VERSION;
 
 struct StateScan<'a> {
     context: &'a ScanContext,
     reader: DirectReader,
-    archive_window: ArchiveWindow,
+    restart_window: RestartWindow,
     unrepaired_run_count: u64,
     /// The last height of each run of the feed index that awaits its rebuild.
     unrepaired_feed_heights: Vec<Height>,
@@ -33,7 +33,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
     let mut scan = StateScan {
         context,
         reader,
-        archive_window: ArchiveWindow::new(context),
+        restart_window: RestartWindow::new(context),
         unrepaired_run_count: 0,
         unrepaired_feed_heights: Vec::new(),
         unrepaired_snapshot_count: 0,
@@ -148,7 +148,7 @@ impl StateScan<'_> {
     fn poll_repairs(&mut self) {
         let context = self.context;
         let (results, index) = context.settlements.get_stores();
-        self.archive_window.advance_if_due(context);
+        self.restart_window.advance_if_due(context);
         results.get_height_store().close_expired_files();
         context.log.get_block_store().close_expired_files();
         self.unrepaired_feed_heights.retain(|height| {

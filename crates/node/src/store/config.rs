@@ -50,6 +50,9 @@ impl Default for StoreConfig {
 }
 
 impl StoreConfig {
+    /// The upper limit of each interval: about a year.
+    pub const MAX_INTERVAL_S: u64 = 1 << 25;
+
     pub(crate) fn validate_fields(&self) -> Result<()> {
         let location = &self.location;
         if let Some(path) = location.strip_prefix(S3_SCHEME) {
@@ -86,9 +89,9 @@ impl StoreConfig {
             ("verify_interval_s", self.verify_interval_s),
         ] {
             ensure!(
-                (1..=1 << 25).contains(&value),
+                (1..=Self::MAX_INTERVAL_S).contains(&value),
                 "store.{name} is {value}, expected 1 to {}",
-                1 << 25
+                Self::MAX_INTERVAL_S
             );
         }
         Ok(())

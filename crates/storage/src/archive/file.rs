@@ -4,12 +4,12 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use super::identity::check_mounted;
 use super::workers::ArchiveWorkers;
 use crate::direct_reader::read_aligned;
 use crate::disk::{DiskFile, DiskPath, FileMetadata, OpenMode};
 use crate::error::is_bad_sector;
 use crate::manifest::{ArchivedCopy, Manifest};
+use crate::migration::check_mounted;
 use crate::segment::{PAGE_BYTES, iter_page_parts};
 use crate::segment_store::SegmentStore;
 

@@ -52,7 +52,7 @@ pub(crate) struct ArchiveWorkers {
 
 impl ArchiveWorkers {
     /// Returns the result of `call`, which accesses the archived file at `path`, or [`ErrorKind::TimedOut`].
-    pub(super) fn call_with_timeout<T: Send + 'static>(
+    pub(crate) fn call_with_timeout<T: Send + 'static>(
         &self,
         path: &DiskPath,
         call: impl FnOnce(&DiskPath) -> io::Result<T> + Send + 'static,

@@ -86,11 +86,6 @@ pub trait Disk: Debug + Send + Sync {
             .and(Err(ErrorKind::InvalidInput.into()))
     }
 
-    /// Gives `destination` the permissions of `source`, on a disk that has any.
-    fn copy_permissions(&self, _source: &Path, _destination: &Path) -> io::Result<()> {
-        Ok(())
-    }
-
     /// Returns a number for a record marker, an identity or a temporary name. A simulation seeds it.
     fn generate_random(&self) -> u64;
 

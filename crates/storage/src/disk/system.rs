@@ -135,11 +135,6 @@ impl Disk for SystemDisk {
         Ok(OsString::from_vec(target.into_bytes()).into())
     }
 
-    fn copy_permissions(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        let permissions = open_path(source, OFlags::RDONLY)?.metadata()?.permissions();
-        open_path(destination, OFlags::RDONLY)?.set_permissions(permissions)
-    }
-
     fn generate_random(&self) -> u64 {
         rand::random()
     }

@@ -23,7 +23,7 @@ use crate::files::{DirectoryLock, remove_durably, sync_ancestors, sync_directory
 
 const MANIFEST_DIRECTORY: &str = "manifest";
 const COPY_NAMES: [&str; 2] = ["first.log", "second.log"];
-/// Its blocks are lent to a commit on a full disk, so that `archive` can free space.
+/// Its blocks are lent to a commit on a full disk, so that an eviction can free space.
 const RESERVE_FILE: &str = "reserve";
 const RESERVE_BYTES: u64 = 64 << 10;
 /// Longer lists of edits that need not be atomic are split into several commits.
@@ -110,6 +110,13 @@ impl Manifest {
 
     pub fn has_sealed_blocks(&self) -> bool {
         !self.get_state().tier.contents.root.is_empty()
+    }
+
+    /// Returns whether any segment is only in the archive of an earlier release.
+    pub fn has_archived_segments(&self) -> bool {
+        let state = self.get_state();
+        let mut stores = state.stores.values();
+        stores.any(|store| store.iter_copies().next().is_some())
     }
 
     /// Returns the records that await their repair.

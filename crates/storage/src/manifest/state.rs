@@ -27,7 +27,7 @@ impl StoredPath {
     }
 }
 
-/// Where an archive has a segment.
+/// Where a release up to 0.5.0 has archived a segment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ArchivedCopy {
     pub directory: StoredPath,
@@ -87,8 +87,6 @@ pub type KnownDamage = BTreeMap<RecordKey, Option<Height>>;
 pub(crate) struct ManifestState {
     /// By the name of the store's directory.
     pub stores: BTreeMap<String, StoreState>,
-    /// By directory. An imported archive has no identity until `archive` has written to it.
-    pub archive_identities: BTreeMap<StoredPath, u64>,
     pub damage: KnownDamage,
     pub recoveries: BTreeMap<u32, Recovery>,
     pub tier: TierState,
@@ -100,7 +98,6 @@ pub(crate) struct ManifestState {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Edit {
     Store(String, StoreEdit),
-    SetArchiveIdentity(StoredPath, u64),
     AddDamage(RecordKey, Option<Height>),
     RemoveDamage(RecordKey),
     SetRecovery(u32, Recovery),
@@ -147,6 +144,10 @@ impl StoreState {
             let (_, &seed) = self.marker_seeds.range(..=number).next_back()?;
             Some(derive_marker(seed, number))
         })
+    }
+
+    pub fn is_evicted(&self, number: u32) -> bool {
+        number < self.deleted_end_number && !self.segments.contains_key(&number)
     }
 
     pub fn get_copy(&self, number: u32) -> Option<&ArchivedCopy> {
@@ -249,9 +250,6 @@ impl ManifestState {
     pub fn apply_edit(&mut self, edit: Edit) {
         match edit {
             Edit::Store(name, edit) => self.stores.entry(name).or_default().apply_edit(edit),
-            Edit::SetArchiveIdentity(directory, identity) => {
-                self.archive_identities.insert(directory, identity);
-            }
             Edit::AddDamage(record, height) => _ = self.damage.insert(record, height),
             Edit::RemoveDamage(record) => _ = self.damage.remove(&record),
             Edit::SetTierState(state) => self.tier = state,
@@ -270,9 +268,6 @@ impl ManifestState {
             let store_edits = store.list_edits().into_iter();
             edits.extend(store_edits.map(|edit| Edit::Store(name.clone(), edit)));
         }
-        for (directory, &identity) in &self.archive_identities {
-            edits.push(Edit::SetArchiveIdentity(directory.clone(), identity));
-        }
         for (&record, &height) in &self.damage {
             edits.push(Edit::AddDamage(record, height));
         }
@@ -282,16 +277,14 @@ impl ManifestState {
         edits
     }
 
-    /// Iterates over the store, the number and the copy of each segment in the archive `directory`.
+    /// Iterates over the copies of all stores in the archive `directory`.
     pub fn iter_copies_in(
         &self,
         directory: &StoredPath,
-    ) -> impl DoubleEndedIterator<Item = (&str, u32, &ArchivedCopy)> {
-        self.stores.iter().flat_map(move |(name, store)| {
-            store
-                .iter_copies()
-                .filter(move |(_, copy)| copy.directory == *directory)
-                .map(|(number, copy)| (name.as_str(), number, copy))
-        })
+    ) -> impl DoubleEndedIterator<Item = &ArchivedCopy> {
+        let copies = self.stores.values().flat_map(StoreState::iter_copies);
+        copies
+            .map(|(_, copy)| copy)
+            .filter(move |copy| copy.directory == *directory)
     }
 }

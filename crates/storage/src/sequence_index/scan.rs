@@ -87,30 +87,14 @@ fn scan_groups(
     Ok(None)
 }
 
-/// Returns the height up to which the run files in `directory` have no gap above `base_height`,
-/// judging by their names. If it `skips_gaps`, that is the height at which the last one ends.
-pub(crate) fn read_covered_height(
-    directory: &DiskPath,
-    base_height: Height,
-    skips_gaps: bool,
-) -> Height {
-    let parse_heights = |name: &str| -> Option<(Height, Height)> {
+/// Returns the height at which the last run file in `directory` ends, judging by the names, or else `base_height`.
+pub(crate) fn read_covered_height(directory: &DiskPath, base_height: Height) -> Height {
+    let parse_last_height = |name: &str| -> Option<Height> {
         let stem = name.strip_suffix(RUN_EXTENSION)?.strip_suffix('.')?;
-        let (first, last) = stem.split_once('-')?;
-        first.parse().ok().zip(last.parse().ok())
+        stem.split_once('-')?.1.parse().ok()
     };
     let entries = directory.list_directory().into_iter().flatten();
-    let mut ranges: Vec<_> = entries
-        .filter_map(|entry| parse_heights(entry.file_name()?.to_str()?))
-        .collect();
-    ranges.sort_unstable();
-    ranges
-        .into_iter()
-        .fold(base_height, |covered, (first, last)| {
-            if skips_gaps || first <= covered + 1 {
-                covered.max(last)
-            } else {
-                covered
-            }
-        })
+    entries
+        .filter_map(|entry| parse_last_height(entry.file_name()?.to_str()?))
+        .fold(base_height, Height::max)
 }

@@ -102,7 +102,6 @@ impl<'a> Eviction<'a> {
         let indexed_height = sequence_index::read_covered_height(
             &data_directory.join(SEQUENCE_INDEX_DIRECTORY),
             base_height,
-            true,
         );
         let snapshot_height =
             snapshot_store::read_lowest_height(&data_directory.join(SNAPSHOT_DIRECTORY));
@@ -303,6 +302,7 @@ impl<'a> Eviction<'a> {
         for (segments, _) in self.staging_logs {
             segments.files.close_all();
             sync_directory(segments.files.get_directory())?;
+            crate::migration::remove_unused_backup(segments)?;
         }
         Ok(())
     }

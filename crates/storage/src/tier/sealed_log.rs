@@ -84,6 +84,12 @@ impl SealedLog {
         self.store.check_identity().map(drop)
     }
 
+    /// Returns the height of the last sealed block.
+    pub fn get_sealed_height(&self) -> Height {
+        let root = self.root.read();
+        root.last().map_or(Height(0), |entry| entry.last.height)
+    }
+
     pub(crate) fn contains_record(&self, key: RecordKey) -> bool {
         self.root
             .read()
@@ -92,7 +98,7 @@ impl SealedLog {
     }
 
     /// Returns the payload of a batch, or the value of a header or of results.
-    pub(crate) fn read_record(&self, key: RecordKey) -> Result<Bytes> {
+    pub fn read_record(&self, key: RecordKey) -> Result<Bytes> {
         let leaf = self.find_leaf(key).ok_or_else(|| {
             self.store
                 .create_unavailable(format!("it does not have {key:?}"))

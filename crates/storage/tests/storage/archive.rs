@@ -1,17 +1,11 @@
-//! Archives: crashes, full disks, missing mounts and missing files.
+//! The archives of earlier releases: missing mounts and missing files.
 
 use std::fs;
 
-use vatrena_storage::{
-    Archive, DirectReader, HeightStore, NodeDirectory, SegmentMonitor, StorageError,
-    create_directory, list_sealed_segments, write_atomically,
-};
-use vatrena_testkit::MemoryDisk;
+use vatrena_storage::{DirectReader, HeightStore, NodeDirectory, SegmentMonitor, create_directory};
 use vatrena_types::Height;
 
-use crate::memory_node::{
-    LANE, Node, archive_segments, crash_at_every_write, create_chain, create_disk,
-};
+use crate::memory_node::{LANE, Node, archive_segments, create_chain, create_disk};
 use crate::{StoreDirectory, archive_store};
 
 const HEIGHT_COUNT: u64 = 3_000;
@@ -109,32 +103,6 @@ fn the_scan_of_a_lost_segment_is_charged_little_more_than_its_size() {
     assert!(charged_bytes.load(Relaxed) < 1 << 20, "{charged_bytes:?}");
 }
 
-fn open_archive(disk: &MemoryDisk, path: &str) -> vatrena_storage::Result<Archive> {
-    Archive::open(disk.get_path("/data"), disk.get_path(path))
-}
-
-#[test]
-fn archiving_loses_nothing_in_a_crash_at_any_write_and_resumes() {
-    let chain = &create_chain(0)[..6];
-    crash_at_every_write(&create_disk(chain), archive_segments, |disk, _| {
-        assert!(Node::open(&disk.copy_disk(1)).unwrap().has_blocks(chain));
-        archive_segments(disk).unwrap();
-        assert_eq!(disk.list_files("/data/batches/segments").len(), 1);
-        assert!(Node::open(&disk.copy_disk(1)).unwrap().has_blocks(chain));
-    });
-}
-
-#[test]
-fn a_killed_run_leaves_no_partial_copy_after_the_next() {
-    let disk = create_disk(&create_chain(0));
-    let path = archive_segments(&disk.copy_disk(1)).unwrap()[0][0].with_added_extension("0123.tmp");
-    let path = disk.get_path(&*path);
-    create_directory(path.get_parent()).unwrap();
-    write_atomically(&path, b"partial").unwrap();
-    archive_segments(&disk).unwrap();
-    assert!(!path.try_exists().unwrap());
-}
-
 #[test]
 fn a_commit_on_a_full_disk_takes_the_space_of_the_reserve() {
     let disk = create_disk(&[]);
@@ -149,6 +117,7 @@ fn a_commit_on_a_full_disk_takes_the_space_of_the_reserve() {
 fn a_running_node_tells_a_lost_file_from_an_unmounted_archive() {
     let chain = create_chain(0);
     let disk = create_disk(&chain);
+    let [copies, ..] = archive_segments(&disk);
     let node = Node::open(&disk).unwrap();
     let mut monitor = SegmentMonitor::open(disk.get_path("/data/batches")).unwrap();
     let mut count_faults = || {
@@ -164,7 +133,6 @@ fn a_running_node_tells_a_lost_file_from_an_unmounted_archive() {
             .read_ordered(LANE, 1)
             .unwrap_err()
     };
-    let copies = archive_segments(&disk).unwrap().remove(0);
     assert_eq!(count_faults(), (0, 0));
     assert!(node.has_blocks(&chain[4..]));
 
@@ -176,83 +144,4 @@ fn a_running_node_tells_a_lost_file_from_an_unmounted_archive() {
     create_directory(disk.get_path("/mount/archive")).unwrap();
     assert!(read_error().is_archive_unavailable());
     assert_eq!(count_faults(), (0, 1));
-
-    // The operator declares that the archive is lost.
-    archive_segments(&disk).unwrap();
-    assert_eq!(count_faults(), (copies.len(), 0));
-    assert!(read_error().is_corruption());
-}
-
-#[test]
-fn nothing_is_written_below_a_mount_point() {
-    let disk = create_disk(&create_chain(0));
-    let assert_refused = || {
-        for path in ["/mount", "/mount/archive", "/mount/other"] {
-            let result = open_archive(&disk, path);
-            assert!(
-                matches!(result, Err(StorageError::UnknownArchive { .. })),
-                "{path}"
-            );
-        }
-    };
-    create_directory(disk.get_path("/mount/archive")).unwrap();
-    assert_refused();
-
-    let archive =
-        Archive::initialize(disk.get_path("/data"), disk.get_path("/mount/archive")).unwrap();
-    disk.remove_tree("/mount/archive/vatrena-archive").unwrap();
-    let segments = list_sealed_segments(disk.get_path("/data/batches"), 0).unwrap();
-    archive.move_segment(&segments[0]).unwrap_err();
-    assert!(disk.list_files("/mount").is_empty());
-
-    // Another node's operator has initialized the empty mount point.
-    Archive::initialize(disk.get_path("/other"), disk.get_path("/mount/archive")).unwrap();
-    assert_refused();
-}
-
-#[test]
-fn a_moved_archive_is_recognized_by_its_identity() {
-    let root = StoreDirectory::new();
-    let [directory, old_path, new_path] =
-        ["blocks", "old", "new"].map(|name| root.path().join(name));
-    let store = HeightStore::open_with_segment_bytes(&directory, 30).unwrap();
-    (1..=3).for_each(|height| store.put_record(Height(height), &[7]).unwrap());
-    archive_store(&directory, &old_path);
-    fs::rename(old_path, &new_path).unwrap();
-    assert!(store.is_archive_unavailable(Height(1)));
-    Archive::open(root.path(), new_path).unwrap();
-    assert_eq!(*store.get_record(Height(1)).unwrap().unwrap(), [7]);
-}
-
-#[test]
-fn a_segment_with_a_bad_sector_does_not_stop_the_later_ones() {
-    let disk = create_disk(&create_chain(0));
-    let segments = list_sealed_segments(disk.get_path("/data/batches"), 0).unwrap();
-    disk.fail_reads(&*segments[0].path, 0..1);
-    let archive = Archive::initialize(disk.get_path("/data"), disk.get_path("/mount")).unwrap();
-    let failures = archive.move_readable_segments(&segments).unwrap();
-    assert_eq!(
-        Vec::from_iter(failures.iter().map(|(segment, _)| segment.number)),
-        [0]
-    );
-    assert_eq!(disk.list_files("/data/batches/segments").len(), 2);
-}
-
-/// Nodes with a common origin have equal segments, whose copies have one name.
-#[test]
-fn concurrent_copies_of_equal_segments_are_complete() {
-    let (archive, contents) = (StoreDirectory::new(), vec![7; 4 << 20]);
-    let archive_node = || {
-        let directory = StoreDirectory::new();
-        for number in 0..10 {
-            fs::write(crate::get_segment_path(directory.path(), number), &contents).unwrap();
-        }
-        let copies = archive_store(directory.path(), archive.path());
-        assert!(
-            copies
-                .iter()
-                .all(|path| fs::read(path).unwrap() == contents)
-        );
-    };
-    std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(archive_node)));
 }

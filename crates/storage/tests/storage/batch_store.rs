@@ -3,7 +3,6 @@ use std::path::Path;
 
 use vatrena_storage::{
     BatchReader, BatchStore, BatchWriter, LocalSegmentMeter, Location, Recovered, StorageError,
-    list_sealed_segments,
 };
 use vatrena_types::testing::TestNetwork;
 use vatrena_types::{Batch, Digest, Height, ValidatorIndex};
@@ -263,17 +262,17 @@ fn store_never_appends_to_its_archive() {
     let (directory, archive_root) = (StoreDirectory::new(), StoreDirectory::new());
     let archive = archive_root.path().join("archive");
     write_store(directory.path());
-    let segments = list_sealed_segments(directory.path(), 0).unwrap();
+    let segments = vatrena_testkit::list_closed_segments(directory.path());
     archive_store(directory.path(), &archive);
-    let last = segments.last().unwrap();
-    fs::remove_file(get_segment_path(directory.path(), last.number + 1)).unwrap();
+    let last_number = segments.len() as u32 - 1;
+    fs::remove_file(get_segment_path(directory.path(), last_number + 1)).unwrap();
     for has_checkpoint in [true, false] {
         if !has_checkpoint {
             fs::remove_file(directory.path().join("checkpoint")).unwrap();
         }
         let (mut writer, ..) = open_store(directory.path());
         let location = writer.append_batch(&create_batches()[0]).unwrap();
-        assert!(location.position.segment > last.number);
+        assert!(location.position.segment > last_number);
     }
 }
 

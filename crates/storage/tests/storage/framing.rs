@@ -2,10 +2,7 @@
 
 use std::ops::Range;
 
-use vatrena_storage::{
-    Archive, DirectReader, HeightStore, Position, RecordLog, Wal, list_sealed_segments,
-    write_atomically,
-};
+use vatrena_storage::{DirectReader, HeightStore, Position, RecordLog, Wal, write_atomically};
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::Height;
 
@@ -73,9 +70,8 @@ fn scan_store(disk: &MemoryDisk, reader: &mut DirectReader) {
 
 /// Returns the path of the copy.
 fn archive_first_segment(disk: &MemoryDisk) -> std::path::PathBuf {
-    let archive = Archive::initialize(disk.get_path("/data"), disk.get_path("/archive")).unwrap();
-    let segments = list_sealed_segments(disk.get_path("/data/results"), 0).unwrap();
-    archive.move_segment(&segments[0]).unwrap().to_path_buf()
+    let copy = disk.archive_segment(get_segment_path(0).as_ref(), "/archive".as_ref());
+    copy.to_path_buf()
 }
 
 #[test]

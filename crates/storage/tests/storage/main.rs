@@ -19,7 +19,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use vatrena_storage::{Archive, list_sealed_segments};
+use vatrena_testkit::{archive_segment, list_closed_segments};
 
 /// A temporary directory with a parent of its own, which receives the manifest.
 struct StoreDirectory {
@@ -43,14 +43,13 @@ impl StoreDirectory {
     }
 }
 
-/// Archives every sealed segment of the store in `directory`, and returns the paths of the copies.
+/// Archives every closed segment of the store in `directory` as 0.5.0 did, and returns the paths of the copies.
 fn archive_store(directory: &Path, archive_directory: &Path) -> Vec<PathBuf> {
-    let archive = Archive::initialize(directory.parent().unwrap(), archive_directory).unwrap();
-    let segments = list_sealed_segments(directory, 0).unwrap();
+    let segments = list_closed_segments(directory);
     assert!(!segments.is_empty());
     segments
         .iter()
-        .map(|segment| archive.move_segment(segment).unwrap().to_path_buf())
+        .map(|path| archive_segment(path, archive_directory).to_path_buf())
         .collect()
 }
 

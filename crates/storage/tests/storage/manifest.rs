@@ -1,8 +1,8 @@
 //! The manifest under crashes and damage, and the import of earlier releases' directories.
 
 use vatrena_storage::{
-    Archive, KnownDamage, Manifest, RecordKey, SegmentMonitor, StorageError, Wal, create_directory,
-    sync_directory, write_atomically, write_checksummed,
+    KnownDamage, Manifest, RecordKey, SegmentMonitor, StorageError, Wal, create_directory,
+    write_atomically, write_checksummed,
 };
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::Height;
@@ -147,16 +147,8 @@ fn a_later_storage_version_is_refused_with_the_release_that_it_needs() {
 /// Returns a disk as 0.5.0 leaves it: with links to its archive, a file of known damage, and no manifest.
 fn create_linked_disk() -> MemoryDisk {
     let disk = create_disk(&create_chain(0));
-    for (name, copies) in STORE_NAMES.iter().zip(archive_segments(&disk).unwrap()) {
-        let directory = disk.get_path(format!("/data/{name}/segments"));
-        for (number, copy) in copies.iter().enumerate() {
-            disk.create_link(&*directory.join(format!("{number:010}.segment")), &**copy)
-                .unwrap();
-        }
-        sync_directory(directory).unwrap();
-    }
+    archive_segments(&disk);
     disk.remove_tree("/data/manifest").unwrap();
-    disk.remove_tree("/mount/archive/vatrena-archive").unwrap();
     create_directory(disk.get_path("/data/scan")).unwrap();
     write_checksummed(disk.get_path("/data/scan/unrepaired"), 1, &create_damage(2)).unwrap();
     disk
@@ -191,42 +183,15 @@ fn links_are_imported_despite_a_crash_at_any_write_even_if_they_dangle() {
 }
 
 #[test]
-fn an_imported_archive_gets_an_identity_only_if_it_has_every_copy() {
-    let disk = create_linked_disk();
-    let open_archive =
-        |disk: &MemoryDisk| Archive::open(disk.get_path("/data"), disk.get_path("/mount/archive"));
-    let partial_disk = disk.copy_disk(1);
-    partial_disk
-        .remove_tree(&disk.list_files("/mount")[0])
-        .unwrap();
-    assert!(matches!(
-        open_archive(&partial_disk),
-        Err(StorageError::UnknownArchive { .. })
-    ));
-    open_archive(&disk).unwrap();
-    assert!(Node::open(&disk).unwrap().has_blocks(&create_chain(0)));
-}
-
-#[test]
-fn a_lost_or_old_manifest_regains_the_archived_segments_from_its_backup() {
-    for is_old in [false, true] {
-        let chain = create_chain(0);
-        let disk = create_disk(&chain);
-        let old_contents = disk.get_path(COPY_PATHS[0]).read_file(u64::MAX).unwrap();
-        let open_archive =
-            || Archive::open(disk.get_path("/data"), disk.get_path("/mount/archive")).unwrap();
-        archive_segments(&disk).unwrap();
-        open_archive().back_up_manifest().unwrap();
-        disk.remove_tree("/data/manifest").unwrap();
-        if is_old {
-            create_directory(disk.get_path("/data/manifest")).unwrap();
-            write_atomically(disk.get_path(COPY_PATHS[0]), &old_contents).unwrap();
-        }
-        let node = Node::open(&disk).unwrap();
-        assert!(!node.has_blocks(&chain));
-        open_archive();
-        assert!(node.has_blocks(&chain));
-    }
+fn a_manifest_that_is_lost_after_any_write_of_the_import_regains_the_archived_segments() {
+    crash_at_every_write(
+        &create_linked_disk(),
+        |disk| Node::open(disk).map(drop),
+        |disk, _| {
+            _ = disk.remove_tree("/data/manifest");
+            assert!(Node::open(disk).unwrap().has_blocks(&create_chain(0)));
+        },
+    );
 }
 
 #[test]

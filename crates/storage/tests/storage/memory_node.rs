@@ -2,10 +2,9 @@
 
 use vatrena_storage::disk::DiskPath;
 use vatrena_storage::{
-    Archive, BatchStore, BatchWriter, BlockStore, FinalizedLog, HeightStore, Recovered, Result,
-    list_sealed_segments,
+    BatchStore, BatchWriter, BlockStore, FinalizedLog, HeightStore, Recovered, Result,
 };
-use vatrena_testkit::MemoryDisk;
+use vatrena_testkit::{MemoryDisk, list_closed_segments};
 use vatrena_types::testing::{TestNetwork, extend_block};
 use vatrena_types::{Batch, BlockHeader, Digest, FinalizedBlock, Height, ValidatorIndex};
 
@@ -118,17 +117,14 @@ pub fn create_disk(blocks: &[Block]) -> MemoryDisk {
     disk
 }
 
-/// Moves every sealed segment to `/mount/archive`, and returns the copies of each store.
-pub fn archive_segments(disk: &MemoryDisk) -> Result<Vec<Vec<DiskPath>>> {
-    let archive = Archive::initialize(disk.get_path("/data"), disk.get_path("/mount/archive"))?;
-    let archive_store = |name| {
-        let segments = list_sealed_segments(disk.get_path("/data").join(name), 0)?;
-        segments
-            .iter()
-            .map(|segment| archive.move_segment(segment))
-            .collect()
-    };
-    STORE_NAMES.into_iter().map(archive_store).collect()
+/// Moves every closed segment to `/mount/archive` as 0.5.0 did, and returns the copies of each store.
+pub fn archive_segments(disk: &MemoryDisk) -> [Vec<DiskPath>; 3] {
+    STORE_NAMES.map(|name| {
+        let paths = list_closed_segments(disk.get_path("/data").join(name));
+        let archive_segment =
+            |path: DiskPath| disk.archive_segment(&path, "/mount/archive".as_ref());
+        paths.into_iter().map(archive_segment).collect()
+    })
 }
 
 /// Interrupts `run` at each of its writes, on a copy of `disk`, and then calls `check` with the result.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use vatrena_storage::{
     BatchSearch, BatchStore, BlockStore, FinalizedLog, HeightStore, Location, LogCursor, LogGap,
-    list_sealed_segments, read_checksummed, write_checksummed,
+    read_checksummed, write_checksummed,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, extend_block};
 use vatrena_types::{
@@ -181,7 +181,7 @@ fn a_lost_last_segment_needs_no_archive_if_the_checkpoint_is_intact() {
     let [directory, archive, unmounted] =
         ["batches", "archive", "unmounted"].map(|name| root.path().join(name));
     fill_lanes(&directory, 2);
-    let lost_number = list_sealed_segments(&directory, 0).unwrap().len() as u32;
+    let lost_number = vatrena_testkit::list_closed_segments(&directory).len() as u32;
     archive_store(&directory, &archive);
     fs::remove_file(crate::get_segment_path(&directory, lost_number)).unwrap();
     fs::rename(&archive, &unmounted).unwrap();

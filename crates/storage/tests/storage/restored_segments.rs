@@ -96,7 +96,8 @@ fn a_restored_copy_replaces_no_repair() {
 fn files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart() {
     let chain = create_chain(0);
     let original = create_disk(&chain);
-    let copies = archive_segments(&original).unwrap();
+    let copies = archive_segments(&original);
+    Node::open(&original).unwrap();
     let batch_copies = copies[0].clone();
     let copies = copies.concat();
     for (lost_copies, is_partial) in copies

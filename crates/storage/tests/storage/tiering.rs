@@ -142,7 +142,7 @@ fn a_crash_at_any_write_of_tiering_loses_no_block_of_the_disk_or_of_an_archive()
         let disk = create_disk(&blocks);
         cover_blocks(&disk, &blocks);
         if is_archived {
-            archive_segments(&disk).unwrap();
+            archive_segments(&disk);
         }
         let run = |disk: &MemoryDisk| {
             let store = Arc::default();
@@ -154,6 +154,8 @@ fn a_crash_at_any_write_of_tiering_loses_no_block_of_the_disk_or_of_an_archive()
             assert_evicts_blocks(disk, store, &blocks);
             assert!(!disk.get_path(FIRST_SEGMENT).try_exists().unwrap());
             _ = disk.remove_tree("/mount");
+            let backup_path = disk.get_path("/data/batches/archived.manifest");
+            assert!(!backup_path.try_exists().unwrap());
             assert!(open_node(disk, store).unwrap().has_blocks(&blocks));
         });
     }

@@ -103,7 +103,7 @@ impl Diagnosis<'_> {
                     heights.start(),
                     heights.end()
                 ),
-                "Wait, and delete no other node's data meanwhile. The fetch pauses while the disk is nearly full; `vatrena archive` frees space.",
+                "Wait, and delete no other node's data meanwhile. The fetch pauses while the disk is nearly full; an object store frees space.",
             ));
         } else if self.report.transfer.is_none()
             && (self.report.control.as_ref()).is_some_and(|control| {
@@ -168,7 +168,7 @@ impl Diagnosis<'_> {
                     "The index of ids and sequences lacks {} blocks and is being rebuilt from the log. Until then, this node executes a payment with an id only after its peers have certified the result.",
                     index.missing_block_count
                 ),
-                "Wait, and keep the archive mounted. If the count does not fall, connect the node to a peer that has the log.",
+                "Wait, and keep any object store or archive available. If the count does not fall, connect the node to a peer that has the log.",
             ));
         }
         if index.repaired_page_count > 0
@@ -274,7 +274,7 @@ impl Diagnosis<'_> {
                     self.report.disk_available_bytes >> 20,
                     self.report.disk_refusal_bytes >> 20
                 ),
-                "Move sealed segments away with `vatrena archive`, or enlarge the disk.",
+                "Give the node a working object store (docs/object-store.md), or enlarge the disk.",
             ));
         } else if !self.report.low_space_volumes.is_empty() {
             let volumes = self.report.low_space_volumes.join(", ");
@@ -287,7 +287,7 @@ impl Diagnosis<'_> {
         let finding = Finding::new_degraded(
             Code::ArchiveUnavailable,
             "Archived segments cannot be read, so this node cannot serve the old part of the log.",
-            "Mount the archive at this path, and give its files to the node's user. The node needs no restart. If it is mounted and lacks this node's files, see \"Archiving\" in docs/storage.md.",
+            "Mount the archive at this path, and give its files to the node's user. The node needs no restart. If the archive is lost, give the node an object store, which it fills from its peers (docs/object-store.md).",
         );
         self.add_about(self.report.unavailable_archives.clone(), finding);
         self.check_store();

@@ -197,13 +197,13 @@ impl Diagnosis<'_> {
                 Verdict::NotServing,
                 "Other payments are ordered, but those submitted here",
                 own_wait_ms,
-                "Check this node's disk and bulk link. If the validators' disks are over half full, run `vatrena archive` on all of them.",
+                "Check this node's disk and bulk link. If the validators' disks are over half full, give each an object store.",
             ),
             false => (
                 Verdict::Stopped,
                 "Blocks are finalized, but payments",
                 waits_ms.max().unwrap_or(0),
-                "Check this node's disk and bulk link, and ask the other members to check theirs: a batch is ordered once a quorum has stored it. If the validators' disks are over half full, run `vatrena archive` on all of them.",
+                "Check this node's disk and bulk link, and ask the other members to check theirs: a batch is ordered once a quorum has stored it. If the validators' disks are over half full, give each an object store.",
             ),
         };
         let message = format!(

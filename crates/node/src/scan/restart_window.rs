@@ -1,10 +1,10 @@
-//! Bounds the part of the log that `archive` must keep, by the free space of the disk.
+//! Bounds the part of the log that an eviction must keep, by the free space of the disk.
 //!
-//! `archive` keeps what a restart reads: the log above the older snapshot and the last run of the sequence
-//! index. Both are due after a number of blocks or entries, which a small disk may not hold. They are also due after a
-//! start that has replayed archived blocks, so that the next start needs no archive.
+//! An eviction keeps what a restart reads: the log above the older snapshot and the last run of the sequence
+//! index. Both are due after a number of blocks or entries, which a small disk may not hold. On a node with the
+//! archive of an earlier release they are also due after each start, so that the next start needs no archive.
 
-use vatrena_storage::{LocalSegmentMeter, is_archive_read_at_restart};
+use vatrena_storage::LocalSegmentMeter;
 use vatrena_types::Height;
 
 use super::ScanContext;
@@ -14,7 +14,7 @@ const GROWTH_DIVISOR: u64 = 16;
 /// The first snapshot may precede the blocks that order the new batches. The others replace both files.
 const SNAPSHOT_COUNT: usize = 3;
 
-pub(super) struct ArchiveWindow {
+pub(super) struct RestartWindow {
     meter: LocalSegmentMeter,
     /// The smallest size of the local batch segments since the last request.
     base_bytes: u64,
@@ -25,7 +25,7 @@ pub(super) struct ArchiveWindow {
     replay_end_height: Option<Height>,
 }
 
-impl ArchiveWindow {
+impl RestartWindow {
     pub fn new(context: &ScanContext) -> Self {
         Self {
             meter: LocalSegmentMeter::new(&context.directory.get_batches_directory()),
@@ -40,7 +40,7 @@ impl ArchiveWindow {
     pub fn advance_if_due(&mut self, context: &ScanContext) {
         let snapshot_height = context.status.snapshot_height.get();
         if self.remaining_snapshot_count == 0
-            && (self.has_log_grown(context) || self.has_replayed_archive(context))
+            && (self.has_log_grown(context) || self.may_have_replayed_archive(context))
         {
             self.remaining_snapshot_count = SNAPSHOT_COUNT;
         } else if self.remaining_snapshot_count > 0 && snapshot_height > self.snapshot_height {
@@ -56,13 +56,13 @@ impl ArchiveWindow {
         }
     }
 
-    /// Returns true at most once, at the end of the replay. An unreadable record may be an archived one.
-    fn has_replayed_archive(&mut self, context: &ScanContext) -> bool {
+    /// Returns true at most once, at the end of the replay.
+    fn may_have_replayed_archive(&mut self, context: &ScanContext) -> bool {
         let certified_height = context.settlements.get_certified_height();
         (self.replay_end_height)
             .take_if(|height| *height <= certified_height)
             .is_some()
-            && is_archive_read_at_restart(&context.directory).unwrap_or(true)
+            && (context.log.get_batch_reader().get_manifest()).has_archived_segments()
     }
 
     /// After a failed measurement, the next segment causes another.
