@@ -87,7 +87,11 @@ pub(super) fn run_writer(
             .try_for_each(|completion| completions.try_push(completion, 0))?;
 
         let is_stopping = context.is_stopping();
-        if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL) && has_new_entries {
+        // The reindexer adds entries without a job.
+        let reader = context.log.get_batch_reader();
+        if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL)
+            && (has_new_entries || !reader.is_index_durable(&indexed.lane_heights))
+        {
             writer.write_checkpoint(indexed.height, &indexed.lane_heights)?;
             (last_checkpoint, has_new_entries) = (now, false);
         }
