@@ -52,7 +52,7 @@ impl DirectReader {
             windows: VecDeque::new(),
             cached_bytes: 0,
             charge_bytes: Box::new(charge_bytes),
-            framing: FramingVerifier::default(),
+            framing: FramingVerifier::new(),
         }
     }
 

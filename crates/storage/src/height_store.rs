@@ -84,7 +84,7 @@ impl HeightStore {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let (mut store, replay_from) =
             Self::load_checkpoint(SegmentStore::open_writable(directory)?, Some(lock))?;
-        let (log, _) = RecordLog::open_segments(
+        let (log, damage) = RecordLog::open_segments(
             store.reader.clone(),
             segment_bytes,
             replay_from,
@@ -98,7 +98,7 @@ impl HeightStore {
             .any(|cut| replay_from.segment < cut.first_segment);
         store.log = Some(Mutex::new(log));
         if has_rebuilt_index {
-            store.list_absent_as_damaged();
+            store.list_absent_as_damaged(&damage);
         }
         if has_rebuilt_index || has_new_cut {
             store.sync_log(0)?;
@@ -384,6 +384,7 @@ impl HeightStore {
         drop(log);
         pending_sync.complete_sync()?;
         latch.guard_write(|| self.reader.segments.commit_deferred(Some(edit)))?;
+        latch.guard_write(|| self.reader.segments.flush_closed_tables())?;
         let Some(checkpoint) = checkpoint else {
             return Ok(());
         };

@@ -477,7 +477,11 @@ impl RecordReader {
             result => result?,
         };
         let marker = self.segments.get_marker(number);
-        let read_table = || RecordTable::read_file(&self.segments.get_table_path(number));
+        let read_table = || {
+            Some(RecordTable::read_file(
+                &self.segments.get_table_path(number),
+            ))
+        };
         let mut scan = scan_with_table(
             &*file,
             &path,

@@ -86,6 +86,12 @@ impl RecordTable {
         table
     }
 
+    /// Returns the offsets of the records with `marker`, in ascending order.
+    pub fn list_offsets(&self, marker: Marker) -> Vec<u32> {
+        let extents = self.extents.range((marker, 0)..=(marker, u64::MAX));
+        extents.map(|(&(_, offset), _)| offset as u32).collect()
+    }
+
     /// Returns the first record with `marker` at or after `offset`.
     pub fn find_extent(&self, marker: Marker, offset: u64) -> Option<Extent> {
         let mut extents = self.extents.range((marker, offset)..=(marker, u64::MAX));

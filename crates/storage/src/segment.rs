@@ -35,6 +35,8 @@ pub(crate) const RECORD_HEADER_BYTES: u64 = 16;
 pub(crate) const PAGE_BYTES: u64 = 4096;
 const MAGIC: [u8; 4] = *b"VTRS";
 const FORMAT_VERSION: u32 = 1;
+/// A damaged record header must have this many bytes of its marker, which tells it from a stale page of another file.
+const MIN_INTACT_MARKER_BYTES: usize = 4;
 const SCAN_BUFFER_BYTES: u64 = 1 << 20;
 
 pub(crate) type Marker = [u8; 8];
@@ -243,27 +245,22 @@ pub(crate) fn scan_segment(
     expected_marker: Option<Marker>,
     visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
-    scan_with_table(
-        file,
-        path,
-        start_offset,
-        expected_marker,
-        RecordTable::default,
-        visit,
-    )
+    scan_with_table(file, path, start_offset, expected_marker, || None, visit)
 }
 
-/// Like [`scan_segment`]. If it meets damage, it takes the marker and the records' headers from `read_table`.
+/// Like [`scan_segment`]. If it meets damage, it takes the marker and the records' headers from `read_table`. If
+/// that table lacks a record, the next marker shows its size. A file whose markers may resemble each other has no table.
 pub(crate) fn scan_with_table(
     file: &dyn DiskFile,
     path: &Path,
     start_offset: u64,
     expected_marker: Option<Marker>,
-    read_table: impl FnOnce() -> RecordTable,
+    read_table: impl FnOnce() -> Option<RecordTable>,
     mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
     let table = LazyCell::new(read_table);
-    let expected_marker = expected_marker.or_else(|| table.marker);
+    let find_extent = |marker, offset| table.as_ref()?.find_extent(marker, offset);
+    let expected_marker = expected_marker.or_else(|| table.as_ref()?.marker);
     let mut scanner = Scanner::new(file, path)?;
     let file_bytes = scanner.file_bytes;
     let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
@@ -295,16 +292,25 @@ pub(crate) fn scan_with_table(
     while offset < file_bytes {
         let (extent, payload) = if let Some(record) = scanner.read_record(marker, offset)? {
             record
-        } else if let Some(extent) = table.find_extent(marker, offset)
+        } else if let Some(extent) = find_extent(marker, offset)
             && extent.offset == offset
             && let Some(payload) = scanner.read_payload(extent)?
         {
             (extent, payload)
         } else {
-            let next_extent = table.find_extent(marker, offset + 1);
+            let next_extent = find_extent(marker, offset + 1);
             let end_offset = next_extent.map_or(file_bytes, |extent| extent.offset);
-            offset = scanner.find_marker(marker, offset + 1..end_offset)?;
-            continue;
+            let range = offset..scanner.find_marker(marker, offset + 1..end_offset)?;
+            // Only after an intact record is it certain that no client has chosen the bytes at `offset`.
+            if offset == scan.end_offset
+                && table.is_some()
+                && let Some(record) = scanner.recover_record(marker, range.clone())?
+            {
+                record
+            } else {
+                offset = range.end;
+                continue;
+            }
         };
         if scan.end_offset < offset {
             scan.damaged.push(scan.end_offset..offset);
@@ -460,6 +466,31 @@ impl<'a> Scanner<'a> {
         let extent = Extent {
             offset,
             length,
+            checksum: u32::from_le_bytes(copy_array(header, 12)),
+        };
+        Ok(self.read_payload(extent)?.map(|payload| (extent, payload)))
+    }
+
+    /// Returns the record that fills `range`, if only its size or a part of its marker is damaged.
+    fn recover_record(
+        &mut self,
+        marker: Marker,
+        range: Range<u64>,
+    ) -> Result<Option<(Extent, &[u8])>> {
+        let Some(header) = self.read_range(range.start, RECORD_HEADER_BYTES)? else {
+            return Ok(None);
+        };
+        let intact_bytes = header
+            .iter()
+            .zip(marker)
+            .filter(|(own, expected)| **own == *expected);
+        let length = (range.end - range.start).wrapping_sub(RECORD_HEADER_BYTES);
+        if intact_bytes.count() < MIN_INTACT_MARKER_BYTES || length > MAX_RECORD_BYTES as u64 {
+            return Ok(None);
+        }
+        let extent = Extent {
+            offset: range.start,
+            length: length as u32,
             checksum: u32::from_le_bytes(copy_array(header, 12)),
         };
         Ok(self.read_payload(extent)?.map(|payload| (extent, payload)))

@@ -262,11 +262,23 @@ impl SegmentStore {
     pub fn flush_tables(&self) -> Result<()> {
         let unlisted_extents = std::mem::take(&mut *self.unlisted_extents.lock());
         for (number, extents) in unlisted_extents {
-            if let Some(marker) = self.get_marker(number) {
+            if let Some(marker) = self.get_marker(number)
+                && !self.read_state(|state| state.is_evicted(number))
+            {
                 append_entries(&self.get_table_path(number), marker, &extents)?;
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::flush_tables`], but only if the scan has queued an entry of a closed segment.
+    pub fn flush_closed_tables(&self) -> Result<()> {
+        let first_number = self.unlisted_extents.lock().keys().next().copied();
+        let last_number = self.read_state(|state| state.segments.keys().next_back().copied());
+        match first_number.is_some() && first_number < last_number {
+            true => self.flush_tables(),
+            false => Ok(()),
+        }
     }
 
     pub fn commit_edits(&self, edits: impl IntoIterator<Item = StoreEdit>) -> Result<()> {

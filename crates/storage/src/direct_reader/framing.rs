@@ -1,11 +1,14 @@
-//! Verifies and repairs the segment header and the record header of an intact payload. A read through an index uses
-//! neither, but the rebuild of that index needs them.
+//! Verifies and repairs the segment header, the record header and the table entry of an intact payload. A read through
+//! an index uses none of them, but the rebuild of that index needs them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use hashlink::LruCache;
+
 use crate::disk::OpenMode;
 use crate::record_log::Location;
+use crate::record_table::RecordTable;
 use crate::segment::{
     Marker, RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, decode_segment_header, encode_record_header,
     encode_segment_header, read_payload,
@@ -15,19 +18,32 @@ use crate::segment_store::SegmentStore;
 /// A full collection is cleared, which costs only repeated reports.
 const MAX_ENTRY_COUNT: usize = 4_096;
 
+/// The records of neighboring blocks are in few segments.
+const CACHED_TABLE_COUNT: usize = 8;
+
 /// The segment header and the record header. An unreadable one is empty.
 type Headers = [Vec<u8>; 2];
 
-#[derive(Default)]
 pub(super) struct FramingVerifier {
     pub damage_count: u64,
     /// The path and the offset of each header that was reported, and could not be written.
     unrepaired: BTreeSet<(PathBuf, u64)>,
     /// For each segment without a known marker, the offset and the marker of the last verified record.
     marker_candidates: BTreeMap<PathBuf, (u32, Marker)>,
+    /// By the path of a record table: the sorted offsets for which it has an entry, or will get one.
+    listed_offsets: LruCache<PathBuf, Vec<u32>>,
 }
 
 impl FramingVerifier {
+    pub fn new() -> Self {
+        Self {
+            damage_count: 0,
+            unrepaired: BTreeSet::new(),
+            marker_candidates: BTreeMap::new(),
+            listed_offsets: LruCache::new(CACHED_TABLE_COUNT),
+        }
+    }
+
     /// `headers` belong to the record at `location`, whose payload the caller has verified. Returns whether
     /// the file may differ from them now.
     pub fn verify_headers(
@@ -39,6 +55,7 @@ impl FramingVerifier {
         let Some(expected) = self.derive_headers(segments, location, headers) else {
             return false;
         };
+        self.complete_table(segments, location);
         let is_new_damage = |(index, offset): (usize, u64)| {
             headers[index] != expected[index]
                 && !self.unrepaired.contains(&(
@@ -51,6 +68,25 @@ impl FramingVerifier {
         };
         let mut offsets = list_header_offsets(location).into_iter().enumerate();
         offsets.any(is_new_damage) && self.repair_headers(segments, location).is_some()
+    }
+
+    /// Adds the record to the table of its closed segment if that lacks it. A release before 0.6.0 wrote no tables.
+    fn complete_table(&mut self, segments: &SegmentStore, location: Location) -> Option<()> {
+        let (number, offset) = (location.position.segment, location.position.offset);
+        segments.read_state(|state| state.segments.range(number + 1..).next().map(drop))?;
+        let (path, marker) = (
+            segments.get_table_path(number),
+            segments.get_marker(number)?,
+        );
+        if !self.listed_offsets.contains_key(&*path) {
+            let offsets = RecordTable::read_file(&path).list_offsets(marker);
+            self.listed_offsets.insert(path.to_path_buf(), offsets);
+        }
+        let offsets = self.listed_offsets.get_mut(&*path)?;
+        let index = offsets.binary_search(&offset).err()?;
+        offsets.insert(index, offset);
+        segments.defer_table_entry(location);
+        Some(())
     }
 
     /// Returns what `headers` should be, if the segment's marker is known.
@@ -136,7 +172,6 @@ impl FramingVerifier {
                 continue;
             };
             tracing::warn!(path = %path.display(), offset, %error, "cannot repair damaged framing");
-            // An earlier release has written no table.
             segments.defer_table_entry(location);
             if self.unrepaired.len() >= MAX_ENTRY_COUNT {
                 self.unrepaired.clear();

@@ -10,6 +10,7 @@ use super::HeightStore;
 use crate::error::Result;
 use crate::index::DamagedRange;
 use crate::manifest::StoreEdit;
+use crate::record_log::Damage;
 
 /// The records of damaged index entries are sought in this many segments at each end of their range.
 const SEARCHED_SEGMENT_COUNT: usize = 3;
@@ -18,13 +19,13 @@ const SEARCHED_SEGMENT_COUNT: usize = 3;
 const MAX_CHECKED_ENTRY_COUNT: usize = 1 << 18;
 
 impl HeightStore {
-    /// After a rebuild without some archived files, makes their values count as damaged. Unlike absent ones, those are
-    /// fetched only into spare disk space.
-    pub(super) fn list_absent_as_damaged(&self) {
+    /// After a rebuild that has skipped a damaged region or an archived file, makes the absent values count as damaged.
+    /// Unlike absent ones, those are reported, and are fetched only into spare disk space.
+    pub(super) fn list_absent_as_damaged(&self, damage: &[Damage]) {
+        let has_damaged_region = damage.iter().any(|damage| !damage.byte_range.is_empty());
         let complete_height = self.reader.segments.read_state(|state| {
             let mut numbers = state.unindexed_numbers.iter();
-            numbers
-                .any(|&number| state.get_copy(number).is_some())
+            (has_damaged_region || numbers.any(|&number| state.get_copy(number).is_some()))
                 .then_some(state.complete_height)
         });
         let heights = self.get_heights();

@@ -156,6 +156,56 @@ fn damage_to_any_part_of_a_record_header_costs_no_record_in_a_rebuild() {
     }
 }
 
+/// Returns a disk on which this release has once opened the segments of an earlier one, which have no tables.
+fn create_upgraded_disk() -> MemoryDisk {
+    let disk = create_disk(0, create_value);
+    for number in 0..3 {
+        _ = disk.remove_tree(format!("/data/results/{number:010}.table"));
+    }
+    disk.remove_tree("/data/manifest").unwrap();
+    open_store(&disk);
+    _ = disk.remove_tree("/data/results/0000000002.table");
+    disk
+}
+
+#[test]
+fn a_damaged_marker_or_size_costs_no_record_of_an_earlier_release() {
+    let original = create_upgraded_disk();
+    for (number, record_index) in [(0, 0), (1, 4), (1, 9), (2, 9)] {
+        let start = SEGMENT_HEADER_BYTES + record_index * RECORD_BYTES;
+        for offset in start..start + 12 {
+            let disk = original.copy_disk(1);
+            disk.corrupt_range(get_segment_path(number), offset..offset + 1);
+            assert_eq!(
+                list_lost_heights(&disk),
+                [0; 0],
+                "segment {number}, offset {offset}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_record_that_a_rebuild_cannot_verify_is_reported_as_damaged() {
+    let (disk, start) = (create_upgraded_disk(), SEGMENT_HEADER_BYTES + RECORD_BYTES);
+    disk.corrupt_range(get_segment_path(1), start..start + 16);
+    assert_eq!(list_lost_heights(&disk), [12]);
+    let store = open_store(&disk);
+    assert!(
+        store
+            .get_record(Height(12))
+            .is_err_and(|error| error.is_corruption())
+    );
+}
+
+#[test]
+fn the_scan_writes_the_tables_that_an_earlier_release_lacks() {
+    let (disk, start) = (create_upgraded_disk(), SEGMENT_HEADER_BYTES + RECORD_BYTES);
+    scan_store(&disk, &mut DirectReader::new(drop));
+    disk.corrupt_range(get_segment_path(1), start..start + 16);
+    assert_eq!(list_lost_heights(&disk), [0; 0]);
+}
+
 #[test]
 fn the_scan_repairs_any_byte_of_the_header_of_a_segment_or_a_record() {
     let original = create_disk(0, create_value);

@@ -67,8 +67,9 @@ fn any_flipped_byte_loses_at_most_its_own_record() {
     for offset in 0..contents.len() {
         fs::write(&path, &contents).unwrap();
         flip_byte(&path, offset as u64);
+        // The marker and the size, which take 12 bytes, follow from the neighboring records.
         let damaged_index = locations.iter().position(|location| {
-            (location.position.offset as usize..get_end_offset(location)).contains(&offset)
+            (location.position.offset as usize + 12..get_end_offset(location)).contains(&offset)
         });
         let mut expected = payloads.clone();
         damaged_index.map(|index| expected.remove(index));
@@ -92,10 +93,11 @@ fn record_embedded_in_a_damaged_payload_is_not_replayed() {
     write_log(other.path(), LARGE_SEGMENT_BYTES, &create_payloads());
     let embedded = fs::read(get_segment_path(other.path(), 0)).unwrap();
     let locations = write_log(directory.path(), LARGE_SEGMENT_BYTES, &[embedded, vec![9]]);
-    flip_byte(
-        &get_segment_path(directory.path(), 0),
-        u64::from(locations[0].position.offset) + 8,
-    );
+    // These bytes are in the size and in the checksum.
+    for offset in [8, 12] {
+        let offset = u64::from(locations[0].position.offset) + offset;
+        flip_byte(&get_segment_path(directory.path(), 0), offset);
+    }
     assert_eq!(open_log(directory.path(), LARGE_SEGMENT_BYTES).1, [vec![9]]);
 }
 
