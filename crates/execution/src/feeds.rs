@@ -4,6 +4,7 @@
 use std::{
     ops::{Range, RangeInclusive},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -20,6 +21,8 @@ use crate::{ExecutionContext, LookupError, ReserveReader, Settlements};
 
 /// A page ends after this many runs of the index, with or without an entry.
 pub(crate) const MAX_PAGE_RUN_COUNT: usize = 32;
+/// The time from an attempt that has evicted no run to the next one.
+const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One call proves resolutions until the batches of their transactions reach this size.
 const MAX_RESERVE_READ_BYTES: usize = 4 << 20;
@@ -57,7 +60,10 @@ impl Settlements {
         let index = &self.shared.feed_index;
         index
             .list_positions(key, subject.get_partition(), range, MAX_FEED_PAGE_ENTRIES)
-            .map_err(|error| LookupError::Internal(error.into()))?
+            .map_err(|error| match error.is_archive_unavailable() {
+                true => LookupError::Unavailable("object store"),
+                false => LookupError::Internal(error.into()),
+            })?
             .ok_or(LookupError::Unavailable("feed index"))
     }
 
@@ -149,8 +155,15 @@ pub fn start_threads(context: &Arc<ExecutionContext>, settlements: &Settlements)
     let settlements = settlements.clone();
     context.spawn_thread("feed-merge", move |context| {
         let index = &settlements.shared.feed_index;
+        let mut evict_at = Instant::now();
         while !context.is_stopping() {
             let mut has_progressed = index.merge_runs(|| context.is_stopping())?;
+            if Instant::now() >= evict_at {
+                match evict_run(context, index) {
+                    true => has_progressed = true,
+                    false => evict_at = Instant::now() + EVICTION_INTERVAL,
+                }
+            }
             for gap in index.list_gaps().into_iter().rev() {
                 has_progressed = has_progressed || rebuild_run(context, &settlements, gap)?;
             }
@@ -160,6 +173,17 @@ pub fn start_threads(context: &Arc<ExecutionContext>, settlements: &Settlements)
         }
         Ok(())
     })
+}
+
+/// Returns whether a run has moved to the object store. A failure only delays that.
+fn evict_run(context: &ExecutionContext, index: &FeedIndex) -> bool {
+    let Ok(space) = context.log.get_disk_budget().measure_space() else {
+        return false;
+    };
+    index
+        .evict_run(space.total_bytes, || context.is_stopping())
+        .inspect_err(|error| tracing::warn!(%error, "cannot evict a run of the feed index"))
+        .unwrap_or(false)
 }
 
 /// Writes one run for the newest blocks of `gap`, which readers need first. Returns whether any block

@@ -162,9 +162,10 @@ pub fn start_threads(
             ),
             context.id_filter_bytes,
         )?,
-        feed_index: FeedIndex::open(
+        feed_index: FeedIndex::open_with_store(
             disk_budget.limit_path(context.directory.get_feed_index_directory()),
             height + 1,
+            context.log.get_sealed_log(),
         )?,
         balance_samples: balance_samples::SampleFile::open_file(
             &context

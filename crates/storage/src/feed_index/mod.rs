@@ -3,6 +3,9 @@
 //! The executor appends each block to a list in memory, which is written as a sorted run once it is long
 //! enough. Adjacent runs are merged. A range of heights that nothing covers is a *gap*: after a restart, after a
 //! damaged run was deleted, or on a node whose log predates the index. It is rebuilt from the log.
+//!
+//! On a node with an object store, the oldest runs are *evicted* to that store, so the index takes a bounded share of
+//! the disk.
 
 mod listing;
 mod postings;
@@ -31,7 +34,7 @@ use self::{
 };
 use crate::disk::DiskPath;
 use crate::{
-    DirectReader, Result, StorageError, create_directory, error::IoContext,
+    DirectReader, Result, SealedLog, StorageError, create_directory, error::IoContext,
     files::measure_merge_limit, sequence_index::ScanStep,
 };
 
@@ -45,6 +48,10 @@ const MAX_UNWRITTEN_RUN_COUNT: usize = 4;
 const MERGE_WIDTH: usize = 16;
 /// A posting is written three times at most, and a damaged run takes minutes to rebuild.
 const MAX_TIER: u8 = 2;
+/// The local runs take up to this fraction of the disk budget, if the others can be evicted.
+const DISK_SHARE_DIVISOR: u64 = 8;
+/// The search of an evicted run makes up to 15 requests in a row, and counts as that of this many local runs.
+const EVICTED_SEARCH_COST: usize = 16;
 
 /// Returns whether `transaction_count` transactions in `block_count` blocks are enough for one run.
 pub fn is_run_complete(transaction_count: usize, block_count: usize) -> bool {
@@ -83,15 +90,26 @@ impl Contents {
     }
 }
 
-/// One thread may call [`Self::flush_blocks`], and one other [`Self::merge_runs`] and [`Self::fill_gap`].
+/// One thread may call [`Self::flush_blocks`], and one other [`Self::merge_runs`], [`Self::evict_run`] and
+/// [`Self::fill_gap`].
 pub struct FeedIndex {
     directory: DiskPath,
+    store: Option<Arc<SealedLog>>,
     contents: Mutex<Contents>,
 }
 
 impl FeedIndex {
     /// Opens the runs in `directory`. Execution resumes at `next_height`.
     pub fn open(directory: impl Into<DiskPath>, next_height: Height) -> Result<Self> {
+        Self::open_with_store(directory, next_height, None)
+    }
+
+    /// Like [`Self::open`], for a node that may have an object store. It does not access `store`.
+    pub fn open_with_store(
+        directory: impl Into<DiskPath>,
+        next_height: Height,
+        store: Option<&Arc<SealedLog>>,
+    ) -> Result<Self> {
         let directory = directory.into();
         create_directory(&directory)?;
         let mut candidates = Vec::new();
@@ -99,11 +117,16 @@ impl FeedIndex {
             if path.extension() == Some("tmp".as_ref()) {
                 path.remove_file().with_path("remove", &path)?;
             } else {
-                candidates.extend(Run::open(path)?);
+                candidates.extend(Run::open(path, store)?);
             }
         }
-        // A crash can leave both the output of a merge and its inputs; the output sorts first.
-        candidates.sort_by_key(|run| (*run.heights.start(), Reverse(*run.heights.end())));
+        // A crash can leave both the output of a merge or an eviction and its inputs; the output sorts first.
+        candidates.sort_by_key(|run| {
+            (
+                *run.heights.start(),
+                Reverse((*run.heights.end(), run.is_evicted())),
+            )
+        });
         let (mut runs, mut first_uncovered) = (Vec::new(), Height(1));
         for run in candidates {
             if *run.heights.start() >= first_uncovered && !run.heights.is_empty() {
@@ -121,6 +144,7 @@ impl FeedIndex {
         };
         Ok(Self {
             directory,
+            store: store.cloned(),
             contents: Mutex::new(contents),
         })
     }
@@ -147,14 +171,23 @@ impl FeedIndex {
     }
 
     /// Returns the end of the longest prefix of `range` that has at most `max_run_count` runs, each of which
-    /// costs [`Self::list_positions`] a search on the disk.
+    /// costs [`Self::list_positions`] a search on the disk. It has fewer if they are evicted.
     pub fn find_prefix_end(&self, range: Range<FeedCursor>, max_run_count: usize) -> FeedCursor {
         let runs = &self.contents.lock().runs;
         let first_index = runs.partition_point(|run| *run.heights.end() < range.start.height);
-        runs.get(first_index + max_run_count)
-            .map_or(range.end, |run| {
-                FeedCursor::from_height(*run.heights.start()).min(range.end)
-            })
+        let mut cost = 0;
+        let mut remaining_runs = runs[first_index..].iter().skip_while(|run| {
+            let is_included = cost < max_run_count;
+            cost += if run.is_evicted() {
+                EVICTED_SEARCH_COST
+            } else {
+                1
+            };
+            is_included
+        });
+        remaining_runs.next().map_or(range.end, |run| {
+            FeedCursor::from_height(*run.heights.start()).min(range.end)
+        })
     }
 
     /// Lists a prefix of `range` in `partition` of the feed with `key`, with at most `max_count` positions.
@@ -264,6 +297,7 @@ impl FeedIndex {
         let is_mergeable = |runs: &&[Arc<Run>]| {
             let size_bytes: u64 = runs.iter().map(|run| run.get_size_bytes()).sum();
             size_bytes <= max_bytes
+                && !runs.iter().any(|run| run.is_evicted())
                 && runs.windows(2).all(|pair| {
                     pair[0].tier < MAX_TIER
                         && pair[0].tier == pair[1].tier
@@ -293,6 +327,30 @@ impl FeedIndex {
         if let Some(output) = self.discard_if_corrupt(output)? {
             self.contents.lock().insert_run(output);
         }
+        Ok(true)
+    }
+
+    /// Moves the oldest local run to the object store if the local runs exceed their share of `budget_bytes`, and
+    /// returns whether it did. It gives up once `is_cancelled`. After a failure, the run is still local.
+    pub fn evict_run(&self, budget_bytes: u64, is_cancelled: impl Fn() -> bool) -> Result<bool> {
+        let Some(store) = self.store.as_ref().filter(|store| store.is_writable()) else {
+            return Ok(false);
+        };
+        let oldest_run = {
+            let contents = self.contents.lock();
+            let mut local_runs = contents.runs.iter().filter(|run| !run.is_evicted());
+            let size_bytes: u64 = local_runs.clone().map(|run| run.get_size_bytes()).sum();
+            (local_runs.next().cloned()).filter(|_| size_bytes > budget_bytes / DISK_SHARE_DIVISOR)
+        };
+        let Some(run) = oldest_run else {
+            return Ok(false);
+        };
+        let evicted_run = self.discard_if_corrupt(run.upload_pages(store, is_cancelled))?;
+        let Some(evicted_run) = evicted_run.flatten() else {
+            return Ok(false);
+        };
+        tracing::info!(heights = ?run.heights, "evicted a run of the feed index");
+        self.contents.lock().insert_run(evicted_run);
         Ok(true)
     }
 

@@ -1,7 +1,7 @@
 //! A run: an immutable file with the sorted postings of a range of heights.
 //!
 //! ```text
-//! name    = FIRST_HEIGHT "-" LAST_HEIGHT "-" TIER ".run"
+//! name    = FIRST_HEIGHT "-" LAST_HEIGHT "-" TIER ["-" PAGE_COUNT "-" CHECKSUM] ".run"
 //! page    = checksum: u32 | posting count: u16 | is last: u8 | posting* | padding
 //! posting = [0x00 | partition key: u16] | varint(increase << 2 | index of the first field that differs) | varint(later field)*
 //! ```
@@ -9,11 +9,16 @@
 //! The fields are the key, the height above `FIRST_HEIGHT`, the batch index and the transaction index. Each
 //! page starts from zeros, so a lookup is a binary search of the file, and a run takes no memory. Only the
 //! last field can have an increase of 0, so no varint is mistaken for the marker of a partition key.
+//!
+//! A file with the long name is empty. The object store has the pages of such an *evicted* run.
 
 use std::{
     io::ErrorKind,
     ops::RangeInclusive,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use crc_fast::crc32_iscsi;
@@ -23,8 +28,8 @@ use vatrena_types::{FeedCursor, Height, PartitionKey, encode};
 use super::FeedKey;
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::{
-    DirectReader, Result, StorageError, direct_reader::WINDOW_BYTES, error::IoContext,
-    files::replace_file,
+    DirectReader, Result, SealedLog, StorageError, direct_reader::WINDOW_BYTES, error::IoContext,
+    files::replace_file, tier::RUN_PART_BYTES, write_atomically,
 };
 
 /// Part of each checksum, so a run of another version is corrupt, and is rebuilt.
@@ -48,32 +53,115 @@ pub(super) struct Run {
     /// How often its postings have been merged.
     pub tier: u8,
     page_count: u64,
+    /// The store that has the pages, if the run is evicted.
+    store: Option<Arc<SealedLog>>,
     /// The file is deleted when its last reader has finished.
     is_merged: AtomicBool,
 }
 
 impl Run {
-    /// Returns `None` if `path` does not have the name of a run. It verifies no page.
-    pub fn open(path: DiskPath) -> Result<Option<Self>> {
+    /// Returns `None` if `path` does not have the name of a run, or names an evicted one and there is no `store`. It
+    /// verifies no page.
+    pub fn open(path: DiskPath, store: Option<&Arc<SealedLog>>) -> Result<Option<Self>> {
         let parse_name = || {
             let stem = path.file_name()?.to_str()?.strip_suffix(".run")?;
-            let [first, last, tier] = stem.split('-').collect::<Vec<_>>()[..] else {
-                return None;
+            let (first, last, tier, eviction) = match stem.split('-').collect::<Vec<_>>()[..] {
+                [first, last, tier] => (first, last, tier, None),
+                [first, last, tier, page_count, _] => (
+                    first,
+                    last,
+                    tier,
+                    Some((page_count.parse().ok()?, store?.clone())),
+                ),
+                _ => return None,
             };
             let heights: RangeInclusive<Height> = first.parse().ok()?..=last.parse().ok()?;
-            Some((heights, tier.parse().ok()?))
+            Some((heights, tier.parse().ok()?, eviction))
         };
-        let Some((heights, tier)) = parse_name() else {
+        let Some((heights, tier, eviction)) = parse_name() else {
             return Ok(None);
         };
+        let (evicted_page_count, store) = eviction.unzip();
         let file_bytes = path.read_metadata().with_path("read", &path)?.size_bytes;
         Ok(Some(Self {
-            page_count: file_bytes.div_ceil(PAGE_BYTES as u64).max(1),
+            page_count: (evicted_page_count.unwrap_or(file_bytes.div_ceil(PAGE_BYTES as u64)))
+                .max(1),
             path,
             heights,
             tier,
+            store,
             is_merged: false.into(),
         }))
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.store.is_some()
+    }
+
+    /// Verifies and uploads the pages of a local run, and returns the evicted run that replaces it. Returns `None`
+    /// once `is_cancelled`.
+    pub fn upload_pages(
+        &self,
+        store: &Arc<SealedLog>,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Option<Self>> {
+        let file = self.open_file()?;
+        let classify_error = |error| self.classify_read_error(0, error);
+        let checksum = crate::archive::compute_checksum(&*file).map_err(classify_error)?;
+        let (first, last) = (self.heights.start(), self.heights.end());
+        let name = format!(
+            "{first}-{last}-{}-{}-{checksum:016x}",
+            self.tier, self.page_count
+        );
+        for offset in (0..self.get_size_bytes()).step_by(RUN_PART_BYTES as usize) {
+            if is_cancelled() {
+                return Ok(None);
+            }
+            let mut part = vec![0; RUN_PART_BYTES.min(self.get_size_bytes() - offset) as usize];
+            file.read_exact_at(&mut part, offset)
+                .map_err(classify_error)?;
+            for (index, page) in (offset / PAGE_BYTES as u64..).zip(part.chunks(PAGE_BYTES)) {
+                self.verify_page(index, page)?;
+            }
+            store.upload_run_part(&name, offset, part.into())?;
+        }
+        let path = self.path.get_parent().join(format!("{name}.run"));
+        write_atomically(&path, &[])?;
+        Self::open(path, Some(store))
+    }
+
+    fn open_file(&self) -> Result<Box<dyn DiskFile>> {
+        let file = self.path.open_file(OpenMode::Read);
+        file.map_err(|error| StorageError::from_failed_read(&self.path, error))
+    }
+
+    fn classify_read_error(&self, index: u64, error: std::io::Error) -> StorageError {
+        match error.kind() {
+            ErrorKind::UnexpectedEof => self.describe_damage(index, "the file is truncated"),
+            _ => StorageError::from_failed_read(&self.path, error),
+        }
+    }
+
+    /// Reads the page at `index` from `file`, or from the store if the run is evicted, and verifies it.
+    fn load_page(&self, file: &dyn DiskFile, index: u64) -> Result<[u8; PAGE_BYTES]> {
+        let (mut page, offset) = ([0; PAGE_BYTES], index * PAGE_BYTES as u64);
+        let Some(store) = &self.store else {
+            file.read_exact_at(&mut page, offset)
+                .map_err(|error| self.classify_read_error(index, error))?;
+            return self.verify_page(index, &page).map(|()| page);
+        };
+        let name = self.path.file_stem().unwrap_or_default().to_string_lossy();
+        let bytes = store
+            .read_run_range(&name, offset..offset + PAGE_BYTES as u64)
+            .map_err(|error| match error {
+                StorageError::Corrupt { reason, .. } => self.describe_damage(index, &reason),
+                error => error,
+            })?;
+        page[..bytes.len()].copy_from_slice(&bytes);
+        let result = self.verify_page(index, &page);
+        result
+            .map(|()| page)
+            .inspect_err(|_| store.clear_run_cache())
     }
 
     /// Durably writes `postings`, which are sorted. The first error among them cancels the file.
@@ -88,6 +176,7 @@ impl Run {
             heights,
             tier,
             page_count: 0,
+            store: None,
             is_merged: false.into(),
         };
         replace_file(&run.path.clone(), |path| {
@@ -145,10 +234,7 @@ impl Run {
 
     /// Iterates over the postings from `first` on.
     pub fn iter_postings(&self, first: Posting) -> Result<impl Iterator<Item = Result<Posting>>> {
-        let file = self
-            .path
-            .open_file(OpenMode::Read)
-            .map_err(|error| StorageError::from_failed_read(&self.path, error))?;
+        let file = self.open_file()?;
         // Finds the last page that starts at or before `first`.
         let (mut low, mut high) = (0, self.page_count);
         while high - low > 1 {
@@ -171,13 +257,7 @@ impl Run {
 
     /// Verifies the page at `index`, and decodes its first `max_count` postings.
     fn read_page(&self, file: &dyn DiskFile, index: u64, max_count: usize) -> Result<Vec<Posting>> {
-        let mut page = [0; PAGE_BYTES];
-        file.read_exact_at(&mut page, index * PAGE_BYTES as u64)
-            .map_err(|error| match error.kind() {
-                ErrorKind::UnexpectedEof => self.describe_damage(index, "the file is truncated"),
-                _ => StorageError::from_failed_read(&self.path, error),
-            })?;
-        self.verify_page(index, &page)?;
+        let page = self.load_page(file, index)?;
         let count = usize::from(u16::from_le_bytes([page[4], page[5]])).min(max_count);
         let (mut input, mut fields) = (&page[HEADER_BYTES..], Fields::default());
         let postings = (0..count).map(|_| {
@@ -190,8 +270,19 @@ impl Run {
     }
 
     /// Verifies one window of pages on the disk, from `first_index` on. Returns the index that follows
-    /// it, or `None` at the end of the file.
+    /// it, or `None` at the end of the file. Of an evicted run, it verifies one random page.
     pub fn scan_pages(&self, first_index: u64, reader: &mut DirectReader) -> Result<Option<u64>> {
+        if self.is_evicted() {
+            let index = self.path.get_disk().generate_random() % self.page_count;
+            return match self
+                .open_file()
+                .and_then(|file| self.load_page(&*file, index))
+            {
+                Err(error) if error.is_corruption() => Err(error),
+                // The status reports an unavailable store.
+                _ => Ok(None),
+            };
+        }
         let end_index = (first_index + (WINDOW_BYTES / PAGE_BYTES) as u64).min(self.page_count);
         for index in first_index..end_index {
             // After a failure that says nothing about the file, the next pass verifies the page.

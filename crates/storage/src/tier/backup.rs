@@ -124,14 +124,19 @@ impl BackupJob {
                 .find(|run| run.path == path && run.size_bytes == size_bytes)
             {
                 Some(run) => uploaded.push(run.clone()),
-                None => pending.push_back((
-                    BackupFile {
+                None => {
+                    let parts = Vec::new();
+                    let file = BackupFile {
                         path,
                         size_bytes,
-                        parts: Vec::new(),
-                    },
-                    handle,
-                )),
+                        parts,
+                    };
+                    match size_bytes {
+                        // The name of an evicted run is all that the disk has of it.
+                        0 => uploaded.push(file),
+                        _ => pending.push_back((file, handle)),
+                    }
+                }
             }
         }
         Ok(Self {

@@ -6,6 +6,7 @@
 //! | `log/` | [Sealed segments](sealed_segment): consecutive blocks, with their batches and results |
 //! | `catalogs/` | The inner nodes of the [tree](catalog) that lists the sealed segments |
 //! | `backups/`, `parts/` | [Backups](backup) of a snapshot, the changes and the index runs |
+//! | `feeds/` | The [evicted runs](evicted_run) of the feed index |
 //! | `checkpoints/` | The [root](checkpoint) of all of these |
 //!
 //! An object is uploaded, read back and named by a checkpoint before the manifest refers to it. Only then may
@@ -14,6 +15,7 @@
 mod backup;
 mod catalog;
 mod checkpoint;
+mod evicted_run;
 mod eviction;
 mod policy;
 mod remote_store;
@@ -25,6 +27,7 @@ mod summary;
 mod worker;
 
 pub(crate) use self::checkpoint::TierState;
+pub(crate) use self::evicted_run::RUN_PART_BYTES;
 pub use self::policy::TierConfig;
 pub use self::remote_store::{ObjectClient, PutMode};
 pub use self::restore::{RestoreSummary, initialize_store, inspect_store, restore_node};

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use vatrena_types::{Digest, Height};
 
 use super::catalog::{CATALOG_DIRECTORY, CatalogStore, Entry, SegmentRef, Target};
+use super::evicted_run::RunCache;
 use super::remote_store::{ObjectClient, RemoteStore};
 use super::sealed_segment::{SegmentIndex, verify_segment};
 use crate::disk::DiskPath;
@@ -59,6 +60,7 @@ pub struct SealedLog {
     pub(super) store: RemoteStore,
     root: RwLock<Arc<Vec<Entry>>>,
     cache: Mutex<Cache>,
+    pub(super) run_cache: RunCache,
     /// The first height of the lowest entry in which a read has failed.
     failed_height: Mutex<Option<Height>>,
 }
@@ -75,6 +77,7 @@ impl SealedLog {
             store: RemoteStore::new(client, chain_id, state.store_id),
             root: RwLock::new(Arc::new(state.contents.root)),
             cache: Mutex::default(),
+            run_cache: RunCache::default(),
             failed_height: Mutex::default(),
         }))
     }

@@ -21,6 +21,7 @@ use crate::memory_node::{
 };
 
 const FIRST_SEGMENT: &str = "/data/batches/segments/0000000000.segment";
+const EVICTED_RUN: &str = "/data/feed-index/1-2-0-1-0123456789abcdef.run";
 
 #[derive(Debug, Default)]
 struct MemoryStore {
@@ -98,6 +99,8 @@ fn cover_blocks(disk: &MemoryDisk, blocks: &[Block]) {
         create_directory(path.get_parent()).unwrap();
         write_atomically(path, &snapshot).unwrap();
     }
+    create_directory(disk.get_path(EVICTED_RUN).get_parent()).unwrap();
+    write_atomically(disk.get_path(EVICTED_RUN), &[]).unwrap();
 }
 
 /// The node has no free space, so it evicts all that it may.
@@ -181,11 +184,9 @@ fn the_store_replaces_a_lost_index_manifest_or_disk() {
     crash_at_every_write(&MemoryDisk::new(1), restore, |disk, _| {
         _ = restore(disk);
         assert!(open_node(disk, &store).unwrap().has_blocks(&blocks));
-        assert!(
-            disk.get_path("/data/snapshots/current")
-                .try_exists()
-                .unwrap()
-        );
+        for path in ["/data/snapshots/current", EVICTED_RUN] {
+            assert!(disk.get_path(path).try_exists().unwrap(), "{path}");
+        }
     });
 }
 

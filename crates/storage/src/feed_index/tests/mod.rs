@@ -1,3 +1,5 @@
+mod eviction;
+
 use std::fs;
 
 use std::path::Path;
