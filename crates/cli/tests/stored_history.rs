@@ -17,6 +17,9 @@ use vatrena_node::key_file::read_secret_key;
 const VALIDATOR_COUNT: u16 = 5;
 /// The validators that need no peer: the intact, the archived and the killed one.
 const COMPLETE_VALIDATORS: [u16; 3] = [0, 1, 3];
+const ARCHIVED_VALIDATORS: [u16; 2] = [1, 2];
+/// It exists while the node needs its archive.
+const IMPORT_BACKUP: &str = "data/batches/archived.manifest";
 
 macro_rules! test_releases {
     ($($module:ident: $version:literal),*) => {$(
@@ -29,6 +32,11 @@ macro_rules! test_releases {
             #[test]
             fn every_node_serves_the_whole_history() {
                 super::assert_every_node_serves_the_history($version);
+            }
+
+            #[test]
+            fn stores_replace_the_archives_despite_a_kill_at_each_step() {
+                super::assert_stores_replace_the_archives($version);
             }
         }
     )*};
@@ -100,6 +108,82 @@ fn assert_every_node_serves_the_history(version: &str) {
     }
 }
 
+/// Follows the upgrade steps of `docs/object-store.md` on the intact and on the damaged archive.
+fn assert_stores_replace_the_archives(version: &str) {
+    let network = extract_network(version);
+    let directory = &network.path().to_owned();
+    let archived_files = read_archived_files(directory);
+    let start_node =
+        |index| Process::spawn_command(directory, &format!("node --dir validator-{index}"));
+    // Kills the node once each path has appeared or disappeared.
+    let kill_at_steps = |index, steps: &[(&str, bool)]| {
+        for &(name, is_expected) in steps {
+            let (mut process, path) = (
+                start_node(index),
+                locate_node(directory, index).0.join(name),
+            );
+            wait_until(&format!("{name} exists: {is_expected}"), || {
+                assert!(process.is_running(), "{}", process.read_output());
+                path.exists() == is_expected
+            });
+            process.stop_with(Signal::KILL);
+        }
+    };
+    for index in ARCHIVED_VALIDATORS {
+        assign_free_ports(&locate_node(directory, index));
+        kill_at_steps(
+            index,
+            &[("data/manifest/first.log", true), (IMPORT_BACKUP, true)],
+        );
+    }
+    // This gives the nodes each other's addresses.
+    let mut devnet = Devnet::start_in(network, VALIDATOR_COUNT);
+    assert!(devnet.process.stop_with(Signal::TERM).success());
+
+    let mut processes =
+        BTreeMap::from_iter((0..VALIDATOR_COUNT).map(|index| (index, start_node(index))));
+    for index in ARCHIVED_VALIDATORS {
+        processes.remove(&index).unwrap().stop_with(Signal::KILL);
+        edit_config(&locate_node(directory, index), |config| {
+            let store = toml::toml! {
+                location = "store"
+                seal_interval_s = 1
+                backup_interval_s = 1
+            };
+            config.insert("store".into(), store.into());
+        });
+        run_command(directory, &format!("store init --dir validator-{index}")).assert_exit(0);
+        let steps = [
+            ("store/log", true),
+            ("store/checkpoints", true),
+            ("store/parts", true),
+            ("store/backups", true),
+            (IMPORT_BACKUP, false),
+        ];
+        kill_at_steps(index, &steps);
+        processes.insert(index, start_node(index));
+    }
+    drop(processes);
+    assert!(archived_files == read_archived_files(directory));
+
+    for index in ARCHIVED_VALIDATORS {
+        fs::remove_dir_all(directory.join(format!("archive-{index}"))).unwrap();
+    }
+    devnet.restart_network();
+    for index in ARCHIVED_VALIDATORS {
+        select_node(directory, index);
+        assert_log_is_equal(directory);
+        assert_feeds_are_equal(directory);
+        assert_receipts_are_equal(directory);
+    }
+    assert!(devnet.process.stop_with(Signal::TERM).success());
+    let old_audit: Value = serde_json::from_str(&read_expected(directory, "audit-0.json")).unwrap();
+    for index in ARCHIVED_VALIDATORS {
+        let audit = audit_node(directory, index);
+        assert!(audit["settled_count"].as_u64() >= old_audit["settled_count"].as_u64());
+    }
+}
+
 fn assert_log_is_equal(directory: &Path) {
     let log = parse_lines(&read_from_node(directory, "log --transactions --json"));
     let expected_log = parse_lines(&read_expected(directory, "log.jsonl"));
@@ -164,7 +248,7 @@ fn assert_has_fields(actual: &Value, expected: &Value) {
     }
 }
 
-/// Extracts the fixture, and makes its archive links absolute, as `vatrena archive` wrote them.
+/// Extracts the fixture, and makes its archive links absolute, as the release wrote them.
 fn extract_network(version: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
@@ -205,13 +289,23 @@ fn locate_node(directory: &Path, index: u16) -> NodeDirectory {
     NodeDirectory(directory.join(format!("validator-{index}")))
 }
 
+fn edit_config(node: &NodeDirectory, edit: impl FnOnce(&mut toml::Table)) {
+    let path = node.get_config_path();
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    edit(&mut config);
+    fs::write(path, config.to_string()).unwrap();
+}
+
+fn assign_free_ports(node: &NodeDirectory) {
+    edit_config(node, |config| {
+        for plane in ["control", "bulk", "api", "operator"] {
+            config[&format!("{plane}_listen")] = format!("127.0.0.1:{}", reserve_ports(1)).into();
+        }
+    });
+}
+
 fn run_node_alone(directory: &Path, index: u16, height: u64) {
-    let config_path = locate_node(directory, index).get_config_path();
-    let mut config: toml::Table = fs::read_to_string(&config_path).unwrap().parse().unwrap();
-    for plane in ["control", "bulk", "api", "operator"] {
-        config[&format!("{plane}_listen")] = format!("127.0.0.1:{}", reserve_ports(1)).into();
-    }
-    fs::write(config_path, config.to_string()).unwrap();
+    assign_free_ports(&locate_node(directory, index));
     let mut node = Process::spawn_command(directory, &format!("node --dir validator-{index}"));
     wait_until("the node has executed its log", || {
         assert!(node.is_running(), "{}", node.read_output());

@@ -273,3 +273,86 @@ impl ObjectClient for StoreClient {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Read, Write},
+        net::TcpListener,
+    };
+
+    use vatrena_network::{ClientClass, Direction};
+
+    use super::*;
+
+    const OBJECT_BYTES: usize = 512 << 10;
+    const BYTES_PER_SECOND: u64 = 256 << 10;
+
+    /// Answers one `PUT` of [`OBJECT_BYTES`].
+    fn receive_upload(listener: &TcpListener) {
+        let mut reader = BufReader::new(listener.accept().unwrap().0);
+        let mut lines = reader.by_ref().lines();
+        lines.find(|line| line.as_ref().unwrap().is_empty());
+        reader.read_exact(&mut vec![0; OBJECT_BYTES]).unwrap();
+        let response = b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n";
+        reader.get_mut().write_all(response).unwrap();
+    }
+
+    /// Uploads an object to an S3 server on loopback. Returns the duration, and the bytes that the budget has charged.
+    fn measure_upload(separate_link: bool) -> (Duration, u64) {
+        let (directory, supervisor) = (tempfile::tempdir().unwrap(), Supervisor::default());
+        let credentials = "access_key_id = 'node'\nsecret_access_key = 'secret'";
+        std::fs::write(directory.path().join("s3.toml"), credentials).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = StoreConfig {
+            location: "s3://ledger/node".into(),
+            endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+            credentials_file: Some("s3.toml".into()),
+            separate_link,
+            ..StoreConfig::default()
+        };
+        let budget = LinkBudget::new(true);
+        for direction in [Direction::Egress, Direction::Ingress] {
+            budget.set_rates(
+                direction,
+                BYTES_PER_SECOND,
+                [BYTES_PER_SECOND; ClientClass::COUNT],
+            );
+        }
+        let dispatched_budget = budget.clone();
+        let run_dispatcher = move |supervisor: &Supervisor| {
+            dispatched_budget.run_dispatcher(|| supervisor.is_stopping());
+            Ok(())
+        };
+        supervisor
+            .spawn_thread("link-budget", run_dispatcher)
+            .unwrap();
+        let server =
+            vatrena_runtime::spawn_thread("server", move || receive_upload(&listener)).unwrap();
+        let link = (budget.clone(), None);
+        let client = StoreClient::new(directory.path(), &config, link, supervisor.clone()).unwrap();
+        let (contents, started_at) = (vec![7; OBJECT_BYTES].into(), Instant::now());
+        client
+            .put_object("object", contents, PutMode::Overwrite)
+            .unwrap();
+        let duration = started_at.elapsed();
+        server.join().unwrap();
+        supervisor.request_stop();
+        supervisor.join_threads().unwrap();
+        (
+            duration,
+            budget.get_client_usage()[Direction::Egress as usize]
+                .iter()
+                .sum(),
+        )
+    }
+
+    #[test]
+    fn upload_draws_on_the_link_budget_unless_the_store_has_a_separate_link() {
+        let (duration, charged_bytes) = measure_upload(false);
+        assert!(charged_bytes >= OBJECT_BYTES as u64, "{charged_bytes}");
+        // The object takes 2 s at the budget's rate, less one burst.
+        assert!(duration >= Duration::from_secs(1), "{duration:?}");
+        assert_eq!(measure_upload(true).1, 0);
+    }
+}
