@@ -15,7 +15,7 @@
 1. e0528ac6 restarted the node once the files had changed. It [paused settlement per file](bug-restart-per-restored-file.md), [discarded a usable index](bug-second-rebuild-discards-usable-index.md), and [stopped a node with a failing archive](bug-restore-stops-node-with-failing-archive.md).
 2. 1137b427 rebuilt at a start, after reading all that the index covered. It [paused a change](bug-change-runs-second-rebuild.md), [filled the disk](bug-second-rebuild-fills-disk.md), and [raced with the restore](bug-second-rebuild-races-with-restore.md).
 
-**Workaround.** If no peer has the batches, [delete `data/batches/checkpoint`](../../docs/storage.md#archiving) after the restore.
+**Workaround.** If no peer has the batches, delete `data/batches/checkpoint` after the restore.
 
 **Test.** In `crates/storage/tests/storage`, `a_copy_that_is_restored_after_an_index_rebuild_is_read` and `restored_segments.rs` cover the fix, and `deleting_the_checkpoint_indexes_restored_batches` the workaround. `batches_that_are_restored_after_a_rebuild_are_indexed` is expected to fail.
 
