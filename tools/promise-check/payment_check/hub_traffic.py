@@ -139,14 +139,18 @@ class HubTraffic:
         return transfer
 
     def _repeat_payment(self, transfer: Transfer) -> None:
-        """Resend `transfer` in a new message and with another payload, and ask for its status."""
+        """Resend `transfer`, also with another payload or amount, and ask for the statuses."""
         debtor, other = transfer.debtor_bank, replace(transfer, creditor_iban=messages.OTHER_IBAN)
+        # Its `EndToEndId` differs too, which is all that the status request quotes of the amount.
+        different = replace(transfer, amount=transfer.amount + 5 * _CENT)
         calls = [
             (debtor, messages.format_payment(transfer), transfer),
             (debtor, messages.format_payment(other), other),
             (debtor, messages.format_status_request(transfer), transfer),
+            (debtor, messages.format_payment(different), different),
+            (debtor, messages.format_status_request(different), different),
         ]
-        self._post_concurrently(self._random.sample(calls, 2))
+        self._post_concurrently(self._random.sample(calls, 3))
 
     def _recall_payment(self, transfer: Transfer) -> None:
         recall = messages.format_recall(transfer, transfer.tx_id)
