@@ -111,7 +111,7 @@ def test_no_id_of_a_withheld_payment_is_paid_later(devnet: Path, binary: str) ->
 def test_validators_refuse_ids_that_a_client_has_not_checked(
     devnet: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("vatrena.client.normalize_details", lambda details: details)
+    monkeypatch.setattr("vatrena._signing.normalize_details", lambda details: details)
     with Client(devnet / "genesis.toml", timeout_s=2) as client:
         with pytest.raises(OutcomeUnknownError, match="refused: invalid UETR"):
             send_payment(client, devnet, details=PaymentDetails(0, uuid.UUID(int=0)))

@@ -181,7 +181,7 @@ def test_payment_that_an_old_release_may_have_made_is_not_sent(
         sent.extend(transactions)
         return [NotSentError("no validator")] * len(transactions)
 
-    monkeypatch.setattr("vatrena.client.submit_group", record_group)
+    monkeypatch.setattr("vatrena._settlement.submit_group", record_group)
     for is_unpaid in (False, True):
         sent.clear()
         with Client(

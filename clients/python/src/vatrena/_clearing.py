@@ -1,6 +1,5 @@
 """The calls of `Client` for instant payments, returns and recalls."""
 
-import abc
 import time
 import uuid
 from dataclasses import replace
@@ -10,8 +9,8 @@ from decimal import Decimal
 from ._arguments import check_type
 from ._borsh import encode_text
 from ._details_codec import convert_to_day
+from ._settlement import SettlementCalls
 from ._submission import find_follow_up
-from ._validators import ValidatorPool
 from .assertion import compute_reservation_key
 from .crypto import SigningKey
 from .errors import FormatError, OutcomeUnknownError, UnavailableError
@@ -20,7 +19,6 @@ from .payment import FollowUp, PaymentDetails
 from .receipt import SettlementReceipt
 from .status import Settlement
 from .transaction import (
-    NAMESPACES,
     Accept,
     Operation,
     Pay,
@@ -33,26 +31,7 @@ from .transaction import (
 )
 
 
-class ClearingCalls(abc.ABC):
-    _pool: ValidatorPool
-
-    @abc.abstractmethod
-    def _send_operation(
-        self,
-        key: SigningKey,
-        signer: str,
-        operation: Operation,
-        details: PaymentDetails,
-        business_date: date | None,
-        remittance: bytes = b"",
-    ) -> Settlement: ...
-
-    @abc.abstractmethod
-    def _parse_amount(self, amount: Decimal | str, currency: str) -> int: ...
-
-    @abc.abstractmethod
-    def _find_payer_member(self, payer: str) -> int: ...
-
+class ClearingCalls(SettlementCalls):
     def reserve_payment(
         self,
         key: SigningKey,
@@ -208,12 +187,6 @@ class ClearingCalls(abc.ABC):
         if self._pool.genesis.compute_first_follow_up_date(header.height, day) < horizon:
             raise OutcomeUnknownError(f"the network has forgotten the ids before {horizon}")
         return None
-
-
-def select_namespace(details: PaymentDetails, operation: Operation) -> PaymentDetails:
-    """Return `details` in the namespace of `operation`, if that has one."""
-    namespace = NAMESPACES.get(type(operation), details.namespace)
-    return details if namespace is details.namespace else replace(details, namespace=namespace)
 
 
 def _get_reserve(transaction: Transaction) -> Reserve:

@@ -1,0 +1,311 @@
+"""The calls of `Client` that submit or look up transactions, and return their statuses."""
+
+import contextlib
+import functools
+import itertools
+import time
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from datetime import date
+
+from ._arguments import check_key, check_type
+from ._encryption import recognize_answer
+from ._input import (
+    list_payment_ids,
+    normalize_account,
+)
+from ._signing import SigningCalls
+from ._submission import NoEffectError, find_claim, resolve_reservation, submit_group
+from .change import compute_revocation_delay_ms
+from .crypto import SigningKey
+from .errors import (
+    AccessDeniedError,
+    ExpiredError,
+    FormatError,
+    NotSentError,
+    OutcomeUnknownError,
+    QuotaExceededError,
+    UnavailableError,
+    VatrenaError,
+    WithheldError,
+)
+from .genesis import PAYMENT_IDS_PROTOCOL
+from .outcome import Outcome
+from .payment import PaymentClaim, PaymentDetails, SequenceClaim
+from .receipt import SettlementReceipt
+from .status import (
+    Answer,
+    Settlement,
+    compute_past_status,
+    compute_status,
+    is_cancellation,
+    may_be_unrecorded,
+)
+from .transaction import (
+    Operation,
+    RevokeCredential,
+    RotateKey,
+    Transaction,
+)
+
+_MAX_TRANSACTIONS_IN_FLIGHT = 5_000
+
+# The results that concern one transaction, and say nothing about the others.
+_INDIVIDUAL_RESULTS = Settlement | NoEffectError | WithheldError | QuotaExceededError | FormatError
+
+
+def _unwrap_result(result: Settlement | VatrenaError) -> Settlement:
+    if isinstance(result, VatrenaError):
+        raise result
+    return result
+
+
+def check_not_cancelled(submitted: Transaction, settlement: Settlement) -> Settlement:
+    first = settlement.receipt.transaction
+    if is_cancellation(first) and first.body.payer == submitted.body.payer:
+        claim = submitted.list_claims()[0]
+        raise ExpiredError(f"{claim} is cancelled, so a new attempt needs another sequence or id")
+    return settlement
+
+
+class SettlementCalls(SigningCalls):
+    _is_unpaid_before_upgrade: bool
+
+    def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Settlement]:
+        """Submit `transactions` and return their outcomes. They execute in no particular order.
+
+        The timeout applies to each group of 5,000; once it has passed, no further group is sent.
+        Unless all have an outcome, it raises an `OutcomeUnknownError` whose `results` has the
+        settlement or the error of each one. Submitting all of them again is safe.
+        """
+        check_type("transactions", transactions, Sequence)
+        for transaction in transactions:
+            check_type("an element of transactions", transaction, Transaction)
+        results: list[Settlement | VatrenaError] = []
+        for start in range(0, len(transactions), _MAX_TRANSACTIONS_IN_FLIGHT):
+            results += self._settle_group(transactions[start : start + _MAX_TRANSACTIONS_IN_FLIGHT])
+            if not all(isinstance(result, _INDIVIDUAL_RESULTS) for result in results[start:]):
+                break
+        errors = [result for result in results if isinstance(result, VatrenaError)]
+        if not errors:
+            return [result for result in results if isinstance(result, Settlement)]
+        if all(isinstance(result, AccessDeniedError) for result in results):
+            raise errors[0]
+        unsent_count = len(transactions) - len(results)
+        error = OutcomeUnknownError(
+            f"{len(errors) + unsent_count} of {len(transactions)} transactions have no outcome; "
+            f"the first: {errors[0]}"
+        )
+        error.results = results + [NotSentError("not sent: an earlier group failed")] * unsent_count
+        raise error
+
+    def submit_until_final(self, transaction: Transaction) -> Settlement:
+        """Submit `transaction` and return its outcome, or raise `ExpiredError` after its expiry.
+
+        The expiry binds this signed copy; `cancel_transaction` ends all others too. It raises
+        `OutcomeUnknownError` only if the network finalizes no block within the timeout after the
+        expiry, or if the copy has expired and another transaction has one of its ids.
+        """
+        check_type("transaction", transaction, Transaction)
+        if settlement := self._settle_before_expiry(transaction):
+            return settlement
+        claims = transaction.list_claims()
+        find_answer = functools.partial(
+            find_claim, self._pool, submitted=transaction, after_expiry=True
+        )
+        try:
+            # An earlier attempt may have only one of the ids, so each must be absent.
+            answer = next(filter(None, map(find_answer, claims)), None)
+        except UnavailableError as error:
+            raise OutcomeUnknownError(str(error)) from error
+        expiry = ExpiredError(f"the transaction for {claims[0]} expired without effect")
+        result = self._compute_status(transaction, answer or expiry)
+        self._wait_for_revocations([result])
+        return _unwrap_result(result)
+
+    def cancel_transaction(self, key: SigningKey, transaction: Transaction) -> Settlement:
+        """End every attempt with the sequence or the ids of `transaction`, whoever has signed it.
+
+        It claims the ids with a `Void`, or the sequence with a payment of zero, and raises
+        `ExpiredError`. If an attempt has come first, the result is that of a repetition with
+        `send_payment`.
+        """
+        check_key(key)
+        check_type("transaction", transaction, Transaction)
+        sign_cancellation = functools.partial(self._sign_cancellation, key, transaction)
+        try:
+            settlement = self._settle_attempt(sign_cancellation(), sign_cancellation, transaction)
+        except WithheldError:
+            raise
+        except (OutcomeUnknownError, AccessDeniedError) as error:
+            raise OutcomeUnknownError(
+                f"an attempt may be valid, and its cancellation is not confirmed: {error}"
+            ) from error
+        return check_not_cancelled(transaction, settlement)
+
+    def find_receipt(self, payer: str, sequence: int) -> SettlementReceipt | None:
+        """Return the receipt of the transaction that consumed a sequence, or `None` if none has."""
+        answer = find_claim(self._pool, SequenceClaim(normalize_account(payer), sequence))
+        return answer.own if answer else None
+
+    def find_payment(self, member: str, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
+        """Return the receipt for a payment id of the payer's `member`, or `None`.
+
+        If only a duplicate has the id, it is the receipt that decides the duplicate's status.
+        An instant payment has the outcome `RESERVED` only while it has no final state.
+        """
+        member_index = self._find_member_index(member)
+        claims = (PaymentClaim(member_index, id_) for id_ in list_payment_ids(payment_id))
+        answer = next(filter(None, (find_claim(self._pool, claim) for claim in claims)), None)
+        if answer is None or not answer.own.proof.outcome.is_duplicate():
+            return resolve_reservation(self._pool, answer.own) if answer else None
+        settlement = _unwrap_result(self._compute_status(answer.own.transaction, answer))
+        return answer.own if settlement.outcome is Outcome.ID_USED else settlement.receipt
+
+    def _send_operation(
+        self,
+        key: SigningKey,
+        signer: str,
+        operation: Operation,
+        details: PaymentDetails,
+        business_date: date | None,
+        remittance: bytes = b"",
+    ) -> Settlement:
+        check_type("details", details, PaymentDetails)
+        sign_attempt = functools.partial(
+            self.sign_operation,
+            key,
+            signer,
+            0,
+            operation,
+            remittance,
+            details=details,
+            business_date=business_date,
+        )
+        transaction = sign_attempt()
+        return check_not_cancelled(transaction, self._settle_attempt(transaction, sign_attempt))
+
+    def _settle_before_expiry(self, transaction: Transaction) -> Settlement | None:
+        expires_at_s = transaction.body.expires_at_ms / 1000
+        while (started_at_s := time.time()) < expires_at_s:
+            (result,) = self._settle_group([transaction])
+            if isinstance(result, Settlement | AccessDeniedError | WithheldError):
+                return _unwrap_result(result)
+            time.sleep(max(min(started_at_s + self.timeout_s, expires_at_s) - time.time(), 0))
+        return None
+
+    def _settle_attempt(
+        self,
+        attempt: Transaction,
+        sign_again: Callable[[], Transaction],
+        payment: Transaction | None = None,
+    ) -> Settlement:
+        """Submit `attempt`, and a new one if the log is dated after its expiry."""
+        payments = [payment] if payment else None
+        (result,) = self._settle_group([attempt], payments)
+        if (
+            isinstance(result, NoEffectError)
+            and self._pool.log_timestamp_ms > attempt.body.expires_at_ms
+        ):
+            (result,) = self._settle_group([sign_again()], payments)
+        return _unwrap_result(result)
+
+    def _settle_group(
+        self, transactions: Sequence[Transaction], payments: Sequence[Transaction] | None = None
+    ) -> list[Settlement | VatrenaError]:
+        """Return the status of each transaction, or of each of the `payments` that they cancel."""
+        if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
+            self._check_activation(transactions)
+        refusals = list(map(self._check_recorded, transactions))
+        sendable = list(itertools.compress(transactions, (not error for error in refusals)))
+        sent_answers = iter(submit_group(self._pool, sendable) if sendable else ())
+        answers = [error or next(sent_answers) for error in refusals]
+        if any(isinstance(answer, NoEffectError | QuotaExceededError) for answer in answers):
+            # The cause may be the date of the log.
+            with contextlib.suppress(VatrenaError):
+                self._refresh_genesis()
+        results = list(map(self._compute_status, payments or transactions, answers))
+        self._wait_for_revocations(results)
+        return results
+
+    def _check_recorded(self, transaction: Transaction) -> WithheldError | None:
+        if self._is_unpaid_before_upgrade or not may_be_unrecorded(
+            transaction, self.genesis.version, self._pool.compute_id_horizon()
+        ):
+            return None
+        return WithheldError(
+            "a version before 0.3.0 launched this network and recorded too few ids, so nothing "
+            "shows whether it made this payment; if the payer's statement lacks it, create the "
+            "Client with unpaid_before_upgrade=True; nothing was sent"
+        )
+
+    def _check_activation(self, transactions: Sequence[Transaction]) -> None:
+        if any(map(Transaction.has_payment_id, transactions)):
+            try:
+                self._refresh_genesis()
+            except UnavailableError as error:
+                raise NotSentError(str(error)) from error
+            if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
+                raise NotSentError(
+                    "payment ids need protocol version 2, which the members activate with "
+                    "`vatrena change propose --protocol-version 2`"
+                )
+
+    def _compute_status(
+        self, payment: Transaction, answer: Answer | VatrenaError
+    ) -> Settlement | VatrenaError:
+        try:
+            return self._apply_status_table(payment, answer)
+        except UnavailableError as error:
+            return OutcomeUnknownError(str(error))
+
+    def _resolve_reservations(self, payment: Transaction, answer: Answer) -> Answer:
+        """Replace each reservation with its final state, unless this call has just sent it."""
+        if answer.own.transaction is payment and not answer.holders:
+            return answer
+        own, *holders = (
+            resolve_reservation(self._pool, receipt) for receipt in (answer.own, *answer.holders)
+        )
+        return Answer(own, holders)
+
+    def _apply_status_table(
+        self, payment: Transaction, answer: Answer | VatrenaError
+    ) -> Settlement | VatrenaError:
+        if not isinstance(answer, Answer | NoEffectError | QuotaExceededError | ExpiredError):
+            return answer
+        if payment.has_unreadable_payload():
+            payment = self._pool.keyring.decrypt_transaction(payment)
+        horizon = self._pool.compute_id_horizon()
+        if (payment.business_date or date.max) >= horizon:
+            if isinstance(answer, Answer):
+                answer = self._resolve_reservations(payment, answer)
+                answer = recognize_answer(self._pool, payment, answer)
+                return compute_status(payment, answer, self.genesis.version)
+            return self._find_date_error(payment) or answer
+        # An own receipt proves no rejection now, since its ids may have paid under a later date.
+        try:
+            answers = [
+                find_claim(self._pool, claim, submitted=payment) for claim in payment.list_claims()
+            ]
+        except AccessDeniedError:
+            answers = []
+        receipts = [
+            resolve_reservation(self._pool, receipt)
+            for found in (recognize_answer(self._pool, payment, item) for item in answers if item)
+            for receipt in (found.own, *found.holders)
+        ]
+        return compute_past_status(payment, receipts, horizon, self.genesis.version)
+
+    def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
+        """Wait until every correct node refuses the credentials that `results` have ended."""
+        for result in results:
+            if not isinstance(result, Settlement) or not result.is_settled:
+                continue
+            operation = result.receipt.transaction.body.operation
+            if isinstance(operation, RevokeCredential) or (
+                isinstance(operation, RotateKey)
+                and any(entry.name == operation.account for entry in self.genesis.validators)
+            ):
+                time_ms = result.receipt.certificate.statement.timestamp_ms
+                time.sleep(compute_revocation_delay_ms(self.genesis, time_ms) / 1000)
+                return
