@@ -12,7 +12,10 @@ use vatrena_runtime::{
 use vatrena_storage::FinalizedLog;
 use vatrena_types::FinalizedBlock;
 
-use crate::{ApiMetrics, Drain, Freshness, OwnLane, SocketBudget};
+use crate::{
+    drain::Drain, freshness::Freshness, metrics::ApiMetrics, own_lane::OwnLane,
+    socket_budget::SocketBudget,
+};
 
 /// The API's settings from `node.toml`.
 pub struct ApiConfig {

@@ -9,103 +9,71 @@
 //! ```
 //!
 //! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
+//!
+//! The directories are layers, and each imports only from the ones before it: `transport`, `access`, `state`,
+//! `reads`, `submission` and `server`. The files beside this one precede them all, except for `monitor`.
 
-mod absence;
 mod access;
-mod admission;
-mod buffers;
-mod changes;
-mod commits;
-mod connection;
 mod context;
 mod drain;
 mod fair_pool;
-mod feed;
 mod filter;
-mod finality;
 mod freshness;
-mod handover;
-mod head;
-mod ingress;
-mod listener;
-mod log_stream;
+mod limits;
 mod metrics;
 mod monitor;
-mod offer_listener;
 mod own_lane;
-mod paced_stream;
-mod quota;
-mod read_pool;
 mod reads;
-mod replay;
-mod retention;
-mod screening;
-mod service;
-mod session;
-mod settlements;
-mod standard_services;
-mod submit_batches;
-mod submit_stream;
-mod tls;
-mod unproven_reads;
-mod write_buffer;
+mod refusals;
+mod server;
+mod socket_budget;
+mod state;
+mod submission;
+mod transport;
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
-use futures_util::FutureExt;
-use vatrena_execution::Settlements;
-
-use self::{
-    access::Principals, admission::Admission, buffers::BufferBudget, commits::SealedBatches,
-    fair_pool::FairPool, finality::RecentBlocks, handover::HandoverService, ingress::IngressQueue,
-    log_stream::LogPermits, monitor::DiskShortage, quota::VolumeQuotas, read_pool::ReadPool,
-    session::CertificateGroups, settlements::CommittedBatches, standard_services::StandardServices,
-    tls::TlsAcceptor,
-};
 pub use self::{
     context::{ApiConfig, ApiContext},
     drain::Drain,
     filter::ApiFilter,
     freshness::{Freshness, FreshnessInput, FreshnessQueues},
-    listener::SocketBudget,
     metrics::{ApiMetrics, ApiReport, CredentialExpiry},
-    offer_listener::OfferListener,
     own_lane::{OwnLane, TARGET_BATCH_BYTES},
-    paced_stream::{PacedStream, ReadBacklog},
+    server::offer_listener::OfferListener,
+    socket_budget::SocketBudget,
+    transport::paced_stream::{PacedStream, ReadBacklog},
+};
+use anyhow::Result;
+use futures_util::FutureExt;
+use vatrena_execution::Settlements;
+
+use crate::{
+    access::{principals::Principals, quota::VolumeQuotas},
+    fair_pool::FairPool,
+    server::listener,
+    state::{
+        ApiState,
+        admission::Admission,
+        disk_shortage::DiskShortage,
+        ingress_queue::IngressQueue,
+        log_permits::LogPermits,
+        own_batches::{CommittedBatches, SealedBatches},
+        read_pool::ReadPool,
+        recent_blocks::RecentBlocks,
+        session::CertificateGroups,
+    },
+    submission::{commits, ingress, settlements},
+    transport::{
+        buffers::BufferBudget, handover::HandoverService, standard_services::StandardServices,
+        tls::TlsAcceptor,
+    },
 };
 
 /// At the connection limit, a connection without a request for this long yields to a new one.
 const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reads also wait for the disk, so they have more threads than their share of the CPU.
 const READ_THREADS_PER_SHARD: usize = 2;
-
-/// What the threads of the API share.
-struct ApiState {
-    context: Arc<ApiContext>,
-    settlements: Settlements,
-    /// The result of [`changes::read_any_certificate`], once there is one.
-    any_certificate: tokio::sync::OnceCell<bytes::Bytes>,
-    filter: Option<Arc<dyn ApiFilter>>,
-    tls_acceptor: TlsAcceptor,
-    principals: Principals,
-    connections: Arc<FairPool>,
-    buffer_budget: Arc<BufferBudget>,
-    freshness: Arc<Freshness>,
-    volume_quotas: VolumeQuotas,
-    disk_shortage: DiskShortage,
-    read_pool: ReadPool,
-    admission: Admission,
-    certificate_groups: CertificateGroups,
-    recent_blocks: Arc<RecentBlocks>,
-    ingress_queue: IngressQueue,
-    sealed_batches: SealedBatches,
-    committed_batches: CommittedBatches,
-    log_permits: LogPermits,
-    standard_services: StandardServices,
-    handover: vatrena_proto::handover_server::HandoverServer<HandoverService>,
-    shards: Vec<tokio::runtime::Handle>,
-}
 
 /// Binds `api_listen` and starts the threads of the API. A follower serves only reads.
 pub fn start_threads(
@@ -163,7 +131,10 @@ pub fn start_threads(
     spawn_thread("api-monitor", |api| monitor::run_monitor_thread(api))?;
     for index in 0..READ_THREADS_PER_SHARD * config.api_threads {
         spawn_thread(&format!("api-read-{index}"), |api| {
-            read_pool::run_read_thread(api)
+            while !api.context.supervisor.is_stopping() {
+                api.read_pool.run_next_read(api);
+            }
+            Ok(())
         })?;
     }
     if membership.member.is_some() {

@@ -1,69 +1,15 @@
 //! The monitor thread, which follows the ledger and the disk on behalf of the other threads.
 
-use std::{
-    sync::atomic::{
-        AtomicU64,
-        Ordering::{Acquire, Release},
-    },
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::{DiskBudget, DiskSpace, LocalSegmentMeter};
+use vatrena_storage::LocalSegmentMeter;
 
-use crate::ApiState;
+use crate::state::ApiState;
 
 /// How often the idle streams of expired credentials are ended, and the disk is measured.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Why the disk has no room for payments, if it has none.
-pub(crate) struct DiskShortage {
-    reason: Mutex<Option<String>>,
-    usable_bytes: AtomicU64,
-}
-
-impl Default for DiskShortage {
-    fn default() -> Self {
-        Self {
-            reason: Mutex::default(),
-            usable_bytes: u64::MAX.into(),
-        }
-    }
-}
-
-impl DiskShortage {
-    pub fn get_reason(&self) -> Option<String> {
-        self.reason.lock().clone()
-    }
-
-    /// Returns the free space above `min_free_disk_mib`.
-    pub fn get_usable_bytes(&self) -> u64 {
-        self.usable_bytes.load(Acquire)
-    }
-
-    fn measure_free_space(&self, budget: &DiskBudget) {
-        // The stores report a file system that fails.
-        let Ok(DiskSpace {
-            free_bytes,
-            min_free_bytes,
-            ..
-        }) = budget.measure_space()
-        else {
-            return;
-        };
-        self.usable_bytes
-            .store(free_bytes.saturating_sub(min_free_bytes), Release);
-        *self.reason.lock() = (free_bytes < min_free_bytes).then(|| {
-            format!(
-                "the disk is nearly full: {} MiB are free, and min_free_disk_mib is {}",
-                free_bytes >> 20,
-                min_free_bytes >> 20
-            )
-        });
-    }
-}
 
 pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()

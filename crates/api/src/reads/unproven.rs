@@ -1,0 +1,92 @@
+//! The reads that have no proof, so that a client compares the answers of a quorum.
+
+use std::sync::Arc;
+
+use tonic::Status;
+use vatrena_proto::{self as proto, MAX_ACCOUNT_MEMBER_NAMES, Scope};
+use vatrena_types::{AccountId, Digest, Height, NameError, Role};
+
+use crate::reads::call::Read;
+
+const ABSENT: i32 = -1;
+/// Bounds how long one call keeps the executor from the ledger.
+const NAMES_PER_LOCK: usize = 64;
+
+impl Read<'_> {
+    pub async fn read_account_members(
+        &self,
+        request: &proto::GetAccountMembersRequest,
+    ) -> Result<proto::GetAccountMembersResponse, Status> {
+        if !self.principal.has_scope(Scope::Submit) && !self.principal.has_scope(Scope::ReadAll) {
+            return Err(self.principal.deny_read("the members of accounts"));
+        }
+        let name_count = request.names.len();
+        if name_count > MAX_ACCOUNT_MEMBER_NAMES {
+            return Err(Status::invalid_argument(format!(
+                "names has {name_count} entries, expected at most {MAX_ACCOUNT_MEMBER_NAMES}"
+            )));
+        }
+        let names: Result<Arc<[AccountId]>, NameError> =
+            request.names.iter().map(|name| name.parse()).collect();
+        let names = names.map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let mut members = self.look_up_members(names.clone()).await?;
+        if members.contains(&ABSENT) {
+            self.wait_for_certification(Height(request.minimum_height))
+                .await?;
+            members = self.look_up_members(names).await?;
+        }
+        Ok(proto::GetAccountMembersResponse { members })
+    }
+
+    pub async fn read_balance_sample(
+        &self,
+        request: &proto::GetBalanceSampleRequest,
+    ) -> Result<proto::GetBalanceSampleResponse, Status> {
+        let name: AccountId = request
+            .name
+            .parse()
+            .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?;
+        let block_hash = request.block_hash[..].try_into().map(Digest);
+        let block_hash =
+            block_hash.map_err(|_| Status::invalid_argument("block_hash must have 32 bytes"))?;
+        let height = Height(request.height);
+        let read = self
+            .api
+            .read_pool
+            .run_read(self.principal, move |api, principal| {
+                if !api
+                    .settlements
+                    .read_ledger(|ledger| principal.can_read_own(ledger, &name))
+                {
+                    return Err(principal.deny_read(format_args!("account {name}")));
+                }
+                let balance = api
+                    .settlements
+                    .find_balance_sample(height, block_hash, name);
+                balance.ok_or_else(|| {
+                    Status::not_found(format!("no sample of {name} after block {height}"))
+                })
+            });
+        Ok(proto::GetBalanceSampleResponse {
+            balance: read.await?,
+        })
+    }
+
+    async fn look_up_members(&self, names: Arc<[AccountId]>) -> Result<Vec<i32>, Status> {
+        let read = self.api.read_pool.run_read(self.principal, move |api, _| {
+            let mut members = Vec::with_capacity(names.len());
+            for chunk in names.chunks(NAMES_PER_LOCK) {
+                api.settlements.read_ledger(|ledger| {
+                    members.extend(chunk.iter().map(|name| {
+                        match ledger.find_account(name).map(|(_, account)| account.role) {
+                            Some(Role::Customer { member, .. }) => i32::from(member.0),
+                            _ => ABSENT,
+                        }
+                    }));
+                });
+            }
+            Ok(members)
+        });
+        read.await
+    }
+}

@@ -1,0 +1,360 @@
+//! Decides from the node's newest state, before signatures are verified, what enters the log.
+//!
+//! That state may be behind, so no transaction is refused for good on its word. One that is expected
+//! to fail is stored all the same, at a cost in quota, and gets its outcome from the ledger.
+//!
+//! A verdict and its charge depend on the payer's balance and sequences. If the submitter may not read
+//! those, both wait for a valid signature; otherwise forged payments would reveal any balance.
+
+use std::time::Duration;
+
+use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_ledger::{AccountState, Ledger, UsedIds};
+use vatrena_proto::{Refusal, RefusalCause};
+use vatrena_runtime::get_unix_time_ms;
+use vatrena_types::{DEFAULT_MAX_ACCOUNTS, Operation, Outcome, Role, Transaction};
+
+use crate::{
+    access::{
+        principal::Principal,
+        quota::{Charge, VolumeExhaustion},
+    },
+    refusals::refuse_over_quota,
+    state::{ApiState, session::Ticket},
+};
+
+/// The executor waits for the ledger's lock during the forecasts of this many transactions.
+const LOCKED_GROUP_SIZE: usize = 256;
+/// Revocations that a member may send beyond its quotas, which a stolen credential can exhaust.
+const REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
+/// Bytes of approvals of changes, freezes and key replacements that a member may send beyond its quotas.
+/// A customer can exhaust those through a Byzantine lane, and the member must be able to stop both.
+/// The member can use this at every validator, also on a full disk, so the sustained rate is low.
+const ADMINISTRATION_LIMIT: RateLimit = RateLimit::per_second(16, 128 << 10);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Forecast {
+    /// An executed transaction has consumed its sequence or one of its ids.
+    Replay,
+    Unauthorized,
+    /// The network has no directory, so the ledger would let the member's state grow without bound.
+    OverDefaultLimit,
+    /// See [`Ledger::is_unprotected_credit`].
+    UnprotectedCredit,
+    /// It has a used id and no own receipt. It counts as a copy, or as a failure if those are scarce.
+    Duplicate {
+        payer: Role,
+    },
+    Authorized {
+        payer: Role,
+        is_failure_expected: bool,
+    },
+}
+
+impl Forecast {
+    fn is_failure_expected(self) -> bool {
+        !matches!(
+            self,
+            Self::Authorized {
+                is_failure_expected: false,
+                ..
+            }
+        )
+    }
+}
+
+pub(crate) enum Verdict {
+    Store,
+    AnswerFromLog,
+    Refuse(Refusal),
+    /// Screen it again if its signature is valid.
+    Defer,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Signatures {
+    Unverified,
+    Valid,
+}
+
+pub(crate) struct Screener {
+    revocation_limiters: Vec<RateLimiter>,
+    administration_limiters: Vec<RateLimiter>,
+}
+
+impl Screener {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            revocation_limiters: vec![RateLimiter::new(REVOCATION_LIMIT); member_count],
+            administration_limiters: vec![RateLimiter::new(ADMINISTRATION_LIMIT); member_count],
+        }
+    }
+
+    /// Returns one verdict per entry, and charges the expected failures that it admits.
+    pub fn screen_entries(
+        &mut self,
+        api: &ApiState,
+        entries: &mut [(Transaction, Ticket)],
+        signatures: Signatures,
+    ) -> Vec<Verdict> {
+        let is_unverified = signatures == Signatures::Unverified;
+        let mut verdicts = Vec::with_capacity(entries.len());
+        for group in entries.chunks_mut(LOCKED_GROUP_SIZE) {
+            let (now, now_ms) = (api.principals.get_time(), get_unix_time_ms());
+            let disk_shortage = api.find_disk_shortage();
+            let transactions = group.iter().map(|(transaction, _)| transaction);
+            let used_ids = api.settlements.find_known_ids(transactions, now_ms);
+            let forecasts: Vec<_> = api.settlements.read_ledger(|ledger| {
+                let forecast_entry = |(transaction, ticket): &(Transaction, Ticket)| {
+                    let (principal, body) = (&ticket.session.principal, transaction.get_body());
+                    let forecast = forecast_outcome(ledger, ticket, transaction, now_ms, &used_ids);
+                    (
+                        forecast,
+                        is_unverified && !principal.can_read_own(ledger, &body.payer),
+                    )
+                };
+                group.iter().map(forecast_entry).collect()
+            });
+            for ((transaction, ticket), (forecast, is_deferred)) in group.iter_mut().zip(forecasts)
+            {
+                let principal = &ticket.session.principal;
+                let forecast = match forecast {
+                    Forecast::Duplicate { payer } => Forecast::Authorized {
+                        payer,
+                        is_failure_expected: principal
+                            .get_charged_member()
+                            .is_some_and(|member| !api.volume_quotas.has_copy_reserve(now, member)),
+                    },
+                    forecast => forecast,
+                };
+                let refusal = if is_deferred || forecast == Forecast::Replay {
+                    principal
+                        .find_signature_exhaustion(now)
+                        .filter(|_| is_unverified)
+                } else {
+                    (disk_shortage.as_ref().map(refuse_over_quota))
+                        .or_else(|| find_exhaustion(api, principal, forecast, now))
+                };
+                verdicts.push(match refusal {
+                    Some(refusal)
+                        if !self.admit_exemption(principal, transaction, forecast, now) =>
+                    {
+                        if refusal.cause() == RefusalCause::ExpectedRejection
+                            && forecast != Forecast::UnprotectedCredit
+                        {
+                            api.context.metrics.count_failure_quota_refusal();
+                        }
+                        Verdict::Refuse(refusal)
+                    }
+                    _ if is_deferred => Verdict::Defer,
+                    _ if forecast == Forecast::Replay => Verdict::AnswerFromLog,
+                    _ => {
+                        if forecast.is_failure_expected() {
+                            principal
+                                .apply_charge(now, Charge::Failure(transaction.get_bytes().len()));
+                            ticket.is_failure_charged = true;
+                        }
+                        Verdict::Store
+                    }
+                });
+            }
+        }
+        verdicts
+    }
+
+    /// Returns whether a member's transaction is admitted although a quota or the disk refuses it.
+    /// A forgery must not use the allowance, so this verifies the signature itself.
+    fn admit_exemption(
+        &mut self,
+        principal: &Principal,
+        transaction: &Transaction,
+        forecast: Forecast,
+        now: Duration,
+    ) -> bool {
+        let Forecast::Authorized {
+            payer: Role::Member { member },
+            is_failure_expected: false,
+        } = forecast
+        else {
+            return false;
+        };
+        let (limiter, token_count) = match transaction.get_body().operation {
+            Operation::RevokeCredential { .. } if transaction.get_remittance().is_empty() => {
+                (&mut self.revocation_limiters[member], 1)
+            }
+            Operation::ApproveChange
+            | Operation::ApproveExtendedChange
+            | Operation::ApproveVersionedChange
+            | Operation::SetFrozen { .. }
+            | Operation::RotateKey { .. } => (
+                &mut self.administration_limiters[member],
+                transaction.get_bytes().len() as u64,
+            ),
+            _ => return false,
+        };
+        limiter.get_available_tokens(now) >= token_count
+            && principal.verify_exemption(now, transaction)
+            && limiter.try_consume_tokens(now, token_count)
+    }
+}
+
+fn find_exhaustion(
+    api: &ApiState,
+    principal: &Principal,
+    forecast: Forecast,
+    now: Duration,
+) -> Option<Refusal> {
+    if forecast == Forecast::OverDefaultLimit {
+        return Some(refuse_over_quota(format!(
+            "the payer's member exceeds the default max_accounts of {DEFAULT_MAX_ACCOUNTS} or its sequence ranges; the network needs a directory (vatrena member approve)"
+        )));
+    }
+    if forecast == Forecast::UnprotectedCredit {
+        let mut refusal = refuse_over_quota(
+            "the credited account has the name of a settlement account, but another member holds it (vatrena change propose --protect-names)".to_owned(),
+        );
+        refusal.set_cause(RefusalCause::ExpectedRejection);
+        return Some(refusal);
+    }
+    let usable_bytes = api.disk_shortage.get_usable_bytes();
+    if let Forecast::Authorized { payer, .. } = forecast
+        && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
+    {
+        return Some(refuse_over_quota(match exhaustion {
+            VolumeExhaustion::Rate => format!(
+                "the payer's member exceeds member_quota_mib_s, which is {}",
+                match payer {
+                    Role::Customer { member, .. } | Role::Member { member } => api
+                        .context
+                        .membership
+                        .get_value()
+                        .genesis
+                        .get_quota_mib_s(member),
+                    Role::Issuer { .. } => None,
+                }
+                .map_or(api.context.config.member_quota_mib_s, u64::from)
+            ),
+            VolumeExhaustion::DiskShare => format!(
+                "the payer's member has recently stored more than the {} MiB that remain on the disk",
+                usable_bytes >> 20
+            ),
+        }));
+    }
+    let is_unauthorized = forecast == Forecast::Unauthorized;
+    if let Some(member) = principal.get_charged_member()
+        && (api.volume_quotas).exceeds_unconsumed_share(member, is_unauthorized, usable_bytes)
+    {
+        let mut refusal = refuse_over_quota(format!(
+            "the member has exhausted its share of the {} MiB that remain on the disk for transactions that do not settle",
+            usable_bytes >> 20
+        ));
+        if is_unauthorized {
+            refusal.set_cause(RefusalCause::ExpectedRejection);
+        }
+        return Some(refusal);
+    }
+    principal.find_exhaustion(now, forecast.is_failure_expected())
+}
+
+fn forecast_outcome(
+    ledger: &Ledger,
+    ticket: &Ticket,
+    transaction: &Transaction,
+    now_ms: u64,
+    used_ids: &UsedIds,
+) -> Forecast {
+    let authorization = ledger.authorize_transaction(transaction, now_ms, used_ids);
+    let is_repetition = match authorization {
+        Err(Outcome::SequenceUsed | Outcome::IdUsed) => true,
+        Err(Outcome::UnknownPayer | Outcome::WrongMember) => false,
+        _ => transaction.is_version_6() && !used_ids.find_used_fields(transaction).is_empty(),
+    };
+    // A forgery takes the same path whether or not its claim is consumed.
+    if is_repetition
+        && !ticket.is_replay_stored
+        && ticket
+            .session
+            .principal
+            .can_learn_outcome(ledger, transaction)
+    {
+        return Forecast::Replay;
+    }
+    match authorization {
+        Ok(index) if is_repetition => Forecast::Duplicate {
+            payer: ledger.get_accounts()[index as usize].role,
+        },
+        Ok(index) if ledger.exceeds_default_limits(index, transaction) => {
+            Forecast::OverDefaultLimit
+        }
+        Ok(_) if ledger.is_unprotected_credit(transaction) => Forecast::UnprotectedCredit,
+        Ok(index) => {
+            let payer = &ledger.get_accounts()[index as usize];
+            Forecast::Authorized {
+                payer: payer.role,
+                is_failure_expected: !is_likely_to_settle(ledger, payer, transaction),
+            }
+        }
+        Err(_) => Forecast::Unauthorized,
+    }
+}
+
+/// Recognizes the usual rejections. Any other is charged once it has happened.
+fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Transaction) -> bool {
+    match transaction.get_body().operation {
+        Operation::Pay { payee, amount, .. }
+        | Operation::Reserve { payee, amount, .. }
+        | Operation::Return { payee, amount, .. } => {
+            let funds = payer.get_available_balance() + i128::from(payer.credit_limit);
+            (1..=funds).contains(&amount.into())
+                && !payer.status.is_frozen()
+                && ledger.find_account(&payee).is_some()
+        }
+        Operation::RevokeCredential { serial } => {
+            matches!(payer.role, Role::Member { member } if ledger.can_add_revocation(member, serial))
+        }
+        _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_ledger::MAX_REVOKED_CREDENTIALS;
+    use vatrena_types::{
+        ValidatorIndex,
+        testing::{TestNetwork, parse_account},
+    };
+
+    use super::*;
+
+    #[test]
+    fn exempt_administration_stores_less_than_2_mib_a_day() {
+        const FREEZE_BYTES: u64 = 170;
+        let mut screener = Screener::new(1);
+        let limiter = &mut screener.administration_limiters[ValidatorIndex(0)];
+        let mut stored_bytes = 0;
+        for now in (0..24 * 3_600).map(Duration::from_secs) {
+            while limiter.try_consume_tokens(now, FREEZE_BYTES) {
+                stored_bytes += FREEZE_BYTES;
+            }
+        }
+        assert!(stored_bytes < 2 << 20, "{stored_bytes} bytes are exempt");
+    }
+
+    #[test]
+    fn revocation_beyond_the_limit_is_expected_to_fail() {
+        let network = TestNetwork::new(1);
+        let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
+        for serial in 0..=MAX_REVOKED_CREDENTIALS as u64 {
+            let operation = Operation::RevokeCredential { serial };
+            let revocation = network.sign_operation("member-0", serial, operation);
+            let (_, member) = ledger.find_account(&parse_account("member-0")).unwrap();
+            let is_expected = is_likely_to_settle(&ledger, member, &revocation);
+            let execution = ledger.execute_transaction(&revocation, 1, &mut UsedIds::default());
+            assert_eq!(
+                is_expected,
+                execution.outcome == Outcome::Settled,
+                "serial {serial}"
+            );
+        }
+    }
+}
