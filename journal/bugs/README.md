@@ -21,7 +21,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 22 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 32 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 41 |
-| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 26 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 27 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 29 |
 | [Other and unknown causes](#other-and-unknown-causes) | 13 |
 
@@ -547,6 +547,7 @@ See [the lease](../freshness-lease.md).
 - [A suspended member was an anonymous, healthy follower](bug-suspended-member-reported-as-follower.md)
 - [Throughput was 0 while the log was dated ahead](bug-throughput-zero-while-dated-ahead.md)
 - [Validators' own calls were reported as refused clients](bug-validators-counted-as-refused-clients.md)
+- [The status allowed the stop of the only validator with disk space](bug-stop-check-ignores-full-disks.md)
 
 ## Local keys, state files or output were handled unsafely
 

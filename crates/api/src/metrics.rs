@@ -36,6 +36,9 @@ pub struct ApiReport {
     pub refused_credential_count: u64,
     /// Why the node now refuses every transaction, if it does.
     pub submission_refusal: Option<String>,
+    /// Whether the disk, or the own lane's share of the disks, has no room for payments.
+    #[serde(default)]
+    pub lacks_disk_space: bool,
     /// Why the node now refuses reads, if it does.
     pub read_refusal: Option<String>,
     /// By member, the connected credential that expires first, if any expires.

@@ -71,6 +71,7 @@ fn publish_report(api: &ApiState) -> bool {
     let is_serving = read_refusal.is_none()
         && (submission_refusal.is_none()
             || !api.context.membership.get_value().role.is_validator());
+    let lacks_disk_space = api.find_disk_shortage().is_some();
     let connection_count = api.connections.get_lease_count() as u64;
     let log_stream_count = api.log_permits.get_stream_count() as u64;
     let credential_expiries = api.principals.list_first_expiries();
@@ -79,6 +80,7 @@ fn publish_report(api: &ApiState) -> bool {
         report.connection_count = connection_count;
         report.log_stream_count = log_stream_count;
         report.submission_refusal = submission_refusal;
+        report.lacks_disk_space = lacks_disk_space;
         report.read_refusal = read_refusal.map(|status| status.message().to_owned());
     });
     is_serving

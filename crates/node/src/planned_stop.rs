@@ -48,7 +48,7 @@ impl PlannedStop {
     }
 }
 
-/// Fails if more than f validators would be faulty without the node of `report`.
+/// Fails if, without the node of `report`, more than f validators would be faulty or none would accept payments.
 pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
     let Some(tolerance) = &report.tolerance else {
         return Ok(());
@@ -71,6 +71,11 @@ pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
         faulty_count <= tolerance.tolerated_count,
         "do not stop this validator now: {faulty_count} would be faulty, and the network tolerates {}",
         tolerance.tolerated_count
+    );
+    let mut accepting_indexes = report.iter_accepting_indexes();
+    ensure!(
+        report.api.lacks_disk_space || accepting_indexes.any(|index| !report.is_own_index(index)),
+        "do not stop this validator now: no other validator is known to have disk space for payments"
     );
     Ok(())
 }

@@ -108,6 +108,8 @@ pub struct Status {
     pub is_store_blocked: AtomicBool,
     /// See [`StatusReport::is_lagging`](crate::operator::StatusReport::is_lagging).
     pub is_lagging: AtomicBool,
+    /// Whether the API refuses payments for lack of disk space.
+    pub lacks_disk_space: AtomicBool,
     /// The voters to which a control or bulk connection is missing. The control thread never waits for this lock.
     pub unlinked_indexes: Mutex<Vec<u8>>,
     // Scan threads.

@@ -1,10 +1,11 @@
 //! The count of validators that may still fail must be safe to act on.
 
 use vatrena_node::operator::{FindingCode as Code, MemberState};
+use vatrena_node::planned_stop::check_planned_stop;
 
 use crate::harness::cluster::Cluster;
 use crate::harness::{Signal, reserve_ports};
-use crate::network::get_node_name;
+use crate::network::{DELTA_MS, get_node_name};
 
 const VALIDATOR_COUNT: usize = 5;
 /// All other validators dial this one.
@@ -79,4 +80,22 @@ fn broken_link_between_two_other_validators_lowers_the_spare_count() {
     cluster.start_node("validator-3");
     let report = cluster.wait_for_finding("validator-0", Code::PeerLinkDown, &[3, 4]);
     assert_eq!(report.tolerance.unwrap().spare_count, 0);
+}
+
+#[test]
+fn only_validator_with_disk_space_may_not_fail() {
+    let mut cluster = Cluster::create_monitored(3, DELTA_MS);
+    for name in ["validator-1", "validator-2"] {
+        cluster.edit_config(name, |config| config.min_free_disk_mib = Some(1 << 30));
+    }
+    cluster.start_validators();
+    let report = cluster.wait_for_finding("validator-0", Code::ValidatorDisksFull, &[1, 2]);
+    assert_eq!(report.tolerance.unwrap().spare_count, 0);
+    cluster
+        .run_command("status --dir validator-0 --check-stop")
+        .assert_exit(1);
+    // An operator must be able to stop a full validator to enlarge its disk.
+    cluster.wait_for_report("validator-1", "a safe stop", |report| {
+        report.api.lacks_disk_space && check_planned_stop(report).is_ok()
+    });
 }

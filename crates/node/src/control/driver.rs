@@ -254,6 +254,7 @@ impl Driver {
         let storage_faults = StorageFaults {
             is_wal_blocked: is_wal_blocked(wal_wait_ms, timing.delta_ms, timing.block_interval_ms),
             is_lagging: host.context.status.is_lagging.load(Ordering::Relaxed),
+            lacks_disk_space: host.context.status.lacks_disk_space.load(Ordering::Relaxed),
             is_store_blocked: (host.context.status.is_store_blocked).load(Ordering::Relaxed),
             is_log_incomplete: (host.context.status.is_log_incomplete).load(Ordering::Relaxed),
         };

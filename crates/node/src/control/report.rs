@@ -68,10 +68,13 @@ pub struct StorageFaults {
     /// The validator is behind in storing or executing the finalized blocks, so it signs no current results.
     #[serde(default)]
     pub is_lagging: bool,
+    /// The validator refuses payments for lack of disk space. It still votes, and stores the batches of others.
+    #[serde(default)]
+    pub lacks_disk_space: bool,
 }
 
 impl StorageFaults {
-    /// Returns whether there is a fault besides a lag.
+    /// Returns whether there is a fault besides a lag and a lack of space.
     pub fn has_disk_fault(self) -> bool {
         self.is_wal_blocked || self.is_log_incomplete || self.is_store_blocked
     }
@@ -81,7 +84,8 @@ impl StorageFaults {
         let flags = u8::from(self.is_wal_blocked)
             | u8::from(self.is_log_incomplete) << 1
             | u8::from(self.is_store_blocked) << 2
-            | u8::from(self.is_lagging) << 3;
+            | u8::from(self.is_lagging) << 3
+            | u8::from(self.lacks_disk_space) << 4;
         (flags != 0 || !unlinked_indexes.is_empty()).then(|| [&[flags], unlinked_indexes].concat())
     }
 
@@ -93,6 +97,7 @@ impl StorageFaults {
             is_log_incomplete: flags & 2 != 0,
             is_store_blocked: flags & 4 != 0,
             is_lagging: flags & 8 != 0,
+            lacks_disk_space: flags & 16 != 0,
         }
     }
 }

@@ -355,6 +355,9 @@ impl StatusCollector {
         status
             .is_lagging
             .store(report.is_lagging(), Ordering::Relaxed);
+        status
+            .lacks_disk_space
+            .store(report.api.lacks_disk_space, Ordering::Relaxed);
         let peer_indexes = report.iter_control_links().map(|(index, _)| index);
         let unlinked_indexes = peer_indexes.filter(|&index| !report.is_linked(index));
         *status.unlinked_indexes.lock() = unlinked_indexes.flat_map(u8::try_from).collect();

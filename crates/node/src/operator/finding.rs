@@ -90,6 +90,7 @@ declare_enumeration! {
         ValidatorStall,
         ValidatorStorage,
         ValidatorLag,
+        ValidatorDisksFull,
         DeltaBreach,
         DeltaMargin,
         ClockOffset,

@@ -217,6 +217,22 @@ impl StatusReport {
         wait_ms > timeout_ms || (wait_ms > 0 && lag_ms > timeout_ms && !self.is_entering_epoch)
     }
 
+    /// Returns whether the validator at `index` reports that it has no disk space for payments.
+    pub fn lacks_disk_space(&self, index: usize) -> bool {
+        match &self.control {
+            _ if self.is_own_index(index) => self.api.lacks_disk_space,
+            Some(control) => control.links[index].storage_faults.lacks_disk_space,
+            None => false,
+        }
+    }
+
+    /// Returns the indexes of the validators that are neither faulty nor unknown, and have disk space for payments.
+    pub fn iter_accepting_indexes(&self) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(|&index| {
+            self.members[index].state < MemberState::Unknown && !self.lacks_disk_space(index)
+        })
+    }
+
     /// Returns the open sync if it has lasted the progress timeout. A shorter one is only slow.
     pub fn find_blocked_sync(&self) -> Option<&OpenSync> {
         (self.open_sync.as_ref())
@@ -289,7 +305,7 @@ pub struct Tolerance {
     pub byzantine_count: usize,
     /// Those that this node can call neither faulty nor timely.
     pub unknown_count: usize,
-    /// How many more may fail, even if all unknown ones are faulty.
+    /// How many more may fail, even if all unknown ones are faulty. One with disk space must remain.
     pub spare_count: usize,
     /// The largest [`MemberReport::worst_delay_us`].
     pub worst_delay_us: Option<u64>,

@@ -427,3 +427,26 @@ fn ids_that_fill_the_disk_are_reported_only_without_a_window() {
         assert_eq!(list_findings(&mut report) == ["ids_fill_disk"], is_reported);
     }
 }
+
+#[test]
+fn spare_count_leaves_one_validator_with_disk_space() {
+    for (full_count, expected_spare_count, expected_findings) in [
+        (2, 2, &[][..]),
+        (3, 1, &["validator_disks_full bank-1 bank-2 bank-3"]),
+        (4, 0, &["validator_disks_full bank-1 bank-2 bank-3 bank-4"]),
+    ] {
+        let mut report = create_report(5);
+        let faults = StorageFaults {
+            lacks_disk_space: true,
+            ..StorageFaults::default()
+        };
+        let message = faults.encode_message(&[]).unwrap();
+        for link in &mut report.control.as_mut().unwrap().links[1..=full_count] {
+            link.storage_faults = StorageFaults::decode_flags(&message);
+        }
+        assert_eq!(list_findings(&mut report), expected_findings);
+        let is_stop_safe = crate::planned_stop::check_planned_stop(&report).is_ok();
+        assert_eq!(is_stop_safe, expected_spare_count > 0);
+        assert_eq!(report.tolerance.unwrap().spare_count, expected_spare_count);
+    }
+}

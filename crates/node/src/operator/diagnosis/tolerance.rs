@@ -45,7 +45,27 @@ impl Diagnosis<'_> {
                 },
             ));
         }
+        self.check_full_disks(&tolerance);
         self.report.tolerance = Some(tolerance);
+    }
+
+    /// Reports the validators without disk space if they, and not the faults, limit how many more may fail.
+    fn check_full_disks(&mut self, tolerance: &Tolerance) {
+        let faulty_count = *tolerance.count_faulty().end();
+        if tolerance.spare_count + faulty_count >= tolerance.tolerated_count {
+            return;
+        }
+        let parties = self
+            .select_members(|index, _| self.report.lacks_disk_space(index).then(Default::default));
+        let finding = Finding::new_degraded(
+            Code::ValidatorDisksFull,
+            format!(
+                "These validators refuse payments for lack of disk space. Validators that accept payments: {}.",
+                self.report.iter_accepting_indexes().count()
+            ),
+            "Stop no validator that has disk space. Ask these members to free some, or to enlarge their disks.",
+        );
+        self.add_about(parties, finding);
     }
 }
 
@@ -92,7 +112,10 @@ fn measure_tolerance(report: &StatusReport) -> Tolerance {
     let (max_count, tolerated_count) = (min_count + unknown_count, (members.len() - 1) / 2);
     let untimely_count = min_count - down_count - byzantine_count;
 
-    let spare_count = tolerated_count.saturating_sub(max_count);
+    // A full disk is no fault, but payments need one validator that accepts them.
+    let spare_count = tolerated_count
+        .saturating_sub(max_count)
+        .min(report.iter_accepting_indexes().count().saturating_sub(1));
     let outlook = match spare_count {
         _ if min_count > tolerated_count => "exceeded".to_owned(),
         _ if max_count > tolerated_count => "possibly exceeded".to_owned(),
