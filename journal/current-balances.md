@@ -32,7 +32,7 @@ Eight validators, 20,000 payments a second, 100 balances a second, the links of 
 | Every 50 ms | 36 | 69 | 0.032 | 0.013 |
 | Overlapping rounds alone, as with one validator down, and 150 ms | 184 | 267 | 0.019 | 0.021 |
 
-The first row's p99 is the pause at the end of the run. The leader now proposes one empty block 100 ms after the last batches, unless further ones wait; [freshness.md](../docs/freshness.md#figures) has the figures of all changes together.
+The first row's p99 is the pause at the end of the run. The leader now proposes one empty block 100 ms after the last batches, unless further ones wait; [The last section](#figures) has the figures of all changes together.
 In the runs that alternated with those, the earlier version had a p50 of 259 to 267 ms and a p99 of 392 to 1,229 ms under load, and a p99 of 1,213 to 1,236 ms with pauses.
 
 The window of 50 ms costs half as much hashing again, also in every replay, where hashing is a limit. 100 ms leaves about 50 ms for the longer execution of real hosts. It is a rule of protocol version 2, since a replay waits for a state certificate at each checkpoint.
@@ -41,3 +41,12 @@ The alternatives differ only in `WINDOW_MS` of `crates/ledger/src/checkpoint.rs`
 ## Open
 
 While one validator is down or lies, every balance waits Δ again. The proof of three quarters would remove that.
+
+## Figures
+
+These are three runs each on an idle 32-core AMD EPYC virtual machine, with four validators and Δ = 100 ms, without the first 5 s.
+
+| A current balance | p50, ms | p99, ms |
+|---|---|---|
+| Beside 40,000 payments a second, on the links of `main`: the [feeds' runs](feed-streams.md#figures) | 73, 73, 74 | 129, 134, 130 |
+| While 1 s of payments alternates with 1.5 s without any, on loopback | 10, 11, 11 | 104, 104, 105 |

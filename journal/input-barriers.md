@@ -42,3 +42,18 @@ and TLS is what is rationed, by source address. An authenticated preface would a
 Without a privilege, the request for CUBIC failed silently where BBR is the default. Reno is permitted to every user and is window-based too, so
 it is the fallback. Reno against CUBIC was not measured. The control plane waits with `ppoll` in steps of 250 µs instead of `epoll_wait`'s 1 ms, for
 one more system call per wait. Its effect on commit latency was not measured.
+
+## The cost of floods
+
+The table has the mesh's own CPU time with 31 peers that flood it on loopback at a limit of 1.5 MB/s each: one run of 0.5 s in
+the test profile on a shared 32-core AMD EPYC machine (`cargo test -p vatrena-network flood -- --nocapture`). An honest frame
+was always delivered by the next poll.
+
+| Flood | Share of a core | Longest poll |
+|---|---|---|
+| Empty frames | 7% | 0.9 ms |
+| Probes | 8% | 1.2 ms |
+| Key updates | 13% | 1.1 ms |
+| One-byte TLS records | 22% | 1.1 ms |
+| One frame per segment | 26% | 5.8 ms |
+| One-byte segments | 56% | 1.7 ms |

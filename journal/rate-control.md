@@ -90,3 +90,23 @@ bulk plane, where each lane seals at most 25 batches. Each plane made about one 
 - Live data that alone exceeds an overstated link peaks near Δ in each cycle, and its onset at about twice Δ (model) or more.
 - A sender that ignores its grant is not restrained. Reading more slowly would bound only its average, since socket buffers admit bursts.
 - A standing delay over Δ/2 that comes and goes every few hundred milliseconds looks like a queue, and holds live data back by up to a second (model).
+
+## Figures behind real queues
+
+`scripts/shared-queue-ledger.sh workloads/shared-queue.toml` runs 8 validators behind real 100 Mbit/s FIFO queues, with Δ = 100 ms,
+while two of them flood and one catches up. These figures are from one busy 32-core AMD EPYC machine, whose load adds to every delay.
+
+| `bulk_mbit_s` | Runs | Control messages over Δ | Longest delay |
+|---|---|---|---|
+| 160 | 3 | 0.00-0.11% | 60-242 ms |
+| 400 | 3 | 0.00-0.32% | 74-397 ms |
+
+`scripts/shared-queue-readers.sh` fails if 64 log readers make control messages late or hold up payments. One run on real 100 Mbit/s FIFO queues,
+with Δ = 100 ms, on a busy 32-core machine:
+
+| Validators | `bulk_mbit_s` | Control messages over Δ | Longest delay | Commit p99 |
+|---|---|---|---|---|
+| 3 | 100 | 0.00% | 32 ms | 75 ms |
+| 3 | 400 | 0.00% | 74 ms | 195 ms |
+| 7 | 100 | 0.00% | 36 ms | 281 ms |
+| 7 | 400 | 0.00% | 80 ms | 336 ms |

@@ -1,5 +1,5 @@
 //! Execution of the finalized log, and certification of its results. It follows finality and never
-//! delays it. `docs/ledger.md` describes the threads and the files.
+//! delays it. `docs/ledger.md` describes the rules and the certificates.
 //!
 //! ```text
 //! Log -> reader -> executor -- results ---------------> certifier <-> peers' signatures

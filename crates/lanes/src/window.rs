@@ -7,6 +7,13 @@
 //!
 //! A window is the lane's share of the recent log, plus an equal part. Their sum is fixed, a hot lane
 //! gets a large one, and lanes that compete for all they can get converge to equal ones.
+//!
+//! | A block counts as spread | When |
+//! |---|---|
+//! | At once | A quorum has reported it, and no validator reports less |
+//! | At 60% of the paced rate | A quorum has reported it |
+//! | At the rate of [`crate::starvation`] | The same, but over an eighth of the validators report less, and some starve |
+//! | At 1/64 of the link rate | Otherwise, so that ordering never stops |
 
 use std::{
     collections::{BTreeMap, VecDeque},

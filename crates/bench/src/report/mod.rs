@@ -1,4 +1,4 @@
-//! The JSON report of a run. `docs/benchmark.md` defines every field.
+//! The JSON report of a run. The crate's `README.md` defines every field.
 
 mod merge;
 mod minutes;

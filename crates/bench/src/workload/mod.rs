@@ -15,7 +15,7 @@ pub use change::PlannedChange;
 pub use fault::{Behavior, Fault, FaultKind, FaultTarget, Role};
 pub use overrides::{Overrides, merge_tables};
 
-/// One benchmark run. `docs/benchmark.md` describes every key.
+/// One benchmark run. The crate's `README.md` describes every key.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {

@@ -32,6 +32,7 @@ pub enum Command {
     /// Sign a proposal with a member's administrative key, offline
     Approve(ApproveArguments),
     /// Send a majority's approvals, and wait until the change is in force
+    #[command(after_long_help = include_str!("../../../help/change-submit.txt"))]
     Submit(submit::Arguments),
     /// Print the verified changes, the present committee and its readiness for an upgrade
     List(ConnectionArguments),
