@@ -53,3 +53,21 @@ settle p99 of `local` from 305-321 ms to 186-205.
 
 The planner first used the configured link rate. When the back-off had lowered the paced rate, the owner queued copies
 that it could not send. It now plans for the paced rate.
+
+## When relays crash
+
+On 64 hosts, the lanes above a fiftieth of the ledger stalled for 530 to 880 ms when 31 validators were killed, and the others for about 300. Clients then left the hot lanes for idle ones, which refused them.
+The hot lanes use relays, and half of those had died with copies in flight. A target notices that at the next batch, waits a round trip for the missing one, and fetches it.
+
+The table has the time until a quorum holds a survivor's batch, in the lanes' simulation of 64 validators on the links of `main`. It covers the 3 s after the failure. Without a failure, the longest is about 120 ms.
+
+| Failure of 31 validators | Rule | p99 | Longest |
+|---|---|---|---|
+| Crash | Targets fetch | 303 ms | 422 ms |
+| | The owner sends the copies of a disconnected relay directly | 124 ms | 214 ms; 254 if the crash comes 0.7 s after the start |
+| They stay connected and drop their copies | Either | 377 ms | 480 ms |
+
+The last row remains. A timeout at the owner would shorten it, but on a slow host it would also duplicate the copies for the very validator that a bare quorum waits for.
+
+The same run showed that the two slowest hosts relayed for each other, since their clients had left and validators without clients preferably do that. With exactly a quorum up, such validators now get direct copies and relay nothing.
+That change has no measurement of its own.

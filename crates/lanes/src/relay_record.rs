@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatrena_types::{PeerIndex, ValidatorIndex};
+use vatrena_types::{BatchId, PeerIndex, ValidatorIndex};
 
 use crate::routing::Route;
 
@@ -19,7 +19,7 @@ const FAILURE_SMOOTHING: f64 = 0.5;
 
 #[derive(Debug)]
 struct SentBatch {
-    height: u64,
+    id: BatchId,
     finalized_at: Option<Duration>,
     relayed_routes: Vec<Route>,
 }
@@ -49,10 +49,10 @@ impl RelayRecord {
         }
     }
 
-    pub fn add_routes(&mut self, height: u64, routes: &[Route]) {
+    pub fn add_routes(&mut self, id: BatchId, routes: &[Route]) {
         let relayed_routes = routes.iter().filter(|route| !route.1.is_empty());
         self.recent_batches.push_back(SentBatch {
-            height,
+            id,
             finalized_at: None,
             relayed_routes: relayed_routes.cloned().collect(),
         });
@@ -60,12 +60,13 @@ impl RelayRecord {
 
     /// Returns when the lowest recent batch above `height` was finalized.
     pub fn find_finality_time(&self, height: u64) -> Option<Duration> {
-        let index = (self.recent_batches).partition_point(|batch| batch.height <= height);
+        let index = (self.recent_batches).partition_point(|batch| batch.id.height <= height);
         self.recent_batches.get(index)?.finalized_at
     }
 
     pub fn record_finality(&mut self, now: Duration, height: u64) {
-        for batch in (self.recent_batches.iter_mut()).take_while(|batch| batch.height <= height) {
+        for batch in (self.recent_batches.iter_mut()).take_while(|batch| batch.id.height <= height)
+        {
             batch.finalized_at.get_or_insert(now);
         }
         let is_old = |batch: &mut SentBatch| {
@@ -86,7 +87,8 @@ impl RelayRecord {
 
     /// Counts a batch that `target` had to fetch against the relay that was to deliver it, if any.
     pub fn record_miss(&mut self, target: ValidatorIndex, height: u64) {
-        if let Ok(index) = (self.recent_batches).binary_search_by_key(&height, |batch| batch.height)
+        if let Ok(index) =
+            (self.recent_batches).binary_search_by_key(&height, |batch| batch.id.height)
             && let Some((relay, targets)) = (self.recent_batches[index].relayed_routes.iter_mut())
                 .find(|route| route.1.contains(&target))
         {
@@ -94,6 +96,27 @@ impl RelayRecord {
             let relay = relay.peer;
             self.record_outcome(relay, target, 1.0);
         }
+    }
+
+    /// Counts the copies of unfinalized batches that were routed through `relay` and are unacknowledged as
+    /// failures, and returns them, oldest first. `acknowledged_heights` are by validator.
+    pub fn take_lost_copies(
+        &mut self,
+        relay: PeerIndex,
+        acknowledged_heights: &[u64],
+    ) -> Vec<(ValidatorIndex, BatchId)> {
+        let mut copies = Vec::new();
+        for batch in (self.recent_batches.iter_mut()).filter(|batch| batch.finalized_at.is_none()) {
+            let routes = (batch.relayed_routes).extract_if(.., |route| route.0.peer == relay);
+            let targets = routes.flat_map(|route| route.1);
+            let lacks_batch =
+                |&target: &ValidatorIndex| acknowledged_heights[target] < batch.id.height;
+            copies.extend(targets.filter(lacks_batch).map(|target| (target, batch.id)));
+        }
+        for &(target, _) in &copies {
+            self.record_outcome(relay, target, 1.0);
+        }
+        copies
     }
 
     fn record_outcome(&mut self, relay: PeerIndex, target: ValidatorIndex, failure: f64) {

@@ -38,6 +38,8 @@ pub(crate) struct Target {
     pub spare_bytes_per_second: f64,
     /// Whether it has just delivered or acknowledged a batch. One that stops does so long before its standing falls.
     pub is_active: bool,
+    /// Whether it is the last of its standing to get its copy from a relay, or to be one.
+    pub prefers_direct_copy: bool,
 }
 
 impl Target {
@@ -103,6 +105,13 @@ impl Router {
         self.own_rate.add_bytes(now, header.size_bytes as usize);
         let own_rate = self.own_rate.get_rate(now);
         targets.sort_by_key(|target| target.round_trip);
+        // With exactly a quorum, the slowest target decides. One that its clients have left is probably
+        // that one, so it should neither wait for a relay nor be one.
+        if targets.len() < self.quorum {
+            for target in targets.iter_mut().filter(|target| !target.is_contributor()) {
+                (target.standing, target.prefers_direct_copy) = (Standing::Contributor, true);
+            }
+        }
         let Some(median) = targets.get(targets.len().saturating_sub(1) / 2) else {
             return Vec::new();
         };
@@ -153,7 +162,7 @@ impl Router {
             let idle_at = &mut self.relay_idle_times[relay.peer];
             *idle_at = now.max(*idle_at) + targets.len() as u32 * copy_time.div_f64(MAX_PUSH_SHARE);
         }
-        self.record.add_routes(header.height, &routes);
+        self.record.add_routes(header.compute_id(), &routes);
         routes
     }
 
@@ -180,7 +189,12 @@ impl Router {
         };
         targets.sort_by_cached_key(|target| {
             let has_relay = list_usable_groups(target).contains(&true);
-            (target.standing, !target.is_active, has_relay)
+            (
+                target.standing,
+                !target.prefers_direct_copy,
+                !target.is_active,
+                has_relay,
+            )
         });
         let relayed = targets.split_off(copy_count - relays.len() - other_relays.len());
         let is_in_first_group = |target: &Target| match target.is_contributor() {
@@ -301,7 +315,9 @@ impl Draw<'_> {
                     true => relay.is_active,
                     false => !relay.is_contributor(),
                 };
-                if is_for_contributors && relay.standing == Standing::Idle {
+                if relay.prefers_direct_copy
+                    || (is_for_contributors && relay.standing == Standing::Idle)
+                {
                     return f64::MIN_POSITIVE;
                 }
                 let delay_seconds = delay.as_secs_f64() * if is_preferred { 1.0 } else { 2.0 };

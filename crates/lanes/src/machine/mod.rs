@@ -186,11 +186,7 @@ impl<L: Copy> Lanes<L> {
     pub fn handle_input(&mut self, now: Duration, input: Input<L>) {
         match input {
             Input::Connected(peer) => self.handle_connection(now, peer),
-            Input::Disconnected(peer) => {
-                self.peers.set_connected(peer, false);
-                self.statuses.set_connected(now, peer, false);
-                self.fetcher.handle_disconnection(now, peer);
-            }
+            Input::Disconnected(peer) => self.handle_disconnection(now, peer),
             Input::RoundTrip(peer, round_trip) => self.peers.record_round_trip(peer, round_trip),
             Input::PacedRates(rates) => {
                 self.uplink.set_rates(now, rates);

@@ -114,6 +114,7 @@ impl<L: Copy> Lanes<L> {
             peer,
             standing: self.get_standing(now, peer),
             is_active: now < self.contributions.get_activity_time(peer) + max_pause,
+            prefers_direct_copy: false,
             round_trip: self.peers.get_round_trip(peer),
             spare_bytes_per_second: if self.dedicated_leader == Some(peer) {
                 0.0
@@ -169,7 +170,20 @@ impl<L: Copy> Lanes<L> {
             self.acknowledged_heights[peer] = 0;
             self.send_held_tip(peer);
             if let Some(own_tip) = self.get_own_tip() {
-                self.queue_own_tip(now, peer, own_tip);
+                self.queue_own_batch(now, peer, own_tip);
+            }
+        }
+    }
+
+    /// Sends the copies that `peer` was to relay directly. Their targets would fetch them only after a wait.
+    pub(super) fn handle_disconnection(&mut self, now: Duration, peer: PeerIndex) {
+        self.peers.set_connected(peer, false);
+        self.statuses.set_connected(now, peer, false);
+        self.fetcher.handle_disconnection(now, peer);
+        for (target, id) in (self.router.record).take_lost_copies(peer, &self.acknowledged_heights)
+        {
+            if self.peers.is_connected(target.into()) {
+                self.queue_own_batch(now, target.into(), id);
             }
         }
     }
@@ -181,7 +195,7 @@ impl<L: Copy> Lanes<L> {
             && self.acknowledged_heights[peer] < tip.height
             && self.accepts_push(now, peer, tip.lane)
         {
-            self.queue_own_tip(now, peer, tip);
+            self.queue_own_batch(now, peer, tip);
         }
     }
 
@@ -250,7 +264,7 @@ impl<L: Copy> Lanes<L> {
             // If not all copies fit the interval, peers that never acknowledge must not always be first.
             peers.shuffle(&mut ChaCha8Rng::seed_from_u64(now.as_nanos() as u64));
             for peer in peers {
-                self.queue_own_tip(now, peer, tip);
+                self.queue_own_batch(now, peer, tip);
             }
         }
     }
@@ -259,8 +273,8 @@ impl<L: Copy> Lanes<L> {
         RESEND_ROUND_TRIP_COUNT * (self.peers.get_median_round_trip() + 2 * MAX_QUEUE_TIME)
     }
 
-    fn queue_own_tip(&mut self, now: Duration, peer: PeerIndex, tip: BatchId) {
-        let content = Content::Range(Ticket::NONE, tip.into());
+    fn queue_own_batch(&mut self, now: Duration, peer: PeerIndex, id: BatchId) {
+        let content = Content::Range(Ticket::NONE, id.into());
         let deadline = now + self.get_resend_interval();
         self.queue_transfer(Transfer::new(peer, content, Class::OwnLane, deadline));
     }
