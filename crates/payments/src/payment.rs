@@ -4,7 +4,7 @@ use vatrena_payload::{Payload, is_content_attribute};
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
     AccountId, Claim, CurrencyCode, Day, Digest, IdNamespace, MessageSigner, Operation,
-    PaymentDetails, ReasonCode, Transaction, TransactionBody, TransactionError, Uetr,
+    PaymentDetails, PaymentId, ReasonCode, Transaction, TransactionBody, TransactionError, Uetr,
     ValidatorIndex,
 };
 
@@ -283,8 +283,9 @@ impl Payment {
             || other.is_some_and(|other| own.may_be_settled_by(other))
     }
 
-    /// Returns whether `transaction` follows another payment than this does, but one with an id in common. A sender
-    /// finds the original by its id, so its resending gets a later payment once that id has expired.
+    /// Returns whether `transaction` follows another payment than this does, but one with an equal id, of any member. A
+    /// sender finds the original by its id and its agent, so a resending gets another payment once the id has expired
+    /// or the agent has moved.
     fn follows_reused_id(&self, transaction: &Transaction) -> bool {
         let originals = self
             .details
@@ -293,7 +294,11 @@ impl Payment {
             .zip(transaction.get_original());
         originals.is_some_and(|(own, other)| {
             let (own, other) = (&own.transaction, &other.transaction);
-            own.get_id() != other.get_id() && own.get_claims().any(|claim| other.has_claim(&claim))
+            let own_ids = own
+                .get_payment_header()
+                .into_iter()
+                .flat_map(|header| header.iter_ids());
+            own.get_id() != other.get_id() && has_any_id(other, own_ids)
         })
     }
 
@@ -367,6 +372,16 @@ impl Payment {
             .attributes
             .push((SOURCE_ATTRIBUTE.to_owned(), source));
     }
+}
+
+/// Returns whether `transaction` has one of `ids`, whichever member it is of.
+pub(crate) fn has_any_id(
+    transaction: &Transaction,
+    mut ids: impl Iterator<Item = PaymentId>,
+) -> bool {
+    transaction.get_payment_header().is_some_and(|header| {
+        ids.any(|id| transaction.has_claim(&Claim::from_id(header.namespace, header.member, id)))
+    })
 }
 
 fn iter_content_attributes(details: &PaymentDetails) -> impl Iterator<Item = &(String, String)> {

@@ -41,7 +41,10 @@ def _follows_reused_id(own: Transaction, other: Transaction) -> bool:
     first, second = own.get_original(), other.get_original()
     if first is None or second is None or first.id == second.id:
         return False
-    return any(map(second.has_claim, first.list_claims()))
+    own_ids, other_ids = (
+        (entry.details or PaymentDetails(0)).list_ids() for entry in (first, second)
+    )
+    return not set(own_ids).isdisjoint(other_ids)
 
 
 def _describe_transfer(transaction: Transaction) -> object:

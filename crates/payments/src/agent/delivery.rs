@@ -193,15 +193,22 @@ impl Agent<'_> {
         })
     }
 
-    /// Fails if one of `ids` is a routing id of another member than `member`.
-    fn check_agent_ids(self, ids: [&[RoutingId]; 2], member: ValidatorIndex) -> Result<()> {
+    /// Fails if one of `ids` is a routing id of another member than `member`. The ledger has found `enforced_id` to be
+    /// that of `member`, so whoever has it in today's directory has taken it over since.
+    fn check_agent_ids(
+        self,
+        ids: [&[RoutingId]; 2],
+        member: ValidatorIndex,
+        enforced_id: Option<&RoutingId>,
+    ) -> Result<()> {
+        let find_owner = |id| {
+            self.genesis
+                .find_member(&self.directory.find_agent(id)?.name)
+        };
+        let successor = enforced_id.and_then(find_owner);
         for id in ids.into_iter().flatten() {
-            let owner = self
-                .directory
-                .find_agent(id)
-                .and_then(|profile| self.genesis.find_member(&profile.name));
             ensure!(
-                owner.is_none_or(|owner| owner == member),
+                find_owner(id).is_none_or(|owner| owner == member || Some(owner) == successor),
                 "agent {id} is another member"
             );
         }
@@ -259,7 +266,7 @@ impl Agent<'_> {
                     .is_some_and(|id| named_ids.contains(id)),
                 "the agents are not the ledger's"
             );
-            self.check_agent_ids([ids, relay_ids], member)?;
+            self.check_agent_ids([ids, relay_ids], member, enforced_id.as_ref())?;
         }
         Ok(())
     }
@@ -305,8 +312,16 @@ impl Agent<'_> {
             _ => header.member,
         };
         let agents = &reference.agents;
-        self.check_agent_ids([&agents.debtor, &agents.instructing], member)?;
-        self.check_agent_ids([&agents.creditor, &agents.instructed], creditor)
+        self.check_agent_ids(
+            [&agents.debtor, &agents.instructing],
+            member,
+            original_header.debtor_agent.as_ref(),
+        )?;
+        self.check_agent_ids(
+            [&agents.creditor, &agents.instructed],
+            creditor,
+            original_header.creditor_agent.as_ref(),
+        )
     }
 }
 

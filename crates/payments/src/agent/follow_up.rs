@@ -52,8 +52,8 @@ impl Agent<'_> {
 
     /// Returns the row for `fields` with the status `Settled`, if `holder` shows that this message was sent before.
     ///
-    /// A message names its original only by ids. If those have expired since the first attempt, a resending finds no
-    /// original or another one, so it must be compared under the original that `holder` carries.
+    /// A message names its original only by ids. If those have expired since the first attempt, or their agent has
+    /// moved, a resending finds no original or another one. So it must be compared under the original that `holder` carries.
     pub fn recognize_resending(
         self,
         message_type: MessageType,
@@ -62,9 +62,7 @@ impl Agent<'_> {
     ) -> Option<PlannedRow> {
         let original = holder.transaction.get_original().filter(|original| {
             holder.proof.outcome == Outcome::Settled
-                && inquiry
-                    .iter_claims()
-                    .any(|claim| original.transaction.has_claim(&claim))
+                && inquiry.may_have_named(&original.transaction)
         })?;
         let (original, signer) = (
             Finding::Found(original.clone().into()),

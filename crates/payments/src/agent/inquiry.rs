@@ -11,7 +11,7 @@ use vatrena_types::{
 };
 
 use super::Agent;
-use crate::payment::get_attribute;
+use crate::payment::{get_attribute, has_any_id};
 use crate::{Decision, PaymentKind, Transfer};
 
 /// A [`Reference`] whose agents are resolved.
@@ -62,6 +62,17 @@ impl Inquiry {
     pub fn is_about(&self, transaction: &Transaction) -> bool {
         self.iter_claims()
             .all(|claim| transaction.has_claim(&claim))
+    }
+
+    /// Returns whether an earlier sending of this message can have found `transaction`.
+    pub(super) fn may_have_named(&self, transaction: &Transaction) -> bool {
+        let agents = &self.reference.agents;
+        let has_same_debtor = transaction.get_payment_header().is_some_and(|header| {
+            let mut stated_ids = agents.debtor.iter().chain(&agents.instructing);
+            header.member == self.member
+                || stated_ids.any(|id| Some(id) == header.debtor_agent.as_ref())
+        });
+        has_same_debtor && has_any_id(transaction, self.ids.iter().cloned())
     }
 
     pub fn get_reservation_key(&self) -> ReservationKey {

@@ -429,3 +429,40 @@ fn a_resent_return_is_not_rejected_after_the_id_of_its_original_was_used_again()
     let rejected = execute_payment(&plan_return("2027-01-08"), Outcome::InsufficientFunds, true);
     assert!(recognize_message(&rejected).is_none());
 }
+
+#[test]
+fn earlier_messages_keep_their_content_and_status_after_a_bic_has_moved() {
+    let mut banks = Banks::new();
+    let payment = banks.create_payment();
+    let delivered = banks.deliver_payment(&payment);
+    let plan_return = |banks: &Banks, original: &Payment| {
+        let inquiry = banks.parse_return();
+        let Action::FollowUp(fields) = &inquiry.reference.action else {
+            unreachable!("a return is a follow-up");
+        };
+        let original = Finding::Found(execute_payment(original, Outcome::Settled, true));
+        let signer = parse_account("member-1.EUR");
+        banks
+            .create_agent(1)
+            .plan_follow_up(MessageType::Return, (&inquiry, fields), original, signer)
+            .payment
+    };
+    let holder = execute_payment(&plan_return(&banks, &payment), Outcome::Settled, true);
+
+    let moved_ids = std::mem::take(&mut banks.directory.members[0].routing_ids);
+    banks.directory.members[2].routing_ids.extend(moved_ids);
+    assert_eq!(banks.deliver_payment(&payment), delivered);
+
+    let mut later_payment = payment;
+    later_payment.details.member = ValidatorIndex(2);
+    later_payment.transfer.as_mut().unwrap().payer = parse_account("member-2.EUR");
+    let context = StatusContext {
+        horizon: Day::MIN,
+        genesis_version: 5,
+    };
+    let decision = plan_return(&banks, &later_payment).compute_status(&holder, &[], context);
+    assert_eq!(
+        decision.unwrap().status,
+        Status::Withheld(Withholding::SimilarPayment)
+    );
+}
