@@ -6,6 +6,6 @@
 
 **Cause.** A member within its share of the bytes in flight skips the check of its credentials. Two such members keep the fill at 1.125 windows, where all their credentials are refused.
 
-**Open.** No fix was attempted: a change to admission needs measurements under load. Until then, "its largest credentials first" in [the API manual](../../docs/api.md) does not hold in this case.
+**Fix.** An idle credential uses [its member's own reserve](bug-two-members-take-admission-reserve.md). A member with four or more active credentials has used that up, and its further ones can still be refused.
 
-**Test.** `overloading_members_leave_a_reserve_for_their_idle_credentials` in `crates/api/src/admission.rs` is expected to fail.
+**Test.** `overloading_members_leave_a_reserve_for_their_idle_credentials` failed before the fix. The runs under load were not repeated.

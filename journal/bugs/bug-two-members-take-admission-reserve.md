@@ -12,4 +12,6 @@
 
 **Cost.** Several overloading members have 1.125 windows in flight instead of 1.25. The effect on throughput was not measured.
 
-**Open.** A member that starts later is within its share, and can fill the reserve until the excess of the earlier one has drained. `consecutive_bursts_leave_a_reserve_for_an_idle_member` is expected to fail.
+**Second fix.** A member that started later was within its share, and could fill the reserve until the excess of the earlier one had drained. No share of a common window prevents that, since admitted bytes cannot be taken back.
+So each member now has a reserve outside the windows: a credential with nothing in flight gets one transaction of up to 2 KiB admitted, while fewer than four credentials of its member are active.
+That adds at most 10 KiB per member, against a window of at least 512 KiB. `consecutive_bursts_leave_a_reserve_for_an_idle_member` failed before, and `reserve_of_a_member_admits_few_and_small_transactions` checks the bound. The runs under load were not repeated.

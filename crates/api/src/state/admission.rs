@@ -36,6 +36,10 @@ const FAIR_SHARE_MULTIPLE: usize = 2;
 /// the second every member is.
 const MEMBER_FAIRNESS_FILL: f32 = 1.125;
 const MAX_FILL: f32 = 1.25;
+/// A credential with nothing in flight may exceed the windows with one transaction of up to this size, while
+/// fewer than this many credentials of its member are active. That is at most 10 KiB of charges per member.
+const MAX_RESERVED_TRANSACTION_BYTES: usize = 2 << 10;
+const RESERVED_CREDENTIAL_COUNT: usize = 4;
 /// Finality has stopped if there was no block for this long plus as many Δ. That exceeds the block
 /// interval of an idle network, and two view changes.
 const FINALITY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -212,19 +216,32 @@ impl Admission {
         if let Some(refusal) = &limits.refusal {
             return Err(refusal.clone());
         }
+        if !is_within_reserve(session, transaction) {
+            self.check_windows(session, &limits.windows, ingress_fill)?;
+        }
+        Ok(Ticket::new(
+            session.clone(),
+            tag,
+            transaction.get_bytes().len() + TRANSACTION_OVERHEAD_BYTES,
+        ))
+    }
+
+    /// Fails if the windows are full, or `session` is above its fair share of them.
+    fn check_windows(
+        &self,
+        session: &Session,
+        windows: &AdmissionLimits,
+        ingress_fill: f32,
+    ) -> Result<(), Refusal> {
         let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
         let mut window_fill = 0.0_f32;
         for (stage, waiting_bytes, window_bytes) in [
             (
                 "commit",
                 self.totals.uncommitted_bytes.load(Relaxed),
-                limits.windows.max_uncommitted_bytes,
+                windows.max_uncommitted_bytes,
             ),
-            (
-                "settlement",
-                total_bytes,
-                limits.windows.max_unsettled_bytes,
-            ),
+            ("settlement", total_bytes, windows.max_unsettled_bytes),
         ] {
             window_fill = window_fill.max(waiting_bytes as f32 / window_bytes as f32);
             if window_fill > MAX_FILL {
@@ -263,12 +280,17 @@ impl Admission {
                 check_held_bytes("member", member_bytes, share_bytes)?;
             }
         }
-        Ok(Ticket::new(
-            session.clone(),
-            tag,
-            transaction.get_bytes().len() + TRANSACTION_OVERHEAD_BYTES,
-        ))
+        Ok(())
     }
+}
+
+/// Returns whether `transaction` fits the reserve of its member. Unlike a share of the windows, no other
+/// member's burst can take that.
+fn is_within_reserve(session: &Session, transaction: &Transaction) -> bool {
+    let principal = &session.principal;
+    principal.in_flight_bytes.load(Relaxed) == 0
+        && transaction.get_bytes().len() <= MAX_RESERVED_TRANSACTION_BYTES
+        && principal.member.active_count.load(Relaxed) < RESERVED_CREDENTIAL_COUNT
 }
 
 fn check_share(
@@ -402,16 +424,12 @@ mod tests {
         assert_reserve_after_bursts(1);
     }
 
-    /// Open: journal/bugs/bug-two-members-take-admission-reserve.md.
     #[test]
-    #[should_panic(expected = "heavy_count is 2")]
     fn consecutive_bursts_leave_a_reserve_for_an_idle_member() {
         assert_reserve_after_bursts(1_000);
     }
 
-    /// Open: journal/bugs/bug-idle-credential-refused.md.
     #[test]
-    #[should_panic(expected = "the idle credential is refused")]
     fn overloading_members_leave_a_reserve_for_their_idle_credentials() {
         let (admission, network) = (Admission::new(true), TestNetwork::new(2));
         let transaction = network.sign_payment("alice", 1, "bob", 1);
@@ -429,6 +447,32 @@ mod tests {
         let _tickets = Vec::from_iter(heavy_sessions.iter().cycle().take(2_000).flat_map(admit_on));
         let refusal = admit_on(&idle_session).err();
         assert_eq!(refusal, None, "the idle credential is refused");
+    }
+
+    #[test]
+    fn reserve_of_a_member_admits_few_and_small_transactions() {
+        let (admission, network) = (Admission::new(true), TestNetwork::new(2));
+        let small = network.sign_payment("alice", 1, "bob", 1);
+        let remittance = [7; MAX_RESERVED_TRANSACTION_BYTES];
+        let large =
+            Transaction::sign_body(*small.get_body(), &remittance, &derive_key("alice")).unwrap();
+        let principals = Principals::new(network.genesis.clone().into());
+        *admission.limits.write() = Limits {
+            refusal: None,
+            windows: AdmissionLimits {
+                max_uncommitted_bytes: 1,
+                max_unsettled_bytes: 1,
+            },
+        };
+        let submit_twice = |member, transaction| {
+            let session = create_session(&admission, &network, &principals, member);
+            [0, 1].map(|tag| admission.admit_transaction(&session, tag, transaction, 0.0))
+        };
+        let _overloading_tickets = submit_twice("member-1", &small);
+        assert!(submit_twice("member-0", &large).iter().all(Result::is_err));
+        let results = (0..20).flat_map(|_| submit_twice("member-0", &small));
+        let tickets = Vec::from_iter(results.flatten());
+        assert_eq!(tickets.len(), RESERVED_CREDENTIAL_COUNT);
     }
 
     /// Overloads the window with members that submit `burst_length` transactions in turn.
@@ -498,7 +542,8 @@ mod tests {
             admit_on(&open_session("member-0")).ok()
         }));
         assert_refused(&sibling, "the member has");
-        assert!(admit_on(&other_member).is_ok());
+        // The first transaction uses the reserve, and the second is within the fair share.
+        tickets.extend([(); 2].map(|()| admit_on(&other_member).unwrap()));
 
         set_windows(50_000, 300_000);
         assert_refused(&other_member, "the window is 50000");
