@@ -209,6 +209,48 @@ fn report_for_a_recovery_does_not_omit_the_blocks_of_the_store() {
 }
 
 #[test]
+fn report_for_a_recovery_never_advises_to_replace_later_blocks_with_the_store() {
+    let mut cluster = start_with_directories(3);
+    cluster.stop_node(FIRST, Signal::TERM);
+    cluster.edit_config(FIRST, |config| config.disk_budget_mib = None);
+    cluster.start_node(FIRST);
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(FIRST);
+    let checkpoint_path = cluster.get_path("validator-0/data/batches/checkpoint");
+    wait_until("a checkpoint is written", || checkpoint_path.exists());
+    let old_checkpoint = fs::read(&checkpoint_path).unwrap();
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(FIRST);
+    let height = cluster.read_status(FIRST).unwrap().assembled.height;
+    cluster.wait_for_report(FIRST, "the payments are sealed", |report| {
+        report.store.as_ref().unwrap().sealed_height >= height
+    });
+    // The store now stays behind the disk.
+    let [mounted, unmounted] =
+        ["store-validator-0", "unmounted"].map(|name| cluster.get_path(name));
+    cluster.stop_node(FIRST, Signal::TERM);
+    fs::rename(&mounted, &unmounted).unwrap();
+    cluster.start_node(FIRST);
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(FIRST);
+    cluster.stop_node(FIRST, Signal::TERM);
+    fs::rename(&unmounted, &mounted).unwrap();
+    let inspect =
+        || cluster.run_command("recovery inspect --dir validator-0 --output first.report");
+
+    // After a kill, the checkpoint is older than the log.
+    fs::write(&checkpoint_path, old_checkpoint).unwrap();
+    assert_eq!(inspect().assert_exit(0).stderr, "");
+
+    fs::remove_dir_all(cluster.get_path("validator-0/data/batches")).unwrap();
+    let warnings = inspect().assert_exit(0).stderr;
+    assert!(
+        warnings.contains("Keep data/") && warnings.contains("mount it"),
+        "{warnings}"
+    );
+}
+
+#[test]
 fn restore_refuses_the_store_of_another_validator() {
     let cluster = lose_sealed_log();
     cluster.edit_config(FIRST, |config| {

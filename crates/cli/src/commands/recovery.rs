@@ -110,13 +110,15 @@ fn write_report(
     verify_gib: u32,
     hashed_ranges: &[(Height, Height)],
 ) -> Result<()> {
-    vatrena_node::recovery::check_store_coverage(directory)?;
     let report = inspect_node(
         directory.into(),
         read_member(directory)?,
         u64::from(verify_gib) << 30,
         hashed_ranges,
     )?;
+    for warning in vatrena_node::recovery::check_coverage(directory, &report)? {
+        crate::output::print_diagnostic(format_args!("warning: {warning}"));
+    }
     write_checksummed(std::path::absolute(output)?, FILE_VERSION, &report)?;
     let content = match report.headers.iter().map(|header| header.height).max() {
         Some(height) => format!("headers up to block {height}"),

@@ -1,13 +1,15 @@
 //! Summarizes a stopped node in a [`Report`]. It modifies no file.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use vatrena_consensus::{VoteCertificate, WalRecord};
 use vatrena_recovery::{
     BlockCertificate, MAX_KEPT_BLOCKS, MemberDirectory, Report, iter_sample_heights, list_batches,
 };
 use vatrena_storage::{
-    BatchReader, HeightStore, LogCursor, LogGap, NodeDirectory, disk::DiskPath, read_checksummed,
-    read_result_record,
+    BatchReader, HeightStore, LogCursor, LogGap, Manifest, NodeDirectory, disk::DiskPath,
+    has_segments, read_checksummed, read_result_record,
 };
 use vatrena_types::{BatchHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex};
 
@@ -62,16 +64,42 @@ pub fn inspect_node(
     Ok(inspection.report)
 }
 
-/// Fails if the object store of the node in `directory` may have blocks that its report would omit.
-pub fn check_store_coverage(directory: &std::path::Path) -> Result<()> {
-    let sealed_height = crate::store::read_sealed_height(&crate::config::NodeDirectory(directory.into()))
+/// Returns warnings about the data that the node in `directory` has stored, and that its `report` lacks. Fails if a
+/// restore from its object store would add blocks to the report, and remove none.
+pub fn check_coverage(directory: &Path, report: &Report) -> Result<Vec<String>> {
+    let node = NodeDirectory(directory.into());
+    let (manifest, mut warnings) = (Manifest::open(node.get_data_directory())?, Vec::new());
+    for path in node.list_log_directories() {
+        if manifest.lists_store(&path) && !has_segments(&path)? {
+            warnings.push(format!(
+                "the segments of {} are missing; if that is a volume, mount it and repeat this command",
+                path.display()
+            ));
+        }
+    }
+    let sealed = crate::store::read_sealed_cursor(&node)
         .context("the store may have the only copy of a payment; if it is lost for good, remove [store] from node.toml")?;
-    let local_height = StoredLog::open(&NodeFiles(directory.into()))?.assembled_height;
+    let sealed_height = sealed.height;
+    // The assembled height is that of the last checkpoint, so after a kill only the ranges show the newest blocks.
+    let assembled_height = StoredLog::open(&NodeFiles(directory.into()))?.assembled_height;
+    let mut ranges = report.complete_ranges.iter();
+    if sealed_height <= assembled_height
+        || ranges.any(|&(first, last)| first <= assembled_height + 1 && last >= sealed_height)
+    {
+        return Ok(warnings);
+    }
+    let has_later_data = (report.headers.iter()).any(|header| header.height > sealed_height)
+        || (report.batch_parents.keys())
+            .any(|id| id.height > sealed.get_lane_height(id.lane.into()));
     ensure!(
-        sealed_height <= local_height,
-        "the store has the blocks up to {sealed_height}, but data/ only those up to {local_height}; rename data/, run `vatrena restore`, and repeat this command"
+        has_later_data,
+        "the store has the blocks up to {sealed_height}, and data/ has neither all of those nor a later one; rename data/, run `vatrena restore`, and repeat this command"
     );
-    Ok(())
+    warnings.push(format!(
+        "the report lacks some of the blocks up to {sealed_height} that the store has. Keep data/, which has later ones. \
+         Only if the decision ends below block {sealed_height}, rename data/, run `vatrena restore`, and begin again"
+    ));
+    Ok(warnings)
 }
 
 struct Inspection<'a> {

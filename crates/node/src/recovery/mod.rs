@@ -18,7 +18,7 @@ use vatrena_types::{Digest, Genesis, RecoveryPoint, decode};
 
 pub use self::{
     apply::{Application, apply_decision, resume_recovery},
-    inspect::{check_store_coverage, inspect_node},
+    inspect::{check_coverage, inspect_node},
 };
 use crate::{
     config::read_genesis, epochs::apply_stored_changes, first_start::identify_file,

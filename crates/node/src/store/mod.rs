@@ -15,7 +15,7 @@ use vatrena_execution::Settlements;
 use vatrena_network::{ClientClass, Direction, LinkBudget};
 use vatrena_replica::Membership;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{FinalizedLog, Manifest, RestoreSummary, SealedLog, TierWorker};
+use vatrena_storage::{FinalizedLog, LogCursor, Manifest, RestoreSummary, SealedLog, TierWorker};
 use vatrena_types::{Digest, Height, ValidatorIndex};
 
 use self::client::StoreClient;
@@ -150,13 +150,13 @@ fn find_member(directory: &NodeDirectory) -> Result<Option<ValidatorIndex>> {
         .and_then(|(member, _)| member))
 }
 
-/// Returns the height up to which the node's store has the log. It is 0 without a store.
-pub(crate) fn read_sealed_height(directory: &NodeDirectory) -> Result<Height> {
+/// Returns the last block that the node's store has. Its height is 0 without a store.
+pub(crate) fn read_sealed_cursor(directory: &NodeDirectory) -> Result<LogCursor> {
     if NodeConfig::read_file(&directory.get_config_path())?
         .store
         .is_none()
     {
-        return Ok(Height(0));
+        return Ok(LogCursor::default());
     }
     Ok(run_command(directory, |sealed_log| {
         vatrena_storage::inspect_store(sealed_log)

@@ -112,6 +112,14 @@ impl Manifest {
         !self.get_state().tier.contents.root.is_empty()
     }
 
+    /// Returns whether the store in `store_directory` has ever had a segment.
+    pub fn lists_store(&self, store_directory: &std::path::Path) -> bool {
+        let name = store_directory.file_name().unwrap_or_default();
+        let state = self.get_state();
+        let store = state.stores.get(&*name.to_string_lossy());
+        store.is_some_and(|store| !store.segments.is_empty())
+    }
+
     /// Returns whether any segment is only in the archive of an earlier release.
     pub fn has_archived_segments(&self) -> bool {
         let state = self.get_state();

@@ -13,7 +13,8 @@ use crate::node_directory::{
 };
 use crate::recovery::Recovery;
 use crate::{
-    DirectoryLock, HeightStore, LogGap, Manifest, Result, SealedLog, StorageError, has_segments,
+    DirectoryLock, HeightStore, LogCursor, LogGap, Manifest, Result, SealedLog, StorageError,
+    has_segments,
 };
 
 /// Declares that the store is mounted, and returns whether it lacked its identity. If the node has used a store, this
@@ -31,13 +32,18 @@ pub fn initialize_store(sealed_log: &SealedLog) -> Result<bool> {
     sealed_log.check_store().map(|()| is_new)
 }
 
-/// Returns the height up to which the store has the log, and the validator that has written it.
-pub fn inspect_store(sealed_log: &SealedLog) -> Result<(Height, Option<ValidatorIndex>)> {
+/// Returns the last block that the store has, and the validator that has written it.
+pub fn inspect_store(sealed_log: &SealedLog) -> Result<(LogCursor, Option<ValidatorIndex>)> {
     sealed_log.check_store()?;
     let (_, newest) = checkpoint::read_newest(&sealed_log.store)?;
-    Ok(newest.map_or((Height(0), None), |newest| {
-        (newest.contents.get_sealed_height(), newest.member)
-    }))
+    let last_entry = newest
+        .as_ref()
+        .and_then(|newest| newest.contents.root.last());
+    let last_block = last_entry.map(|entry| entry.last.clone());
+    Ok((
+        last_block.unwrap_or_default(),
+        newest.and_then(|newest| newest.member),
+    ))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
