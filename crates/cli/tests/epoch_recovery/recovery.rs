@@ -528,6 +528,38 @@ fn replaced_host_of_a_reporting_member_starts_as_after_a_lost_disk() {
 }
 
 #[test]
+fn write_ahead_log_that_returns_after_a_recovery_finalizes_no_abandoned_block() {
+    let mut cluster = start_cluster(3);
+    let balance = stop_settled_network(&mut cluster);
+    let names = MAJORITY.map(str::to_owned);
+    for name in &names {
+        copy_path(&cluster, &format!("{name}/data"), &format!("{name}.old"));
+    }
+    cluster.start_validators();
+    cluster.run_command(PAY).assert_exit(0);
+    // The write-ahead log of a new epoch is unusable once the change is abandoned.
+    apply_change_with_three(&cluster);
+    stop_settled_network(&mut cluster);
+    delete_data(&cluster, &MAJORITY);
+    for name in &names {
+        copy_path(&cluster, &format!("{name}.old"), &format!("{name}/data"));
+        fs::remove_file(cluster.get_path(name).join("known-changes")).unwrap();
+    }
+    decide_recovery(&cluster, &names, "").assert_exit(0);
+
+    let [mounted, unmounted] =
+        ["validator-2/data/wal", "volume"].map(|name| cluster.get_path(name));
+    fs::rename(&mounted, &unmounted).unwrap();
+    let command = format!("recovery apply --dir {SURVIVOR} --abandon-unreported decision");
+    cluster.run_command(&command).assert_exit(0);
+    fs::remove_dir_all(&mounted).unwrap();
+    fs::rename(&unmounted, &mounted).unwrap();
+    start_recovered_nodes(&mut cluster, &names);
+    cluster.start_node(SURVIVOR);
+    assert_network_continues(&mut cluster, 0, &balance);
+}
+
+#[test]
 fn batches_in_an_unmounted_archive_are_not_taken_for_lost() {
     let (mut cluster, name) = (Cluster::create_stopped(1), "validator-0");
     cluster.edit_config(name, |config| config.segment_mib = 1);

@@ -4,18 +4,20 @@
 //! it starts. No step deletes anything: the stores keep what they set aside, and a file is copied before it is replaced.
 
 use anyhow::{Context as _, Result, ensure};
-use vatrena_consensus::WalRecord;
+use vatrena_consensus::{VoteCertificate, WalRecord};
 use vatrena_recovery::{Decision, MemberDirectory, NodePlan};
 use vatrena_storage::{
     BlockStore, DirectoryLock, LogCursor, NodeDirectory, RecoveryPlan, Wal, commit_recovery,
     create_directory, disk::DiskPath, sync_directory, write_atomically, write_checksummed,
 };
-use vatrena_types::{Height, RecoveryPoint, encode};
+use vatrena_types::{Height, RecoveryPoint, encode, get_recovery_number};
 
 use super::{
     BACKUP_PREFIX, FILE_VERSION, NodeFiles, StoredDecision, read_wal_records, stored_log::StoredLog,
 };
 use crate::{epochs::CHANGES_FILE_VERSION, fork};
+
+const WAL_FILE: &str = "wal.segment";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Application {
@@ -69,9 +71,18 @@ pub fn apply_decision(
 }
 
 /// Returns the last recovery of the node in `directory`. It first finishes an interrupted [`apply_decision`], and
-/// applies the stored decision to a data directory that has been replaced or restored since.
+/// applies the stored decision to a data directory that has been replaced or restored since, or whose write-ahead
+/// log has.
 pub fn resume_recovery(directory: DiskPath) -> Result<Option<RecoveryPoint>> {
     let files = NodeFiles(directory);
+    let point = apply_stored_decision(&files)?;
+    if let Some(point) = &point {
+        discard_abandoned_wal(&files, point)?;
+    }
+    Ok(point)
+}
+
+fn apply_stored_decision(files: &NodeFiles) -> Result<Option<RecoveryPoint>> {
     let committed = files.read_committed_point()?;
     let Some(stored) = files.read_decision()? else {
         return Ok(committed);
@@ -90,8 +101,8 @@ pub fn resume_recovery(directory: DiskPath) -> Result<Option<RecoveryPoint>> {
     );
     match stored.is_finished {
         // The validator may have voted since the recovery, so it starts as after any lost disk.
-        true => reset_data_directory(&files, &stored.decision, WalRecord::DataLost)?,
-        false => finish_application(&files, stored)?,
+        true => reset_data_directory(files, &stored.decision, WalRecord::DataLost)?,
+        false => finish_application(files, stored)?,
     }
     Ok(Some(point))
 }
@@ -177,9 +188,13 @@ fn reset_data_directory(files: &NodeFiles, decision: &Decision, mark: WalRecord)
 
 /// Copies the file at `path`, if there is one, unless an interrupted attempt has done so.
 fn back_up_file(files: &NodeFiles, decision: &Decision, path: &DiskPath) -> Result<()> {
+    copy_to_backup(files, &decision.number.to_string(), path)
+}
+
+fn copy_to_backup(files: &NodeFiles, suffix: &str, path: &DiskPath) -> Result<()> {
     let directory = files
         .get_path(NodeDirectory::get_data_directory)
-        .join(format!("{BACKUP_PREFIX}{}", decision.number));
+        .join(format!("{BACKUP_PREFIX}{suffix}"));
     let backup_path = directory.join(path.file_name().expect("the path names a file"));
     let copy_file = || {
         if path.try_exists()? {
@@ -199,12 +214,68 @@ fn back_up_file(files: &NodeFiles, decision: &Decision, path: &DiskPath) -> Resu
 
 fn replace_wal(files: &NodeFiles, decision: &Decision, mark: WalRecord) -> Result<()> {
     let directory = files.get_path(NodeDirectory::get_wal_directory);
-    back_up_file(files, decision, &directory.join("wal.segment"))?;
-    let mut records = read_wal_records(&directory)?;
+    back_up_file(files, decision, &directory.join(WAL_FILE))?;
+    let records = [mark, WalRecord::Epoch(decision.changes.len() as u64)];
+    reset_wal(&directory, &decision.compute_point(), &records)
+}
+
+/// Replaces the write-ahead log in `directory` with `new_records` and its confirmations of the clock.
+fn reset_wal(directory: &DiskPath, point: &RecoveryPoint, new_records: &[WalRecord]) -> Result<()> {
+    let mut records = read_wal_records(directory)?;
     records.retain(|record| matches!(record, WalRecord::ClockConfirmed { .. }));
-    records.extend([mark, WalRecord::Epoch(decision.changes.len() as u64)]);
+    records.extend_from_slice(new_records);
     let (mut wal, _) = Wal::open(directory)?;
-    Ok(wal.rewrite_records(records.iter().map(WalRecord::encode_record))?)
+    wal.rewrite_records(records.iter().map(WalRecord::encode_record))?;
+    Ok(write_atomically(get_stamp_path(directory, point), &[])?)
+}
+
+/// Returns the path of the empty file which shows that the write-ahead log in `directory` was reset for `point`.
+fn get_stamp_path(directory: &DiskPath, point: &RecoveryPoint) -> DiskPath {
+    directory.join(format!("recovery-{}", point.id))
+}
+
+/// Resets a write-ahead log from before the recovery at `point`. It may be on a volume that was not mounted when the
+/// decision was applied, or have been restored from a backup.
+fn discard_abandoned_wal(files: &NodeFiles, point: &RecoveryPoint) -> Result<()> {
+    let directory = files.get_path(NodeDirectory::get_wal_directory);
+    let (records, stamp_path) = (
+        read_wal_records(&directory)?,
+        get_stamp_path(&directory, point),
+    );
+    if is_wal_current(&records, stamp_path.try_exists()?, point) {
+        return Ok(());
+    } else if records.is_empty() {
+        create_directory(&directory)?;
+        return Ok(write_atomically(stamp_path, &[])?);
+    }
+    let _lock = DirectoryLock::acquire_exclusive(&files.0)?;
+    tracing::warn!(
+        number = point.number,
+        "the write-ahead log does not belong to the last recovery, so the node starts as after a lost disk"
+    );
+    let suffix = format!("{}-wal", point.number);
+    copy_to_backup(files, &suffix, &directory.join(WAL_FILE))?;
+    reset_wal(&directory, point, &[WalRecord::DataLost])
+}
+
+/// Returns whether the write-ahead log with `records` was written after the recovery at `point`. Its blocks show that
+/// if it has any above the agreed one.
+fn is_wal_current(records: &[WalRecord], has_stamp: bool, point: &RecoveryPoint) -> bool {
+    let blocks = records.iter().filter_map(|record| match record {
+        WalRecord::Header(header) => Some(header.get_ref()),
+        WalRecord::Finalized(commit) => Some(commit.statement.0),
+        WalRecord::Lock(lock) => Some(VoteCertificate::Ordinary(lock.clone()).get_block()),
+        WalRecord::FastLock(lock) => Some(VoteCertificate::Fast(lock.clone()).get_block()),
+        _ => None,
+    });
+    let later_blocks = blocks.filter(|block| block.height > point.agreed.height);
+    match later_blocks
+        .map(|block| get_recovery_number(block.view))
+        .max()
+    {
+        Some(number) => number >= point.number,
+        None => has_stamp,
+    }
 }
 
 fn replace_changes(files: &NodeFiles, decision: &Decision, path: DiskPath) -> Result<()> {
