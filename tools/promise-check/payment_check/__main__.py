@@ -2,6 +2,7 @@
 
 import argparse
 import shutil
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -10,6 +11,7 @@ from promise_check.check import format_findings
 
 from .campaign import Campaign, CampaignScenario
 from .clearing import ClearingCampaign
+from .combined import CombinedCampaign, CombinedScenario
 from .instant import InstantCampaign
 from .upgrade import UpgradeCheck, UpgradeScenario
 
@@ -50,7 +52,12 @@ def _build_parser() -> argparse.ArgumentParser:
     upgrade.add_argument(
         "--state-last-date", action="store_true", help="activate with --last-legacy-date"
     )
-    for command in (campaign, upgrade, instant, gateway):
+    combined = commands.add_parser("combined", help="combine the features; use `run-combined`")
+    combined.add_argument("--namespace-prefix", required=True)
+    combined.add_argument("--link-mbit-s", type=int, required=True)
+    combined.add_argument("--seed", type=int, default=1)
+    combined.add_argument("--incident-count", type=int, default=12)
+    for command in (campaign, upgrade, instant, gateway, combined):
         command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
         command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
         command.add_argument("--base-port", type=int, default=24_000)
@@ -59,7 +66,16 @@ def _build_parser() -> argparse.ArgumentParser:
 
 def _create_check(
     arguments: argparse.Namespace, directory: Path
-) -> Campaign | InstantCampaign | ClearingCampaign | UpgradeCheck:
+) -> Campaign | InstantCampaign | ClearingCampaign | CombinedCampaign | UpgradeCheck:
+    if arguments.command == "combined":
+        combined = CombinedScenario(
+            arguments.program,
+            arguments.namespace_prefix,
+            arguments.link_mbit_s,
+            arguments.seed,
+            arguments.incident_count,
+        )
+        return CombinedCampaign(combined, directory, arguments.base_port)
     if arguments.command in _CAMPAIGNS:
         campaign = CampaignScenario(
             arguments.program,
@@ -85,6 +101,8 @@ def _create_check(
 
 if __name__ == "__main__":
     parsed_arguments = _build_parser().parse_args()
+    # SIGTERM must unwind too, so that the nodes and the S3 server are stopped.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     root = Path(tempfile.mkdtemp(prefix="payment-check-", dir=parsed_arguments.dir))
     print(f"running in {root}", flush=True)
     findings = _create_check(parsed_arguments, root / "network").run_check()

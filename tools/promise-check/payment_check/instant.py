@@ -19,7 +19,7 @@ from .campaign import CampaignScenario, inject_fault
 from .instant_oracle import OPENING_BALANCE, BlockedPeriod, InstantRecord, Report, Transfer
 from .network import LIES_FILE_NAME, MEMBERS, Network
 
-_BANKS = MEMBERS[:3]
+BANKS = MEMBERS[:3]
 _CLIENTS = ("own", "own", "lying")
 _WORKER_COUNT = 12
 _RETRY_TIMEOUT_S = 120
@@ -34,8 +34,9 @@ class InstantCampaign:
     def __init__(self, scenario: CampaignScenario, directory: Path, base_port: int) -> None:
         self._scenario, self._network = scenario, Network(directory, scenario.program, base_port)
         self._fault_random, self._random = (random.Random(scenario.seed) for _ in range(2))
-        self._record, self._findings = InstantRecord(), Findings()
-        self._numbers = {bank: itertools.count(1) for bank in _BANKS}
+        self._findings = Findings()
+        self._traffic = InstantTraffic(self._network, self._random, self._findings, _CLIENTS)
+        self._record = self._traffic.record
 
     def run_check(self) -> Findings:
         findings = self.record_run().check_promises()
@@ -50,15 +51,14 @@ class InstantCampaign:
             network.launch_members(None)
             self._scenario.prepare_members(network)
             network.start_nodes()
-            for bank in _BANKS:
+            for bank in BANKS:
                 network.open_account(f"{bank}.EUR", bank, OPENING_BALANCE)
                 for name in set(_CLIENTS):
                     network.create_client(bank, name, "submit,read-own")
                 network.redirect_to_lying_node(f"{bank}-lying")
             stack.enter_context(network.run_lying_node(self._scenario.tls_proxy))
             self._run_phases()
-            for bank in _BANKS:
-                self._read_account(f"{bank}.EUR")
+            self._traffic.read_accounts()
         self._findings.counts["lies"] = len(
             (network.directory / LIES_FILE_NAME).read_text().split()
         )
@@ -70,7 +70,7 @@ class InstantCampaign:
 
         def run_worker() -> None:
             while not has_ended.is_set():
-                self._make_payment()
+                self._traffic.make_payment()
 
         with ThreadPoolExecutor(_WORKER_COUNT) as executor:
             futures = [executor.submit(run_worker) for _ in range(_WORKER_COUNT)]
@@ -90,20 +90,53 @@ class InstantCampaign:
             network.make_change(f"--set=availability_ttl_ms={10_001 + phase}")
             self._findings.counts["changes"] += 1
         elif phase % 3 == 1:
-            account = f"{self._fault_random.choice(_BANKS)}.EUR"
+            account = f"{self._fault_random.choice(BANKS)}.EUR"
             network.require_success("account", "block", account)
             start_s = time.monotonic()
             time.sleep(self._scenario.phase_duration_s / 3)
             self._record.blocked_periods.append(BlockedPeriod(account, start_s, time.monotonic()))
             network.require_success("account", "unblock", account)
 
-    def _make_payment(self) -> None:
-        debtor, creditor = self._random.sample(_BANKS, 2)
+
+class InstantTraffic:
+    """Uses the settlement accounts of `BANKS`. Each bank needs a client of each of `clients`."""
+
+    def __init__(
+        self,
+        network: Network,
+        generator: random.Random,
+        findings: Findings,
+        clients: tuple[str, ...],
+    ) -> None:
+        self._network, self._random, self._findings = network, generator, findings
+        self._clients, self.record = clients, InstantRecord()
+        self._numbers = {bank: itertools.count(1) for bank in BANKS}
+
+    def reserve_payment(self, payment: Transfer, reference: str) -> None:
+        self.record.payments.append(payment)
+        options = f"--to={payment.payee} --amount={payment.amount} --no-wait"
+        command = f"payment reserve --from={payment.payer} --reference={reference} {options}"
+        if (report := self._run_command(payment, payment.payer, command)).status != "pending":
+            raise RuntimeError(f"`{command}` got {report}")
+
+    def answer_payment(self, payment: Transfer, reference: str, is_accepted: bool) -> None:
+        answer = "accept" if is_accepted else _REJECTION
+        command = f"payment {answer} --from={payment.payer} --reference={reference}"
+        report = self._repeat_until_final(payment, payment.payee, command)
+        is_followed = (report.status == "settled") == is_accepted
+        self._findings.check_condition(is_followed, "open reservation", f"`{command}`: {report}")
+
+    def read_accounts(self) -> None:
+        for bank in BANKS:
+            self._read_account(f"{bank}.EUR")
+
+    def make_payment(self) -> None:
+        debtor, creditor = self._random.sample(BANKS, 2)
         number = next(self._numbers[debtor])
-        amount = number + 10 * _CENT * _BANKS.index(debtor)
+        amount = number + 10 * _CENT * BANKS.index(debtor)
         amount += 2 * OPENING_BALANCE * (self._random.randrange(12) == 0)
         payment = Transfer(f"{debtor}.EUR", f"{creditor}.EUR", amount)
-        self._record.payments.append(payment)
+        self.record.payments.append(payment)
         ids = f"--from={payment.payer} --reference=ID-{number}"
         reserve = f"payment reserve {ids} --to={payment.payee} --amount={amount}"
         self._run_command(payment, payment.payer, f"{reserve} --no-wait")
@@ -148,7 +181,7 @@ class InstantCampaign:
     def _run_command(self, transfer: Transfer, account: str, command: str) -> Report:
         network, start_s = self._network, time.monotonic()
         arguments = *command.split(), "--json", "--timeout=10"
-        client = _get_client(account, self._random.choice(_CLIENTS))
+        client = _get_client(account, self._random.choice(self._clients))
         if self._random.randrange(4) > 0:
             result = network.run_command(*arguments, client=client)
         else:
@@ -171,9 +204,9 @@ class InstantCampaign:
     def _read_account(self, account: str) -> None:
         network, client = self._network, _get_client(account)
         lines = network.require_success("statement", account, client=client).splitlines()
-        self._record.statements[account] = [Decimal(row["amount"]) for row in csv.DictReader(lines)]
+        self.record.statements[account] = [Decimal(row["amount"]) for row in csv.DictReader(lines)]
         fields = json.loads(network.require_success("balance", account, "--json", client=client))
-        self._record.balances[account] = Decimal(fields["balance"]), Decimal(fields["reserved"])
+        self.record.balances[account] = Decimal(fields["balance"]), Decimal(fields["reserved"])
 
 
 def _get_client(account: str, name: str = "own") -> str:

@@ -134,8 +134,8 @@ class Network:
     def initialize_member(self, member: str) -> None:
         has_directory = self.has_option("member init", "--routing-id")
         self.require_success(
-            *("member", "init", "--dir", member, "--name", member, "--host", "127.0.0.1"),
-            *("--base-port", self._get_base_port(member)),
+            *("member", "init", "--dir", member, "--name", member),
+            *("--host", self.get_host(member), *self.list_link_options(member)),
             *(("--routing-id", BICS[member]) if has_directory else ()),
             *(("--issue", "EUR:2") if member == MEMBERS[0] else ()),
         )
@@ -149,16 +149,20 @@ class Network:
     def add_follower(self) -> str:
         """Create the follower, and return the line of `client.toml` that selects it."""
         self.nodes.append(FOLLOWER)
-        port = self._get_base_port(FOLLOWER)
         output = self.require_success(
             *("follower", "init", "--dir", FOLLOWER, "--genesis", "genesis.toml"),
-            *("--listen", "127.0.0.1", "--base-port", port),
+            *("--listen", self.get_host(FOLLOWER), *self.list_link_options(FOLLOWER)),
             *(f"--upstream={member}" for member in MEMBERS),
         )
         key = next(word for word in output.replace('"', " ").split() if len(word) == 64)
         for member in MEMBERS:
             self.set_option(f"{member}/node.toml", "followers", [key])
-        return f'followers = [{{ key = "{key}", api_address = "127.0.0.1:{port + 2}" }}]\n'
+        return self.format_node_selection(FOLLOWER, key)
+
+    def format_node_selection(self, node: str, key: str) -> str:
+        """Return the line of `client.toml` with which a client reads only from `node`."""
+        address = f"{self.get_host(node)}:{self._get_base_port(node) + 2}"
+        return f'followers = [{{ key = "{key}", api_address = "{address}" }}]\n'
 
     def create_client(self, member: str, name: str, scopes: str, settings: str = "") -> str:
         """Set up a client with a credential and the customers' keys, and return its directory."""
@@ -301,12 +305,23 @@ class Network:
             time.sleep(1)
         self.wait_until_ready()
 
+    def get_host(self, node: str) -> str:
+        return "127.0.0.1"
+
+    def list_link_options(self, node: str) -> tuple[object, ...]:
+        return "--base-port", self._get_base_port(node)
+
+    def read_operator_page(self, node: str, path: str) -> bytes:
+        url = f"http://{self.get_host(node)}:{self._get_base_port(node) + 3}/{path}"
+        with _HTTP.open(url, timeout=5) as response:
+            return bytes(response.read())
+
     def _get_base_port(self, node: str) -> int:
         return self.base_port + PORTS_PER_NODE * self.nodes.index(node)
 
     def _is_ready(self, node: str) -> bool:
         try:
-            with _HTTP.open(f"http://127.0.0.1:{self._get_base_port(node) + 3}/ready", timeout=5):
-                return True
+            self.read_operator_page(node, "ready")
         except OSError:
             return False
+        return True
