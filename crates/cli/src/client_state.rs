@@ -14,9 +14,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_runtime::{ThreadHandle, spawn_thread};
+use vatrena_sender::output_file::write_file;
 use vatrena_types::{AccountId, Digest};
 
-use crate::client_config::write_file;
 use crate::output::warn_once;
 
 const STATE_VERSION: u32 = 1;

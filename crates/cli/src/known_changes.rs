@@ -12,9 +12,10 @@ use anyhow::{Context, Result};
 use tokio::task::AbortHandle;
 use vatrena_client::ClientGroup;
 use vatrena_node::config::read_genesis;
+use vatrena_sender::output_file::write_file;
 use vatrena_types::Genesis;
 
-use crate::client_config::{ClientConfig, write_file};
+use crate::client_config::ClientConfig;
 use crate::client_state::lock_client_files;
 use crate::output::warn_once;
 

@@ -7,12 +7,13 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use vatrena_client::Client;
 use vatrena_client::change_check::{CheckOptions, Proposal, check_change};
+use vatrena_keys::KeyDirectory;
 use vatrena_storage::BlockStore;
 use vatrena_types::{
     AccountId, Change, Day, Outcome, ProtocolVersion, Transaction, Validator, VersionedAction,
 };
 
-use crate::client_config::{ClientConfig, KeyDirectory};
+use crate::client_config::ClientConfig;
 use crate::commands::change::{describe_rules, sign_approval};
 use crate::local_network::LocalNetwork;
 use crate::output::print_diagnostic;

@@ -16,9 +16,10 @@ use vatrena_client::{Client, Credential, Grant, Scope};
 use vatrena_gateway::{GatewayConfig, hub_client::GatewayEndpoint};
 use vatrena_keys::file::write_private_file;
 use vatrena_node::setup::PortBlock;
+use vatrena_sender::output_file::write_file;
 use vatrena_types::{AccountId, Directory};
 
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, locate_default_keys};
 use crate::local_network::LocalNetwork;
 use crate::supervisor::Supervisor;
 
@@ -131,8 +132,7 @@ fn write_directory(
         scopes: vec![Scope::Submit, Scope::ReadOwn],
         ..Grant::create_unrestricted(network.genesis.compute_chain_id(), member)
     };
-    let admin_keys =
-        KeyDirectory::locate_default(&directory.join("..")).load_candidate_keys(member)?;
+    let admin_keys = locate_default_keys(&directory.join("..")).load_candidate_keys(member)?;
     replace_private_file(
         &directory.join(CREDENTIAL_NAME),
         &Credential::try_issue_pem(grant, &admin_keys)?,

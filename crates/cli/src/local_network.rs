@@ -7,16 +7,18 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use vatrena_keys::KeyDirectory;
 use vatrena_keys::file::write_secret_key;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_node::config::{NodeConfig, NodeDirectory, read_genesis};
 use vatrena_node::setup::{PortBlock, confirm_clock, write_node_directory};
+use vatrena_sender::output_file::write_file;
 use vatrena_types::{
     AccountId, Currency, Digest, GENESIS_VERSION, Genesis, IdRetention, MemberProfile, Parameters,
     SecretKey, Validator, derive_settlement_account,
 };
 
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, locate_default_keys};
 use crate::commands::member::create_currency;
 
 pub const DEFAULT_BASE_PORT: u16 = 7400;
@@ -112,7 +114,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         );
     }
 
-    let key_directory = KeyDirectory::locate_default(directory);
+    let key_directory = locate_default_keys(directory);
     let (euro, _) = create_currency("EUR".parse()?, 2, &key_directory)?;
     let node_keys: Vec<_> = port_blocks.iter().map(|_| SecretKey::generate()).collect();
     let mut genesis = Genesis {

@@ -144,6 +144,16 @@ pub fn format_optional_cell(value: Option<impl ToString>) -> String {
     })
 }
 
+/// Fails if a result cannot be written to `path`, so that this is known before any money moves.
+pub fn check_output_path(path: &std::path::Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !path.is_file() || vatrena_keys::read_public_key(path).is_err(),
+        "cannot write {}: it is a key file",
+        path.display()
+    );
+    vatrena_sender::output_file::check_writable(path)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -159,5 +169,14 @@ mod tests {
         ] {
             assert_eq!(escape_spreadsheet_cell(text), expected);
         }
+    }
+
+    #[test]
+    fn key_file_is_no_output_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let key_path = directory.path().join("alice.key");
+        check_output_path(&key_path).unwrap();
+        vatrena_keys::SigningKey::generate_file(&key_path, None).unwrap();
+        check_output_path(&key_path).unwrap_err();
     }
 }

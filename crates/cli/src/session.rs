@@ -9,6 +9,7 @@ use tokio::{runtime::Handle, task::block_in_place};
 use vatrena_client::{
     Client, ClientGroup, ClientOptions, EncryptionError, Payload, ReadError, Scope, SubmitError,
 };
+use vatrena_keys::KeyDirectory;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::is_equivalent_text;
 use vatrena_payments::legacy;
@@ -20,7 +21,7 @@ use vatrena_types::{
 };
 
 use crate::client_config::{
-    CLIENT_CONFIG_NAME, ClientConfig, IdFieldName, KeyDirectory, MAX_TIMEOUT_S, SettlementMode,
+    CLIENT_CONFIG_NAME, ClientConfig, IdFieldName, MAX_TIMEOUT_S, SettlementMode,
 };
 use crate::client_state::{SequenceStep, StateFile};
 use crate::known_changes::{CurrentGenesis, read_current_genesis};

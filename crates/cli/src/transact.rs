@@ -11,11 +11,11 @@ use tokio::time::{Instant, sleep_until};
 use vatrena_client::ReadError;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
+use vatrena_sender::output_file::replace_file;
 use vatrena_types::{Genesis, Operation, Outcome, Receipt, SettlementReceipt};
 
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
-use crate::output::{Exit, UsageError, warn_on_error};
-use crate::output_file::{check_writable, replace_file};
+use crate::output::{Exit, UsageError, check_output_path, warn_on_error};
 use crate::payment_status::{
     StatusOutput, describe_failure, describe_unknown_status, mark_repetition, print_status,
 };
@@ -150,7 +150,7 @@ pub async fn send_and_report(
     key: &SigningKey,
 ) -> Result<Report> {
     if let Some(path) = &arguments.receipt {
-        check_writable(path)?;
+        check_output_path(path)?;
     }
     let mut signals = StopSignals::install_handlers()?;
     arguments.check_deadline(false)?;

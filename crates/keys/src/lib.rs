@@ -3,7 +3,10 @@
 //! A key file holds either a secret key or a reference to a key in a PKCS#11 token. [`SigningKey`]
 //! signs with both.
 
+mod directory;
 pub mod file;
+mod keyring_file;
+mod pending_keys;
 mod token;
 mod token_session;
 
@@ -13,7 +16,13 @@ use anyhow::{Context, Result};
 use vatrena_types::{MessageSigner, PublicKey, SecretKey, Signature, SigningError};
 
 use self::file::KeyFile;
-pub use self::{token::Token, token_session::close_token_sessions};
+pub use self::{
+    directory::KeyDirectory,
+    keyring_file::{add_keys, describe_missing_keys},
+    pending_keys::{AccountLock, GeneratedKey},
+    token::Token,
+    token_session::close_token_sessions,
+};
 
 /// A key in memory or in a token. Cloning is cheap, and `Debug` shows no secret.
 #[derive(Debug, Clone)]

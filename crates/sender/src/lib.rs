@@ -20,6 +20,7 @@ mod accounts;
 mod encryption;
 mod file;
 mod instant;
+pub mod output_file;
 mod rows;
 mod sender;
 mod window;

@@ -3,6 +3,7 @@
 //! Each command finds the account that must sign from the verified state of its target.
 
 use anyhow::{Context, Result, bail};
+use vatrena_keys::GeneratedKey;
 use vatrena_keys::read_public_key;
 use vatrena_types::{
     Account, AccountId, Blocks, Currency, CurrencyCode, Day, Operation, PaymentDetails, PublicKey,
@@ -12,7 +13,6 @@ use vatrena_types::{
 use super::approval::{ApprovalArguments, send_or_approve, send_or_approve_with_id};
 use super::credential::print_revocation_delay;
 use crate::output::{Exit, UsageError, print_diagnostic, warn_on_error};
-use crate::pending_keys::GeneratedKey;
 use crate::session::{Session, check_amount_syntax, parse_amount_argument};
 use crate::transact::TransactionArguments;
 

@@ -126,7 +126,7 @@ pub async fn send_or_approve_with_id(
     let receipt_path = arguments.receipt.as_deref();
     receipt_path
         .into_iter()
-        .try_for_each(crate::output_file::check_writable)?;
+        .try_for_each(crate::output::check_output_path)?;
     let attempt = send_with_id(session, instruction, &key).await?;
     let exit = report_attempt(session, attempt, receipt_path, arguments.json);
     Ok(Report {

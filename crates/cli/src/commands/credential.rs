@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vatrena_client::{Credential, CredentialCertificate, Grant, Scope, compute_revocation_delay};
+use vatrena_keys::KeyDirectory;
 use vatrena_keys::SigningKey;
 use vatrena_node::key_file::write_private_file;
+use vatrena_sender::output_file::write_file;
 use vatrena_storage::read_bounded_text;
 use vatrena_types::{AccountId, Operation};
 
-use crate::client_config::{KeyDirectory, write_file};
 use crate::output::{Exit, format_timestamp, print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Instruction, Session};
 use crate::transact::{TransactionArguments, send_instruction};

@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use vatrena_gateway::{Bank, GatewayConfig, run_gateway};
+use vatrena_keys::KeyDirectory;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
 use vatrena_node::signals::StopSignals;
 use vatrena_storage::read_bounded_text;
 
-use crate::client_config::KeyDirectory;
 use crate::output::Exit;
 use crate::session::{ConnectionArguments, Session};
 

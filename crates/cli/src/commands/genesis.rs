@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use vatrena_keys::describe_missing_keys;
 use vatrena_node::config::read_genesis;
+use vatrena_node::descriptor::{assemble_genesis, read_descriptors};
+use vatrena_sender::output_file::write_file;
 use vatrena_types::{Genesis, IdRetention, Parameters};
 
-use crate::client_config::write_file;
-use crate::descriptor::{assemble_genesis, read_descriptors};
-use crate::keyring_file::describe_missing_keys;
 use crate::output::{Exit, print_diagnostic, print_line};
 
 #[derive(clap::Subcommand)]

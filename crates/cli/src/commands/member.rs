@@ -4,20 +4,22 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use vatrena_keys::KeyDirectory;
 use vatrena_keys::{SigningKey, Token};
 use vatrena_node::config::{NodeDirectory, read_genesis};
+use vatrena_node::descriptor::Descriptor;
 use vatrena_node::epochs::move_foreign_changes;
 use vatrena_node::first_start::{consume_unused_key_record, record_unused_key};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
+use vatrena_sender::output_file::write_file;
 use vatrena_types::{
     AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, Genesis,
     Height, MemberProfile, PublicKey, RoutingId, SecretKey, Validator, is_valid_host,
 };
 
 use super::{directory, first_start::check_never_finalized, genesis::print_additions};
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
-use crate::descriptor::Descriptor;
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, locate_default_keys};
 use crate::link_rate::LinkRate;
 use crate::local_network::DEFAULT_BASE_PORT;
 use crate::output::{Exit, format_timestamp, print_diagnostic, print_line, warn_on_error};
@@ -236,7 +238,7 @@ fn write_member_files(
         .link_rate
         .get_mbit_s(host.listen_address.is_loopback())?;
     let node_directory = NodeDirectory(dir.clone());
-    let key_directory = KeyDirectory::locate_default(dir);
+    let key_directory = locate_default_keys(dir);
     let token = arguments
         .token
         .as_deref()
@@ -321,7 +323,7 @@ fn adopt_substitute(
     proposed_name: AccountId,
     substitute: AccountId,
 ) -> Result<()> {
-    let keys = KeyDirectory::locate_default(directory);
+    let keys = locate_default_keys(directory);
     for get_path in [KeyDirectory::get_keyring_path, KeyDirectory::get_key_path] {
         let [source, destination] = [proposed_name, substitute].map(|name| get_path(&keys, name));
         if source.exists() && !destination.exists() {

@@ -12,8 +12,7 @@ use vatrena_types::{
     PaymentId, Reference, Role, RoutingId, TransactionError, Uetr, ValidatorIndex,
 };
 
-use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
-use crate::output_file::check_writable;
+use crate::output::{Exit, check_output_path, print_diagnostic, print_line, warn_on_error};
 use crate::payment_status::{
     StatusOutput, describe_decision, describe_failure, mark_repetition, print_status,
 };
@@ -272,7 +271,7 @@ pub async fn send_payment(
     arguments
         .receipt
         .as_deref()
-        .map(check_writable)
+        .map(check_output_path)
         .transpose()?;
     let mut signals = StopSignals::install_handlers()?;
     let ids = Vec::from_iter(payment.details.iter_ids().map(|id| id.to_string()));

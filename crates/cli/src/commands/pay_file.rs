@@ -9,15 +9,16 @@ use vatrena_client::SubmitError;
 use vatrena_node::signals::StopSignals;
 use vatrena_payment_file::{Decimal, DecimalSeparator, MAX_FILE_BYTES, PaymentFile, ReadOptions};
 use vatrena_payments::{FileOptions, PlannedRow, RowStatus};
+use vatrena_sender::output_file::replace_file;
 use vatrena_sender::{PreparedFile, SendError};
 use vatrena_storage::read_bounded;
 use vatrena_types::{IdField, Reference};
 
 use crate::client_config::{IdFieldName, SettlementMode};
 use crate::output::{
-    Exit, UsageError, create_progress_bar, print_diagnostic, print_line, warn_on_error,
+    Exit, UsageError, check_output_path, create_progress_bar, print_diagnostic, print_line,
+    warn_on_error,
 };
-use crate::output_file::{check_writable, replace_file};
 use crate::payment_report::{Summary, write_report};
 use crate::session::{BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax};
 use crate::transact::is_transient_error;
@@ -277,7 +278,7 @@ fn check_report_path(report_path: &Path, input_path: &Path) -> Result<()> {
         !is_input,
         UsageError("--report would overwrite the payment file".into())
     );
-    check_writable(report_path)
+    check_output_path(report_path)
 }
 
 fn print_unpaid_rows(rows: &[PlannedRow]) {

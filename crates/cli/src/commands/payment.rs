@@ -13,8 +13,7 @@ use vatrena_types::{
 
 use super::pay::send_payment;
 use crate::describe::describe_settlement;
-use crate::output::Exit;
-use crate::output_file::check_writable;
+use crate::output::{Exit, check_output_path};
 use crate::payment_status::{StatusOutput, describe_failure, print_status};
 use crate::session::{
     BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax, parse_amount_argument,
@@ -135,7 +134,7 @@ pub async fn run_command(command: Command) -> Result<Exit> {
     payment
         .receipt
         .iter()
-        .try_for_each(|path| check_writable(path))?;
+        .try_for_each(|path| check_output_path(path))?;
     let session = &Session::open_config(&payment.connection)?;
     let output = match &command {
         Command::Reserve(arguments) => reserve_funds(session, arguments).await,

@@ -4,12 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use vatrena_node::config::{NodeConfig, NodeDirectory};
+use vatrena_node::descriptor::read_descriptors;
 use vatrena_node::read_transport_key;
+use vatrena_node::survey::{Measurement, Protection, Survey};
 
-use crate::descriptor::read_descriptors;
 use crate::output::{Exit, print_line};
-use crate::survey::{Measurement, Protection, Survey};
 use crate::table::{format_microseconds, print_table};
 
 /// Covers the handling of consensus messages, which the probe does not perform.
@@ -27,7 +28,7 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     wait_s: u64,
     /// How bulk data is kept from delaying control messages; a node always uses `full`
-    #[arg(long, value_enum, default_value_t = Protection::Full)]
+    #[arg(long, default_value = "full", value_parser = create_protection_parser())]
     protection: Protection,
     /// Print the result as JSON
     #[arg(long)]
@@ -35,6 +36,28 @@ pub struct Arguments {
     /// The descriptors of all members, including the own one
     #[arg(required = true, num_args = 2..)]
     descriptors: Vec<PathBuf>,
+}
+
+fn create_protection_parser() -> impl TypedValueParser<Value = Protection> {
+    const LEVELS: [(&str, Protection, &str); 4] = [
+        ("none", Protection::None, "Separate connections only"),
+        ("egress", Protection::Egress, "Pace the own output"),
+        (
+            "grants",
+            Protection::Grants,
+            "Also pace the own input, through grants",
+        ),
+        (
+            "full",
+            Protection::Full,
+            "Also lower the rates when control messages queue",
+        ),
+    ];
+    PossibleValuesParser::new(LEVELS.map(|(name, _, help)| PossibleValue::new(name).help(help)))
+        .map(|text| {
+            let level = LEVELS.iter().find(|(name, ..)| *name == text);
+            level.expect("the parser accepts only these names").1
+        })
 }
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -61,6 +84,7 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         protection: arguments.protection,
         wait_timeout: Duration::from_secs(arguments.wait_s),
         duration: Duration::from_secs(arguments.duration_s),
+        report_progress: |text| crate::output::print_diagnostic(text),
     };
     let measurements = survey.measure_links()?;
     let delta_ms = recommend_delta_ms(

@@ -3,19 +3,17 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
+use vatrena_node::node_user::{switch_to_key_owner, switch_to_node_user};
 use vatrena_node::{
     config::{NodeDirectory, read_genesis},
     recovery::{Application, FILE_VERSION, apply_decision, inspect_node, read_member},
 };
 use vatrena_recovery::{Decision, MAX_KEPT_BLOCKS, Report, decide_recovery};
+use vatrena_sender::output_file::write_file;
 use vatrena_storage::{read_checksummed, write_checksummed};
 use vatrena_types::{Digest, Height};
 
-use crate::{
-    client_config::write_file,
-    node_user::{switch_to_key_owner, switch_to_node_user},
-    output::{Exit, format_timestamp, print_line},
-};
+use crate::output::{Exit, format_timestamp, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

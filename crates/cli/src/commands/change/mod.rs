@@ -9,12 +9,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_client::change_check::{Proposal, describe_exposure, read_ready_versions};
+use vatrena_keys::KeyDirectory;
 use vatrena_keys::SigningKey;
+use vatrena_sender::output_file::write_file;
 use vatrena_types::{AccountId, Change, Genesis, Transaction, TransactionBody, decode, encode};
 
 pub use self::describe::describe_rules;
 use self::describe::{describe_actions, describe_change, describe_committee, describe_readiness};
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig};
 use crate::client_state::derive_first_sequence;
 use crate::known_changes::read_current_genesis;
 use crate::output::{Exit, format_timestamp, print_line};

@@ -4,6 +4,8 @@ use std::{collections::BTreeSet, fmt::Display, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, de::IntoDeserializer};
+use vatrena_keys::describe_missing_keys;
+use vatrena_node::descriptor::Descriptor;
 use vatrena_node::setup::PortBlock;
 use vatrena_types::{
     Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, Day, EncryptionKey, Genesis,
@@ -13,8 +15,6 @@ use vatrena_types::{
 
 use super::{Proposal, describe_change, open_current_session, write_proposal};
 use crate::commands::member::{derive_issuer_name, parse_currency};
-use crate::descriptor::Descriptor;
-use crate::keyring_file::describe_missing_keys;
 use crate::output::{print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Session};
 

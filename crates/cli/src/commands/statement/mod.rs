@@ -17,11 +17,13 @@ use tokio::time::timeout;
 use vatrena_client::{Client, LogContent};
 use vatrena_payment_file::camt053::StatementHeader;
 use vatrena_payment_file::period::{Period, PeriodBound};
+use vatrena_sender::output_file::replace_file;
 use vatrena_types::{AccountId, AccountProof, Height, format_amount};
 
 use self::entries::Entries;
-use crate::output::{Exit, UsageError, convert_stdout_error, format_timestamp, print_diagnostic};
-use crate::output_file::{check_writable, replace_file};
+use crate::output::{
+    Exit, UsageError, check_output_path, convert_stdout_error, format_timestamp, print_diagnostic,
+};
 use crate::session::{ConnectionArguments, Session};
 
 const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -89,7 +91,11 @@ impl Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let format = arguments.select_format()?;
     let session = Session::open_config(&arguments.connection)?;
-    arguments.out.as_deref().map(check_writable).transpose()?;
+    arguments
+        .out
+        .as_deref()
+        .map(check_output_path)
+        .transpose()?;
     let now = Timestamp::now();
     let period = Period::new(arguments.since, arguments.until, &session.time_zone, now)
         .map_err(|error| UsageError(error.to_string()))?;

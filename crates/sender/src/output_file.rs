@@ -1,4 +1,4 @@
-//! Files that commands write, which keep their old content unless the new one is complete.
+//! The reports, receipts and state files of a client, which keep their old content unless the new one is complete.
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Seek, Write};
@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, FromRawFd, RawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::fs::{Access, OFlags, XattrFlags, fcntl_getfl};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
@@ -89,13 +89,8 @@ impl Destination {
     }
 }
 
-/// Fails if [`replace_file`] could not write `path`, so that this is known before any money moves.
+/// Fails if [`replace_file`] could not write `path`.
 pub fn check_writable(path: &Path) -> Result<()> {
-    ensure!(
-        !path.is_file() || vatrena_keys::read_public_key(path).is_err(),
-        "cannot write {}: it is a key file",
-        path.display()
-    );
     let result = match fs::metadata(path) {
         // Closing a pipe would end its reader's input.
         Ok(metadata) if metadata.file_type().is_fifo() => {
@@ -308,11 +303,8 @@ mod tests {
     }
 
     #[test]
-    fn key_file_and_directory_path_are_not_writable() {
+    fn directory_path_is_not_writable() {
         let directory = tempfile::tempdir().unwrap();
-        let key_path = directory.path().join("alice.key");
-        vatrena_keys::SigningKey::generate_file(&key_path, None).unwrap();
-        check_writable(&key_path).unwrap_err();
         check_writable(&directory.path().join("reports/")).unwrap_err();
         check_writable(&directory.path().join("reports")).unwrap();
     }

@@ -15,11 +15,10 @@ use bytes::Bytes;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 use vatrena_network::{Event, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority, RateController};
-use vatrena_node::config::NodeConfig;
 use vatrena_types::{AccountId, Digest, SecretKey, Validator, decode, encode};
 
 use self::load::LoadState;
-use crate::output::print_diagnostic;
+use crate::config::NodeConfig;
 
 /// Also separates a probe from a running network, as part of the chain id.
 const DOMAIN: &str = "vatrena/1/probe";
@@ -37,7 +36,7 @@ const TIMEOUT_DELTA: Duration = Duration::from_secs(5);
 const MAX_DELAY_US: u64 = 3_600_000_000;
 
 /// Each level includes the previous one.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protection {
     /// Separate connections only
     None,
@@ -80,6 +79,7 @@ pub struct Survey {
     pub protection: Protection,
     pub wait_timeout: Duration,
     pub duration: Duration,
+    pub report_progress: fn(&str),
 }
 
 impl Survey {
@@ -160,7 +160,7 @@ impl Session<'_> {
             duration,
             ..
         } = self.survey;
-        print_diagnostic("waiting for the other members to run vatrena probe");
+        (self.survey.report_progress)("waiting for the other members to run vatrena probe");
         self.wait_for_peers(
             *wait_timeout,
             "a control and a bulk connection",
@@ -178,7 +178,7 @@ impl Session<'_> {
         )?;
         self.poll_until(Instant::now() + CALIBRATION_DURATION)?;
 
-        print_diagnostic(format_args!("measuring for {} s", duration.as_secs()));
+        (self.survey.report_progress)(&format!("measuring for {} s", duration.as_secs()));
         self.measure_under_load()?;
         let received_bits = 8 * self.load.usage_meter.get_usage().received_bytes[0];
         ensure!(!self.delays_us.is_empty(), "no control message arrived");

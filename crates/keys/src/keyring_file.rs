@@ -4,11 +4,13 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use vatrena_keys::file::{read_private_file, write_private_file};
 use vatrena_payload::Keyring;
 use vatrena_types::{AccountId, EncryptionKey, Genesis};
 
-use crate::client_config::KeyDirectory;
+use crate::{
+    KeyDirectory,
+    file::{read_private_file, write_private_file},
+};
 
 impl KeyDirectory {
     pub fn get_keyring_path(&self, member: AccountId) -> PathBuf {

@@ -11,17 +11,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use vatrena_keys::read_public_key;
 use vatrena_types::{AccountId, PublicKey};
 
-use crate::client_config::KeyDirectory;
+use crate::{KeyDirectory, read_public_key};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each key of a member signs its credentials, and nodes accept certificates of at most 8 KiB.
 const MAX_MEMBER_PENDING_KEYS: usize = 32;
 
 /// Returns whether `path` may hold a key. Versions up to 0.4.0 left an empty file after a failed write.
-pub fn is_key_file(path: &Path) -> bool {
+pub(crate) fn is_key_file(path: &Path) -> bool {
     match path.metadata() {
         Ok(metadata) => metadata.len() > 0 || !metadata.is_file(),
         Err(error) => error.kind() != std::io::ErrorKind::NotFound,

@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid};
-use vatrena_node::config::NodeDirectory;
+
+use crate::config::NodeDirectory;
 
 const ROOT_ID: u32 = 0;
 /// Ends the resolution of a loop of links.
