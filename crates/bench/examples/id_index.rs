@@ -24,7 +24,7 @@ fn main() -> Result<()> {
         bail!("expected DIRECTORY OLD_MILLIONS NEW_MILLIONS FILTER_MIB");
     };
     let count_ids = |millions: &str| millions.parse::<f64>().map(|value| (value * 1e6) as u64);
-    let run_path = prepare_old_ids(directory.as_ref(), count_ids(old_millions)?)?;
+    let run_path = prepare_old_ids(directory.as_ref(), count_ids(old_millions)?, false)?;
     let node_directory = tempfile::tempdir_in(directory)?;
     let node = NodeDirectory(node_directory.path().to_owned());
     link_old_ids(&run_path, &node)?;

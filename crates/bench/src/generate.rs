@@ -68,7 +68,7 @@ pub fn generate_network(
         write_atomically(&accounts_path, &accounts)?;
     }
     let old_ids_path = (workload.old_id_count > 0 && !validators.is_empty())
-        .then(|| prepare_old_ids(&directory.0, workload.old_id_count))
+        .then(|| prepare_old_ids(&directory.0, workload.old_id_count, workload.merge_old_ids))
         .transpose()?;
     validators
         .into_par_iter()

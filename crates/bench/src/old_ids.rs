@@ -12,9 +12,14 @@ use vatrena_types::{Day, Height, IdDigest};
 use crate::random::{Stream, create_generator};
 
 /// Returns an index run of `id_count` random ids at height 0, which precedes every log. It is written
-/// below `cache_directory`, unless an earlier call did that.
-pub fn prepare_old_ids(cache_directory: &Path, id_count: u64) -> Result<PathBuf> {
-    let directory = cache_directory.join(format!("old-ids-{id_count}"));
+/// below `cache_directory`, unless an earlier call did that. If it `is_merged`, the first merge of a node includes it.
+pub fn prepare_old_ids(cache_directory: &Path, id_count: u64, is_merged: bool) -> Result<PathBuf> {
+    let (suffix, tier) = if is_merged {
+        ("-merged", 0)
+    } else {
+        ("", u8::MAX)
+    };
+    let directory = cache_directory.join(format!("old-ids-{id_count}{suffix}"));
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     for entry in directory.read_dir()? {
@@ -25,7 +30,7 @@ pub fn prepare_old_ids(cache_directory: &Path, id_count: u64) -> Result<PathBuf>
     }
     let header = RunHeader {
         heights: Height(0)..=Height(0),
-        tier: u8::MAX,
+        tier,
         id_count,
         first_complete_day: Day::MIN,
     };

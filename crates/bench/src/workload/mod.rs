@@ -39,6 +39,9 @@ pub struct Workload {
     /// Every validator starts with this many payment ids in its index.
     #[serde(default)]
     pub old_id_count: u64,
+    /// Whether the validators rewrite those ids in their first merge, which begins after 2.8 million new ones.
+    #[serde(default)]
+    pub merge_old_ids: bool,
     /// Whether each validator has a directory store, whose blocks its host checks during the run and then deletes.
     #[serde(default)]
     pub archive: bool,
