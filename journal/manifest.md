@@ -55,7 +55,14 @@ So a rewrite increments the marker, and `wal/base-marker` is replaced once in 1,
 Two cases remained. A rebuild skipped a record whose own framing was damaged. And if the manifest, the first page and the index were all lost, nothing proved where a record starts.
 Each segment now has a *record table*, a second file with the marker, offset, length and checksum of each record, which is synced before the index. A footer in the segment was rejected again:
 the active segment has none, and with a bad first page nothing tells a footer from a client's bytes at the end of an older release's segment. Accepting a header whose marker is nearly right
-would have covered neither a damaged checksum nor a zeroed header. A segment of an earlier release gets an entry only when the scan finds framing that it cannot overwrite.
+would have covered neither a damaged checksum nor a zeroed header.
+
+A segment of an earlier release has no table, so a rebuild still skipped its records with damaged framing. Writing all tables from the index at the first start would delay an upgrade by minutes per day of log,
+and would not help a node whose index is already lost. Three changes close the case instead:
+
+- After an intact record, the next marker shows a record's size. If the payload has the header's checksum and half of the marker is intact, the record is used. The write-ahead log is exempt, since its markers resemble each other.
+- The scan adds every record that a table lacks, so after one pass an old segment is as safe as a new one.
+- Until then, a damaged checksum cannot be told from a damaged payload. That record is reported as damaged and fetched. Before, a header or a result merely counted as absent.
 
 ## A lost manifest after a recovery
 
@@ -87,6 +94,8 @@ That program pins no directory. Pinning adds a `stat` and an `fstat` to each syn
 Each open store keeps the state in memory, so a log of years needs larger segments, and old entries that move to the archive.
 
 ## Tests
+
+The command `archive` has since been [deleted](tiering.md#the-archive-command-is-deleted), and with it `large_manifest` and the tests of its writes.
 
 `crates/storage/tests/storage` crashes appends, the import, archiving, the repair of the manifest and a recovery at every write, by a kill and by three power losses.
 

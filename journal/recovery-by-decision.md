@@ -70,3 +70,9 @@ The list holds 40,000 hashes, because the genesis file has 4 MiB. If both chains
 The cursors of the libraries are plain positions, so only the commands and the gateway check theirs.
 
 `test-vectors/recovery.json` has each kind of receipt with and without the record. Without it, which is the earlier behavior, the verifiers accept all six receipts of abandoned or undecided blocks. The random recovery test checks each decision against the blocks of both chains.
+
+## A write-ahead log that returns
+
+If `data/wal` was a volume that was not mounted during `apply`, the node later trusted it: it finalized abandoned blocks, or waited for an abandoned change. Each start after a recovery now judges the log.
+The views of its blocks above the agreed one show on which side of the recovery it was written. A log without such a block needs the empty file `wal/recovery-ID`, which `apply` writes.
+A log from before is backed up and replaced, as after a lost disk. The file alone would not do, since a restore may copy an old log beside it, and the views alone would not either, since a log may have only an epoch.
