@@ -29,7 +29,7 @@ The options were compared by argument and arithmetic. Only the chosen ones were 
 | A lost manifest had regained the archived segments from the command's backup | Keeping the links, which every walk over `data/` would follow into a hung mount | The import writes `archived.manifest`, and the last eviction deletes it. Its absence also tells the operator that the archive can go |
 | Is a missing archived file lost, or not mounted? | Always "not mounted": a node without a store would never repair a lost file | The evidence that 0.5.0 left: its marker, or another copy. Nothing writes such evidence any more |
 
-So the reader of archives, about 370 lines, stays for as long as data of 0.5.0 must open. The node simulator no longer has archives. Tests write them as 0.5.0 did, and the fixtures of all five
+So the reader of archives, about 360 lines, stays for as long as data of 0.5.0 must open. The node simulator no longer has archives. Tests write them as 0.5.0 did, and the fixtures of all five
 releases are migrated to a store with a kill at seven steps. A synthetic archive is migrated with a crash at every write.
 
 ## Bounding the indexes

@@ -49,8 +49,8 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
             api.disk_shortage
                 .measure_free_space(api.context.log.get_disk_budget());
             // The next review repeats a listing that has failed.
-            if let Ok(Some(unarchived_bytes)) = segment_meter.measure_after_change() {
-                api.volume_quotas.limit_disk_usage(unarchived_bytes);
+            if let Ok(Some(local_log_bytes)) = segment_meter.measure_after_change() {
+                api.volume_quotas.limit_disk_usage(local_log_bytes);
             }
             let is_serving = publish_report(api);
             if std::mem::replace(&mut was_serving, is_serving) != is_serving {

@@ -26,7 +26,7 @@ const OWNER_SPACE_SHARE: f64 = 0.8;
 
 #[derive(Debug, Clone, Default)]
 struct LaneUsage {
-    /// What was assembled since this node started, and is not archived.
+    /// What was assembled since this node started, and is not evicted.
     total_bytes: f64,
     /// The same, with each byte weighted down by its age.
     recent_bytes: f64,
@@ -109,15 +109,15 @@ impl DiskShares {
         let decay = (-elapsed.div_duration_f64(USAGE_LIFETIME)).exp();
         let charged_bytes: f64 = self.lanes.iter().map(|lane| lane.total_bytes).sum();
         let mut used_bytes = charged_bytes;
-        if let Some(unarchived_bytes) = space.unarchived_bytes {
-            used_bytes = charged_bytes.min(unarchived_bytes as f64);
-            self.unattributed_bytes = unarchived_bytes as f64 - used_bytes;
+        if let Some(local_log_bytes) = space.local_log_bytes {
+            used_bytes = charged_bytes.min(local_log_bytes as f64);
+            self.unattributed_bytes = local_log_bytes as f64 - used_bytes;
         }
-        // Archiving reduces the usage of all lanes in equal proportion.
-        let unarchived_share = used_bytes / charged_bytes.max(1.0);
+        // An eviction reduces the usage of all lanes in equal proportion.
+        let local_share = used_bytes / charged_bytes.max(1.0);
         for lane in &mut self.lanes {
-            lane.total_bytes *= unarchived_share;
-            lane.recent_bytes *= unarchived_share * decay;
+            lane.total_bytes *= local_share;
+            lane.recent_bytes *= local_share * decay;
         }
         let usable_bytes = space.free_bytes.saturating_sub(space.min_free_bytes) as f64;
         // Once payments are refused, the lanes share the rest for revocations.
@@ -173,7 +173,7 @@ mod tests {
         fn try_store_mib(&mut self, lane: ValidatorIndex, delay: Duration) -> bool {
             self.now += delay;
             let space = DiskSpace {
-                unarchived_bytes: Some(self.log_mib * MIB),
+                local_log_bytes: Some(self.log_mib * MIB),
                 free_bytes: (MIN_FREE_MIB + 1_000 - self.log_mib) * MIB,
                 min_free_bytes: MIN_FREE_MIB * MIB,
             };
@@ -232,7 +232,7 @@ mod tests {
     }
 
     #[test]
-    fn a_hot_lane_continues_while_the_log_is_archived() {
+    fn a_hot_lane_continues_while_the_log_is_evicted() {
         let mut disk = Disk::new();
         for _ in 0..100 {
             assert!((0..400).all(|_| disk.try_store_mib(HOT_LANE, Duration::ZERO)));
@@ -270,7 +270,7 @@ mod tests {
         }
     }
 
-    /// Every holder restarts, archives and loses space at random. The last f lanes are down, or
+    /// Every holder restarts, evicts and loses space at random. The last f lanes are down, or
     /// store whenever one holder has room.
     #[test]
     fn a_correct_lane_has_room_at_every_holder_whatever_each_has_counted() {
@@ -287,7 +287,7 @@ mod tests {
                     *holder = create_shares();
                 }
                 let space = DiskSpace {
-                    unarchived_bytes: random
+                    local_log_bytes: random
                         .random_bool(0.01)
                         .then(|| random.random_range(0..500 * MIB)),
                     free_bytes: random.random_range(0..20 * MIB),

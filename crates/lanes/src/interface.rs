@@ -79,8 +79,8 @@ impl PacedRates {
 /// The space of the disk that stores the batches.
 #[derive(Debug, Clone, Copy)]
 pub struct DiskSpace {
-    /// What the log takes. `None` if no segment was added or archived since the previous input.
-    pub unarchived_bytes: Option<u64>,
+    /// What the log takes. `None` if no segment was added or evicted since the previous input.
+    pub local_log_bytes: Option<u64>,
     pub free_bytes: u64,
     /// The free space below which the node refuses payments.
     pub min_free_bytes: u64,

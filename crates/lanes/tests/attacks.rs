@@ -234,7 +234,7 @@ fn assert_disk_reserve(recovered_bytes: u64, min_free_mib: u64) {
         cluster.deliver_input(
             1,
             Input::DiskSpace(vatrena_lanes::DiskSpace {
-                unarchived_bytes: (free_mib == 20).then_some(recovered_bytes),
+                local_log_bytes: (free_mib == 20).then_some(recovered_bytes),
                 free_bytes: free_mib << 20,
                 min_free_bytes: 0,
             }),

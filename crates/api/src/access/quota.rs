@@ -3,7 +3,7 @@
 //! | Quota | Counts | Held by |
 //! |---|---|---|
 //! | Volume | Executed transactions, through whichever validator they entered | The payer's member |
-//! | Disk share | The same over about a day and not archived, against the free space of this node's disk | The payer's member |
+//! | Disk share | The same over about a day and not evicted, against the free space of this node's disk | The payer's member |
 //! | | Also the stored transactions that consumed no claim, as if every validator had as many as this one | The submitting member |
 //! | Copies | Duplicates stored by this validator, and transactions whose sequence another one consumed after their screening | The submitting member |
 //! | Failures | Transactions stored by this validator that did not settle, unless they count as copies | The submitting credential and its member |
@@ -299,16 +299,16 @@ impl VolumeQuotas {
         quota.unconsumed_bytes * self.genesis.read().validators.len() as f64
     }
 
-    /// Forgets the usage that archiving has removed from the disk, in equal proportion for all members.
-    pub fn limit_disk_usage(&self, unarchived_bytes: u64) {
+    /// Forgets the usage that evictions have removed from the disk, in equal proportion for all members.
+    pub fn limit_disk_usage(&self, local_log_bytes: u64) {
         let mut quotas = self.quotas.lock();
         let total_bytes: f64 = quotas
             .iter()
             .map(|quota| quota.recent_bytes + quota.unconsumed_bytes)
             .sum();
-        if total_bytes > unarchived_bytes as f64 {
+        if total_bytes > local_log_bytes as f64 {
             for quota in quotas.iter_mut() {
-                quota.scale_usage(unarchived_bytes as f64 / total_bytes);
+                quota.scale_usage(local_log_bytes as f64 / total_bytes);
             }
         }
     }
@@ -504,7 +504,7 @@ mod tests {
     }
 
     #[test]
-    fn archived_bytes_do_not_count() {
+    fn evicted_bytes_do_not_count() {
         let quotas = VolumeQuotas::new(create_genesis(2).into(), 1 << 20);
         let list_exhaustions = |usable_bytes| {
             [0, 1].map(|index| {

@@ -457,7 +457,7 @@ impl Driver {
         if let Ok(disk) = self.context.log.get_disk_budget().measure_space() {
             let space = vatrena_lanes::DiskSpace {
                 // The next call repeats a listing that has failed.
-                unarchived_bytes: self.segment_meter.measure_after_change().unwrap_or(None),
+                local_log_bytes: self.segment_meter.measure_after_change().unwrap_or(None),
                 free_bytes: disk.free_bytes,
                 min_free_bytes: disk.min_free_bytes,
             };

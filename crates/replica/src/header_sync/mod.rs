@@ -50,7 +50,7 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 /// After a power loss on every validator, only those may hold a finalized header.
 const HEADER_REQUEST_DELAY: Duration = Duration::from_millis(500);
 /// The headers below a transferred snapshot are fetched this far ahead of their bodies. A long log's
-/// headers alone would fill a disk, and can be archived only behind the bodies.
+/// headers alone would fill a disk, and can be evicted only behind the bodies.
 const BACKFILL_LOOKAHEAD_BLOCKS: u64 = 8_192;
 /// Certificates that wait for the block store to reach their heights.
 const MAX_UNCHECKED_CERTIFICATES: usize = 256;
