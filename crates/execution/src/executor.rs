@@ -9,14 +9,14 @@ use std::{
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
-use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule, UsedIds};
+use vatrena_ledger::{AccountState, CheckpointSchedule, UsedIds};
 use vatrena_replica::{
     certification::{Input, MAX_BACKLOG_BLOCKS},
     routing::{BulkInput, ControlInput},
 };
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
-use vatrena_storage::{feed_index::BlockPostings, sequence_index::Entry};
-use vatrena_types::{BlockHeader, Outcome};
+use vatrena_storage::feed_index::BlockPostings;
+use vatrena_types::{BlockHeader, Outcome, RESOLUTION_GROUP_SIZE};
 
 use super::{
     ExecutionContext, Shared,
@@ -25,6 +25,7 @@ use super::{
     claims::BlockClaims,
     reader::{Chunk, IdCheck, read_certified_outcomes, request_records_if_needed},
     receive_item,
+    result_builder::{BlockEnd, BlockOutput, ExecutedBatch, ResultBuilder},
     signatures::{CheckedBatch, report_forgeries},
     state::StateInput,
 };
@@ -61,8 +62,7 @@ struct Executor {
     /// Counted since the process started.
     total_transaction_count: u64,
     // The block in progress.
-    batches: Vec<BatchResults>,
-    index_entries: Vec<Entry>,
+    result_builder: ResultBuilder,
     postings: BlockPostings,
     sampler: Sampler,
     /// The ids that the block has consumed, and those of its transactions that the index has.
@@ -93,8 +93,7 @@ pub fn start_thread(
         state_hasher,
         schedule: CheckpointSchedule::start_after(&context.get_genesis(), checkpoint_timestamp_ms),
         total_transaction_count: 0,
-        batches: Vec::new(),
-        index_entries: Vec::new(),
+        result_builder: ResultBuilder::start_thread(context)?,
         postings: BlockPostings::default(),
         sampler: Sampler::start_thread(context, shared)?,
         used_ids: UsedIds::default(),
@@ -114,22 +113,27 @@ pub fn start_thread(
                 .ledger
                 .write()
                 .begin_block(chunk.block.height, chunk.block.timestamp_ms);
+            // The result builder then has the last reference to a batch that has left the cache, and frees it.
+            drop(chunk.batches);
             for check in &chunk.signature_checks {
                 let Some(batches) = receive_item(context, check) else {
                     return Ok(());
                 };
-                for checked in &batches {
+                for checked in batches {
                     let count = checked.get_batch().get_transactions().len();
                     let outcomes = certified_outcomes.split_off(..count).unwrap_or_default();
+                    report_forgeries(&bulk, &chunk.block, &checked);
                     executor.execute_batch(&chunk.block, checked, outcomes);
-                    report_forgeries(&bulk, &chunk.block, checked);
                 }
             }
             if chunk.ends_block {
                 if !epoch_end.prepare_signature(&chunk.block)? {
                     break;
                 }
-                executor.finish_block(chunk.block.clone())?;
+                let Some(output) = executor.complete_results(&chunk.block) else {
+                    break;
+                };
+                executor.publish_block(chunk.block.clone(), output)?;
                 if chunk.block.ends_epoch() {
                     epoch_end.cross_boundary(&chunk.block)?;
                 }
@@ -177,7 +181,7 @@ impl Executor {
     fn execute_batch(
         &mut self,
         block: &BlockHeader,
-        checked: &CheckedBatch,
+        checked: CheckedBatch,
         certified_outcomes: &[Outcome],
     ) {
         let batch = checked.get_batch();
@@ -200,18 +204,7 @@ impl Executor {
             }
         }
         drop((executed_bytes, ledger));
-        let claims = BlockClaims::from_header(&genesis, block);
-        for (transaction, execution) in transactions.iter().zip(&executions) {
-            if let Some(account) = execution.consumer {
-                self.index_entries.extend(claims.iter_entries(
-                    transaction,
-                    account,
-                    execution.outcome,
-                    self.transaction_count,
-                ));
-            }
-            self.transaction_count += 1;
-        }
+        self.transaction_count += transactions.len() as u32;
         let outcomes: Vec<_> = executions
             .iter()
             .map(|execution| execution.outcome)
@@ -219,41 +212,36 @@ impl Executor {
         self.sampler.add_batch(transactions, &outcomes);
         // The accounts are still in this core's cache.
         (self.postings).add_batch(&self.shared.ledger.read(), transactions, &outcomes);
-        // Clients of this validator expect a proof for every transaction of its own lane.
-        let is_own_lane = self.context.membership.get_value().member == Some(batch.get_id().lane);
-        self.batches
-            .push(BatchResults::new(batch, outcomes, is_own_lane));
+        self.result_builder.add_batch(ExecutedBatch {
+            batch: checked.into_batch(),
+            executions,
+            outcomes,
+            claims: BlockClaims::from_header(&genesis, block),
+        });
     }
 
-    /// Adds the block's resolutions to its results, its postings and its index entries.
-    fn complete_results(&mut self, block: &BlockHeader) -> BlockResults {
+    /// Adds the block's resolutions to its results and its postings. Returns `None` when the node stops.
+    fn complete_results(&mut self, block: &BlockHeader) -> Option<BlockOutput> {
         let resolutions = self.shared.ledger.write().finish_block();
-        self.batches.extend(BatchResults::iter_groups(&resolutions));
+        let resolutions = Arc::<[_]>::from(resolutions);
+        let rules = self.shared.ledger.read().get_rules();
+        self.result_builder.end_block(BlockEnd {
+            block: block.clone(),
+            rules,
+            resolutions: resolutions.clone(),
+        });
         let ledger = self.shared.ledger.read();
-        for group in self
-            .batches
-            .iter()
-            .filter_map(BatchResults::get_resolutions)
-        {
+        for group in resolutions.chunks(RESOLUTION_GROUP_SIZE) {
             self.postings.add_resolutions(&ledger, group);
         }
         self.sampler.finish_block(block, &ledger);
-        let results = BlockResults::new(std::mem::take(&mut self.batches));
-        let header = vatrena_ledger::create_result_header(block, results.get_root());
-        self.index_entries.extend(crate::claims::iter_block_entries(
-            ledger.get_rules(),
-            &header,
-            results.get_batches(),
-        ));
-        results
+        drop(ledger);
+        self.result_builder.wait_for_block(&self.context)
     }
 
-    fn finish_block(&mut self, block: BlockHeader) -> Result<()> {
-        let results = self.complete_results(&block);
-        self.shared
-            .index
-            .insert_block(block.height, &self.index_entries);
-        self.index_entries.clear();
+    fn publish_block(&mut self, block: BlockHeader, output: BlockOutput) -> Result<()> {
+        let results = output.results;
+        (self.shared.index).insert_block(block.height, &output.index_entries);
         (self.shared.feed_index).insert_block(block.height, std::mem::take(&mut self.postings));
         self.used_ids.clear_ids();
         let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));

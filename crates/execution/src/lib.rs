@@ -31,6 +31,7 @@ mod indexer;
 mod prefetcher;
 mod reader;
 mod resolutions;
+mod result_builder;
 mod settlements;
 mod signatures;
 mod snapshot;

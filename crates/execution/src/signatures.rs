@@ -25,7 +25,7 @@ const JOB_SIGNATURE_COUNT: usize = 2_048;
 /// Under a backlog a thread verifies up to this many jobs together, which saves another tenth.
 const MAX_POOLED_JOBS: usize = 4;
 /// These verify faster than the executor executes, even without AVX-512 IFMA.
-const MAX_THREAD_COUNT: usize = 16;
+const MAX_THREAD_COUNT: usize = 24;
 /// On a saturated host, the threads that acknowledge and vote go first: a quorum may need them for
 /// every commit, whereas execution may lag. `journal/signatures-before-execution.md` has the measurements.
 const THREAD_NICE_INCREMENT: i32 = 10;
@@ -42,6 +42,10 @@ pub struct CheckedBatch {
 impl CheckedBatch {
     pub fn get_batch(&self) -> &Batch {
         &self.batch
+    }
+
+    pub fn into_batch(self) -> Arc<Batch> {
+        self.batch
     }
 
     pub fn get_forged_count(&self) -> usize {
