@@ -13,13 +13,16 @@ from .campaign import Campaign, CampaignScenario
 from .clearing import ClearingCampaign
 from .combined import CombinedCampaign, CombinedScenario
 from .instant import InstantCampaign
+from .resending import ResendingCampaign
 from .upgrade import UpgradeCheck, UpgradeScenario
 
 _EXIT_VIOLATION = 3
-_CAMPAIGNS: dict[str, type[Campaign | InstantCampaign | ClearingCampaign]] = {
+_Campaign = Campaign | InstantCampaign | ClearingCampaign | ResendingCampaign
+_CAMPAIGNS: dict[str, type[_Campaign]] = {
     "campaign": Campaign,
     "instant": InstantCampaign,
     "gateway": ClearingCampaign,
+    "resending": ResendingCampaign,
 }
 
 
@@ -35,8 +38,9 @@ def _build_parser() -> argparse.ArgumentParser:
     gateway = commands.add_parser("gateway", help="exchange ISO 20022 messages through gateways")
     gateway.add_argument("--schemas", type=_resolve_path, help="validate with these XSD files")
     gateway.add_argument("--admit-member", action="store_true", help="a bank joins during the run")
+    resending = commands.add_parser("resending", help="resend all messages on later days")
     parser.set_defaults(schemas=None, admit_member=False)
-    for command in (campaign, instant, gateway):
+    for command in (campaign, instant, gateway, resending):
         command.add_argument(
             "--tls-proxy", type=_resolve_path, required=True, help="the example of vatrena-api"
         )
@@ -57,7 +61,7 @@ def _build_parser() -> argparse.ArgumentParser:
     combined.add_argument("--link-mbit-s", type=int, required=True)
     combined.add_argument("--seed", type=int, default=1)
     combined.add_argument("--incident-count", type=int, default=12)
-    for command in (campaign, upgrade, instant, gateway, combined):
+    for command in (campaign, upgrade, instant, gateway, resending, combined):
         command.add_argument("--program", type=_resolve_path, required=True, help="vatrena")
         command.add_argument("--dir", type=_resolve_path, help="where a failed run stays")
         command.add_argument("--base-port", type=int, default=24_000)
@@ -66,7 +70,7 @@ def _build_parser() -> argparse.ArgumentParser:
 
 def _create_check(
     arguments: argparse.Namespace, directory: Path
-) -> Campaign | InstantCampaign | ClearingCampaign | CombinedCampaign | UpgradeCheck:
+) -> _Campaign | CombinedCampaign | UpgradeCheck:
     if arguments.command == "combined":
         combined = CombinedScenario(
             arguments.program,
