@@ -26,8 +26,8 @@ use crate::workload::Workload;
 
 const MEASURED_INDEX: usize = 0;
 const SOURCE_INDEX: usize = 1;
-/// The source waits while this many transactions are not settled, so that they stay in the batch cache.
-const MAX_UNSETTLED_COUNT: u64 = 200_000;
+/// The source waits while this many transactions are not settled, which is enough to keep every stage busy.
+const MAX_UNSETTLED_COUNT: u64 = 500_000;
 /// Each takes 4 bytes per account.
 const MAX_CLIENT_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
