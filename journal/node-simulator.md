@@ -79,6 +79,8 @@ About 3,800 random seeds ran on five successive builds. None lost a payment, pai
 - The first check of votes reported equivocation in every run with a change. A committee also verifies the signatures of earlier epochs, so a vote belongs to the earliest epoch that verifies it.
 - A node may refuse to start with both copies of its manifest corrupt. That failed 18 of 1,500 seeds, until the simulated operator followed the message.
 - 256 disk operations did not reach the end of a change. It takes about 320, as a client sees it.
+- The simulated `stat` counted a file's holes as allocated. After an admission, the sparse location index therefore exhausted the budget of every node with a store, and those nodes refused payments for the rest of the run.
+  Only 1 of 320 seeds failed, since that needs a quorum of such nodes. A recovered node must now have space for payments; without the fix, that check failed 2 of 24 seeds.
 - One script deleted the log and then the indexes. A node that has once lost a segment, and then its checkpoint, counts itself as faulty, so the two are separate scripts, as the process tests were.
 
 ## What it replaces

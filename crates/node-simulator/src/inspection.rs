@@ -82,6 +82,11 @@ fn check_recovery(cluster: &Cluster, member: usize, height: Height) -> Result<()
         status.epoch,
         status.certified_height
     );
+    ensure!(
+        status.disk_available_bytes > status.disk_refusal_bytes,
+        "it refuses payments with {} free bytes",
+        status.disk_available_bytes
+    );
     Ok(())
 }
 

@@ -137,6 +137,7 @@ impl Kernel {
                 write_status(
                     call.get_address(2),
                     self.find_file(call.get_integer(0))?.read_metadata(&disk)?,
+                    None,
                 );
                 0
             }
@@ -192,7 +193,14 @@ fn operate_path(disk: &MemoryDisk, path: &Path, call: Call) -> io::Result<u64> {
         }
         libc::SYS_unlinkat if disk.list_directory(path)?.is_empty() => disk.remove_tree(path)?,
         libc::SYS_unlinkat => return Err(Errno::NOTEMPTY.into()),
-        libc::SYS_newfstatat => write_status(call.get_address(2), disk.read_metadata(path)?),
+        libc::SYS_newfstatat => {
+            let metadata = disk.read_metadata(path)?;
+            let allocated_bytes = match metadata.is_directory {
+                true => 0,
+                false => disk.measure_allocated_bytes(path),
+            };
+            write_status(call.get_address(2), metadata, Some(allocated_bytes));
+        }
         libc::SYS_statfs => {
             let free_block_count = disk.measure_free_bytes(path)? / BLOCK_BYTES;
             call.get_address(2)
@@ -212,7 +220,9 @@ fn operate_path(disk: &MemoryDisk, path: &Path, call: Call) -> io::Result<u64> {
     Ok(0)
 }
 
-fn write_status(address: Address, metadata: FileMetadata) {
+/// Without `allocated_bytes`, the file's holes count as allocated. A disk budget measures files by path.
+fn write_status(address: Address, metadata: FileMetadata, allocated_bytes: Option<u64>) {
+    let allocated_bytes = allocated_bytes.unwrap_or(metadata.size_bytes);
     address.write_fields(|status: &mut libc::stat| {
         status.st_ino = metadata.inode;
         status.st_mode = if metadata.is_directory {
@@ -222,7 +232,7 @@ fn write_status(address: Address, metadata: FileMetadata) {
         };
         status.st_nlink = (!metadata.is_deleted).into();
         status.st_size = metadata.size_bytes as i64;
-        status.st_blocks = metadata.size_bytes.div_ceil(512) as i64;
+        status.st_blocks = allocated_bytes.div_ceil(512) as i64;
         status.st_blksize = BLOCK_BYTES as i64;
     });
 }
@@ -301,7 +311,7 @@ impl OpenFile {
                 return Ok(self.offset);
             }
             libc::SYS_ftruncate => self.get_content()?.set_size(call.arguments[1])?,
-            libc::SYS_fstat => write_status(call.get_address(1), self.read_metadata(disk)?),
+            libc::SYS_fstat => write_status(call.get_address(1), self.read_metadata(disk)?, None),
             libc::SYS_flock => {
                 self.lock = match call.get_integer(1) & !libc::LOCK_NB {
                     libc::LOCK_SH => Some(disk.lock_directory(&self.path, LockMode::Shared)?),

@@ -139,6 +139,11 @@ impl MemoryDisk {
         self.0.lock().tree.measure_used_bytes()
     }
 
+    /// Returns the space that the regular file at `path` takes, without its holes.
+    pub fn measure_allocated_bytes(&self, path: impl AsRef<Path>) -> u64 {
+        self.access_content(path.as_ref(), |content| content.get_allocated_bytes())
+    }
+
     /// Inverts the bytes of `range`, durably.
     pub fn corrupt_range(&self, path: impl AsRef<Path>, range: Range<u64>) {
         self.access_content(path.as_ref(), |content| content.invert_bytes(range));
