@@ -227,18 +227,14 @@ def migrate_archive(network: Network) -> None:
     """Moves the archived blocks into an object store, and deletes the archive."""
     Path("store").mkdir()
     with open(f"{ARCHIVED_MEMBER}/node.toml", "a") as config:
-        config.write('\n[store]\nlocation = "../store"\nseal_interval_s = 1\n')
+        config.write('\n[store]\nlocation = "../store"\n')
+        config.write("seal_interval_s = 1\nbackup_interval_s = 1\n")
     network.run_command(f"store init --dir {ARCHIVED_MEMBER}")
-    height = network.read_status(ARCHIVED_MEMBER)["executed"]["height"]
+    data_directory = Path(ARCHIVED_MEMBER, "data")
+    assert any(data_directory.glob("*/archived.manifest"))
     network.stop_nodes()
     network.start_nodes()
-
-    def read_sealed_height() -> int:
-        return int(
-            (network.read_status(ARCHIVED_MEMBER).get("store") or {}).get("sealed_height", 0)
-        )
-
-    wait_until("the store has the archived blocks", lambda: read_sealed_height() >= height)
+    wait_until("the archive is unused", lambda: not any(data_directory.glob("*/archived.manifest")))
     network.stop_nodes()
     shutil.rmtree("archive")
     network.run_command(f"audit --genesis genesis.toml {ARCHIVED_MEMBER}")
