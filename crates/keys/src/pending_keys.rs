@@ -165,7 +165,7 @@ impl AccountLock {
             .transpose()
     }
 
-    /// Fails if one more pending key of a member would exceed [`MAX_MEMBER_PENDING_KEYS`].
+    /// Fails if one more pending key of a member would exceed `MAX_MEMBER_PENDING_KEYS`.
     pub fn check_pending_key_count(&self) -> Result<()> {
         let account = self.account;
         let key_count = self.keys.list_pending_paths(account).len();
