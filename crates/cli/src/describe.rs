@@ -292,6 +292,11 @@ pub fn classify_outcome(outcome: Outcome) -> (&'static str, Exit) {
 pub fn describe_claims(transaction: &Transaction) -> String {
     let claims = transaction.get_claims().map(|claim| match claim {
         Claim::Sequence { sequence, .. } => format!("sequence {sequence}"),
+        // A reader would take it for the id of the payment that is answered.
+        claim @ Claim::Namespaced {
+            namespace: vatrena_types::IdNamespace::Answer,
+            ..
+        } => format!("this answer's own {claim}"),
         claim => claim.to_string(),
     });
     claims.collect::<Vec<_>>().join(", ")

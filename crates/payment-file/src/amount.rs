@@ -138,7 +138,14 @@ impl std::fmt::Display for Decimal {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match (u8::try_from(self.scale), i128::try_from(self.digits)) {
             (Ok(scale), Ok(digits)) => formatter.write_str(&format_amount(digits, scale)),
-            _ => write!(formatter, "{}E{:+}", self.digits, -self.scale),
+            _ => {
+                // Like a spreadsheet, it writes one digit before the point.
+                let digits = self.digits.to_string();
+                let (first, others) = digits.split_at(1);
+                let point = if others.is_empty() { "" } else { "." };
+                let exponent = others.len() as i16 - self.scale;
+                write!(formatter, "{first}{point}{others}E{exponent:+03}")
+            }
         }
     }
 }
@@ -325,6 +332,13 @@ mod tests {
             ("92233720368547758.08", AmountError::TooLarge),
         ] {
             assert_eq!(parse_cents(text), Err(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn prints_an_exponent_as_a_spreadsheet_does() {
+        for text in ["1.23E+03", "5E+12"] {
+            assert_eq!(Decimal::parse(text, None).unwrap().to_string(), text);
         }
     }
 

@@ -67,12 +67,20 @@ pub fn check_amount_is_whole(
         .map(|start| start..=amount_index);
     for indexes in heads.chain(has_tail.then_some(amount_index..=amount_index + 1)) {
         let text = Vec::from_iter(indexes.clone().map(|index| &record[index])).join(",");
+        // A space beside the comma does not make two amounts of `12, 50`.
+        let trimmed_text =
+            Vec::from_iter(indexes.clone().map(|index| record[index].trim())).join(",");
         let advice = match *indexes.start() == amount_index {
             true => "quote the amount, write it with decimals",
             false => "quote the amount",
         };
         ensure!(
-            !source.contains(&text) || !may_be_amount(&kinds[indexes], &text, options),
+            !source.contains(&text)
+                || ![&text, &trimmed_text].iter().any(|text| may_be_amount(
+                    &kinds[indexes.clone()],
+                    text,
+                    options
+                )),
             "{} may be one amount without quotes; {advice}, or pass --expected-total",
             quote_cell(&text)
         );
