@@ -23,7 +23,7 @@ No bank could connect to 0.5.0. It rejected an ordinary pacs.008 unless both cus
   settled a newer payment with a reused id. The gateway now keeps its open incoming payments, or else looks one up, and compares what the answer quotes.
 - **Text can be forwarded as it is.** The gateway read ` INST` as `INST`, but a hub might not, and would credit a reserved payment. Ids and codes are now normalized, and the page has `is_instant`.
 - **Other accounts mean another payment.** One message yields other ledger accounts in the other settlement mode, so its resending got `RJCT` although it had settled. It is now withheld.
-- **The default window of HTTP/2 suffices.** Under overload, `h2` closed a connection for too many short frames. The window now allows for some on each of 4,096 streams. No test provokes this.
+- **The default window of HTTP/2 suffices.** Under overload, `h2` closed a connection for too many short frames. The window now allows for some on each of 4,096 streams. `a_burst_of_short_requests_does_not_close_their_connection` provokes it by pausing the gateway.
 
 ## Checks
 

@@ -545,3 +545,35 @@ async fn invalid_requests_are_refused_and_use_no_id() {
         "another bank's certificate is accepted"
     );
 }
+
+/// The requests arrive while the gateway is stopped, so it reads all of their short frames before any handler runs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_burst_of_short_requests_does_not_close_their_connection() {
+    const REQUEST_COUNT: usize = 4_000;
+    let devnet = start_devnet();
+    let hub = Hub::open_connection(&devnet, 0).await;
+    let pid = devnet
+        .read_file("gateway-0/gateway.pid")
+        .trim()
+        .parse()
+        .unwrap();
+    send_signal(pid, Signal::STOP);
+    let requests = Vec::from_iter((0..REQUEST_COUNT).map(|_| {
+        let client = hub.client.clone();
+        tokio::spawn(async move {
+            client
+                .send_request("/v1/messages", Some("<".to_owned()))
+                .await
+        })
+    }));
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    send_signal(pid, Signal::CONT);
+    for request in requests {
+        let (code, body) = request.await.unwrap().unwrap();
+        assert!([400, 429].contains(&code), "{code} {body}");
+    }
+    assert_eq!(
+        hub.post_message(&format_payment("T1", "1.00", false)).await,
+        "ACSC"
+    );
+}

@@ -15,7 +15,8 @@ use vatrena_client::{
 use vatrena_node::Hooks;
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
 use vatrena_types::{
-    FeedCursor, FeedPartition, FeedSubject, Height, SettlementReceipt, Transaction, ValidatorIndex,
+    Assertion, Certificate, Change, ChangeAction, FeedCursor, FeedPartition, FeedSubject, Genesis,
+    Height, Outcome, Predicate, SettlementReceipt, Transaction, ValidatorIndex, decode, encode,
     testing::{derive_key, parse_account},
 };
 
@@ -462,4 +463,112 @@ async fn a_long_history_without_entries_is_read_in_several_pages() {
     let (entries, page_count) = read_entries(&cluster.client, select_account("bob"), start).await;
     assert_eq!(describe_entries(&entries), ["alice 41"]);
     assert_eq!(page_count, 2);
+}
+
+/// Returns whether `page`, which starts the feed of `subject`, is certified as the committee of `epoch` signs it.
+fn is_valid_in_epoch(page: &GetFeedResponse, subject: FeedSubject, epoch: &Genesis) -> bool {
+    let (committee, proofs) = (epoch.build_committee(), page.decode_proofs().unwrap());
+    let [range] = &page.ranges[..] else {
+        panic!("the page has {} ranges", page.ranges.len());
+    };
+    let positions = Vec::from_iter(proofs.iter().map(FeedCursor::from_proof));
+    let mut results = Vec::from_iter(proofs.iter().map(|proof| proof.header));
+    results.retain(|header| header.height < committee.get_first_height());
+    results.dedup();
+    let statement = Assertion {
+        height: Height(range.height),
+        timestamp_ms: range.timestamp_ms,
+        predicate: Predicate::FeedRange {
+            subject,
+            start: FeedCursor::default(),
+            end: range.end.unwrap().into(),
+            positions_digest: FeedCursor::hash_entries(&positions, &results),
+        },
+    };
+    let signatures = decode(&range.signatures).unwrap();
+    Certificate {
+        statement,
+        signatures,
+    }
+    .verify_quorum(&committee)
+    .is_ok()
+}
+
+/// Some pages are read in one epoch and signed in the next, whose digest also covers the results of the first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_that_are_in_progress_at_a_change_are_valid_in_one_epoch() {
+    const READER_COUNT: usize = 16;
+    const CHANGE_COUNT: u64 = 4;
+    let (cluster, subject) = (Cluster::start().await, select_account("alice"));
+    let (connection, pages) = (cluster.connect_directly(0).await, Mutex::new(Vec::new()));
+    let read_pages = (0..READER_COUNT).map(|_| async {
+        loop {
+            match connection
+                .clone()
+                .get_feed(GetFeedRequest::from_subject(subject))
+                .await
+            {
+                Ok(response) => pages.lock().push(response.into_inner()),
+                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    });
+    let get_genesis = || cluster.client.get_group().get_genesis();
+    let settle_transaction = async |transaction| {
+        let mut submission = cluster.client.submit(transaction);
+        assert_eq!(
+            submission
+                .wait_for_settlement()
+                .await
+                .unwrap()
+                .get_outcome(),
+            Outcome::Settled
+        );
+    };
+    let make_changes = async {
+        for epoch in 1..=CHANGE_COUNT {
+            settle_transaction(cluster.network.sign_payment("alice", epoch, "bob", 1)).await;
+            let action = ChangeAction::SetQuota {
+                member: parse_account("member-0"),
+                mib_s: 100 + epoch as u32,
+            };
+            let change = Change {
+                epoch,
+                ..cluster.network.create_change(vec![action])
+            };
+            for member in ["member-0", "member-1"] {
+                let template =
+                    cluster
+                        .network
+                        .sign_operation(member, 100 + epoch, change.select_operation());
+                let approval = Transaction::sign_body(
+                    *template.get_body(),
+                    &encode(&change),
+                    &derive_key(member),
+                );
+                settle_transaction(approval.unwrap()).await;
+            }
+            wait_for_value("a page has a block of the next epoch", async || {
+                cluster.client.get_head_height().await.ok()?;
+                let change = get_genesis()
+                    .get_last_change()
+                    .filter(|last| last.change.epoch == epoch)?;
+                (change.boundary.height < pages.lock().last()?.ranges[0].height).then_some(())
+            })
+            .await;
+        }
+    };
+    tokio::select! {
+        _ = join_all(read_pages) => {}
+        () = make_changes => {}
+    }
+    for page in pages.into_inner() {
+        assert!(
+            get_genesis()
+                .iter_epochs()
+                .any(|epoch| is_valid_in_epoch(&page, subject, epoch)),
+            "no committee has signed the page at height {}",
+            page.ranges[0].height
+        );
+    }
 }
