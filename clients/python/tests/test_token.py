@@ -50,3 +50,13 @@ def test_token_key_pays(binary: str, devnet: Path, monkeypatch: pytest.MonkeyPat
     slot_id = pkcs11.lib(module).get_token(token_label="bank").slot.slot_id
     assert ctypes.CDLL(module).C_CloseAllSessions(ctypes.c_ulong(slot_id)) == 0
     assert key.sign_message("vatrena/1/transaction", b"after the token has closed the session")
+
+    assert ctypes.CDLL(module).C_Finalize(None) == 0
+    assert key.sign_message("vatrena/1/transaction", b"after the module was finalized")
+
+    # SoftHSM lists its slots only when it is initialized.
+    subprocess.run(["softhsm2-util", *options, "--label=later"], check=True)
+    Path("keys/token.toml").write_text(_TOKEN.replace("bank", "later"))
+    subprocess.run([binary, "key", "generate", "later.key", "--token=keys/token.toml"], check=True)
+    assert TokenKey.load_file("later.key").sign_message("vatrena/1/transaction", b"")
+    assert key.sign_message("vatrena/1/transaction", b"after a reset for another token")

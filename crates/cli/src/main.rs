@@ -182,8 +182,20 @@ fn terminate_process(signal: i32) -> ! {
     }
 }
 
+/// Returns whether the parent process, such as `nohup`, has made this one ignore SIGHUP.
+fn is_hangup_ignored() -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and without a new action the call only fills in the current one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 fn run_command(command: Command) -> Result<Exit> {
-    vatrena_node::signals::install_default_handler(terminate_process)?;
+    // A node ignores SIGHUP.
+    let ends_on_hangup = !matches!(command, Command::Node(_)) && !is_hangup_ignored();
+    vatrena_node::signals::install_default_handler(terminate_process, ends_on_hangup)?;
     match command {
         Command::Demo => run_async(commands::demo::run_command()),
         Command::Devnet(arguments) => run_async(commands::devnet::run_command(arguments)),

@@ -3,10 +3,11 @@
 mod harness;
 
 use std::fs;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use harness::{Output, PORTS_PER_NODE, Process, create_command, reserve_ports, wait_until};
+use harness::{Output, PORTS_PER_NODE, Process, Signal, create_command, reserve_ports, wait_until};
 use tempfile::TempDir;
 use vatrena_keys::file::write_private_file;
 
@@ -152,4 +153,35 @@ fn key_files_refer_to_exactly_one_key_pair() {
         assert_error("key generate a.key --token changed.toml", expected);
     }
     assert!(!directory.get_path().join("a.key").exists());
+}
+
+/// The handler closes the sessions, which no test can observe in SoftHSM.
+#[test]
+fn hangup_ends_a_command_through_its_handler_unless_the_parent_ignores_it() {
+    for (disposition, expected_signal) in [
+        (libc::SIG_DFL, libc::SIGHUP),
+        (libc::SIG_IGN, libc::SIGTERM),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = create_command(directory.path(), "genesis show /dev/stdin");
+        command.stdin(Stdio::piped());
+        // SAFETY: `signal` is async-signal-safe.
+        unsafe {
+            command.pre_exec(move || {
+                libc::signal(libc::SIGHUP, disposition);
+                Ok(())
+            })
+        };
+        let mut process = Process::spawn_prepared(directory.path(), command);
+        wait_until("the command has installed its handler", || {
+            let status = fs::read_to_string(format!("/proc/{}/status", process.get_pid())).unwrap();
+            let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:"));
+            u64::from_str_radix(mask.unwrap().trim(), 16).unwrap() >> (expected_signal - 1) & 1 == 1
+        });
+        process.send_signal(Signal::HUP);
+        if expected_signal == libc::SIGTERM {
+            process.send_signal(Signal::TERM);
+        }
+        assert_eq!(process.wait_for_exit().signal(), Some(expected_signal));
+    }
 }

@@ -1,7 +1,13 @@
 //! The PKCS#11 sessions that a process has with each token. A session serves one call at a time, so concurrent
-//! calls open further ones. A session that the token has dropped is reopened.
+//! calls open further ones. A session that the token has dropped is reopened, and a module that keeps failing is
+//! finalized and initialized again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use cryptoki::{
@@ -11,16 +17,22 @@ use cryptoki::{
     session::{Session, UserType},
     types::AuthPin,
 };
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use crate::{Token, file::read_private_file};
 
-/// How long an exit waits for a call that a token has not answered.
+/// How long an exit, or the reset of a module, waits for a call that a token has not answered.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const MAX_SESSION_COUNT: usize = 32;
 
 static SESSIONS: Mutex<BTreeMap<Token, Arc<TokenSession>>> = Mutex::new(BTreeMap::new());
+
+/// The modules that this crate has initialized. It never finalizes one that the program has initialized itself.
+static OWN_MODULES: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// How often a module has been finalized. Every operation holds a read lock, since `C_Finalize` must run alone.
+static RESET_COUNT: RwLock<u64> = RwLock::new(0);
 
 /// Closes every token's session. A token has few of them, and may keep those of a process that has exited.
 pub fn close_token_sessions() {
@@ -64,6 +76,15 @@ pub(crate) struct Login {
     private_keys: BTreeMap<Vec<u8>, ObjectHandle>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0} tokens have that label, expected 1")]
+struct TokenCountError(usize);
+
+/// Returns whether `error` is the module's, and not that of a PIN, a file or a missing key.
+fn is_module_error(error: &anyhow::Error) -> bool {
+    error.is::<TokenCountError>() || matches!(error.downcast_ref(), Some(Error::Pkcs11(..)))
+}
+
 impl TokenSession {
     pub fn get_shared(token: &Token) -> Arc<Self> {
         let create_session = || {
@@ -80,9 +101,51 @@ impl TokenSession {
             .clone()
     }
 
+    /// Runs `operation`. If a new session fails too, it resets the module and tries again: a module may keep a lost
+    /// connection to its device, or an old list of slots, until it is finalized.
+    pub fn run_operation<T>(&self, operation: impl Fn(&mut Login) -> Result<T>) -> Result<T> {
+        let run_attempt = || {
+            let reset_count = RESET_COUNT.read();
+            (self.run_in_session(&operation), *reset_count)
+        };
+        match run_attempt() {
+            (Err(error), reset_count)
+                if is_module_error(&error) && self.reset_module(reset_count) =>
+            {
+                run_attempt().0
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Finalizes the module, so that the next login initializes it. Returns whether there has been a reset since the
+    /// failed attempt, which began after `known_count` resets.
+    fn reset_module(&self, known_count: u64) -> bool {
+        let Some(mut reset_count) = RESET_COUNT.try_write_for(CLOSE_TIMEOUT) else {
+            return false;
+        };
+        let path = &self.token.module;
+        if *reset_count == known_count && OWN_MODULES.lock().remove(path) {
+            // A handle that outlived the reset could name a later session.
+            for session in SESSIONS
+                .lock()
+                .values()
+                .filter(|session| session.token.module == *path)
+            {
+                let mut state = session.state.lock();
+                (state.idle_logins, state.session_limit) = (Vec::new(), None);
+            }
+            if Pkcs11::new(path).and_then(Pkcs11::finalize).is_err() {
+                OWN_MODULES.lock().insert(path.clone());
+            }
+            *reset_count += 1;
+        }
+        *reset_count != known_count
+    }
+
     /// Runs `operation`, and once more in a new session if it fails in an existing one. Tokens report a
     /// restart, a logout or an idle timeout with many different errors, or just hide their private keys.
-    pub fn run_operation<T>(&self, operation: impl Fn(&mut Login) -> Result<T>) -> Result<T> {
+    fn run_in_session<T>(&self, operation: impl Fn(&mut Login) -> Result<T>) -> Result<T> {
         let (mut state, mut may_reuse_session) = (self.state.lock(), true);
         loop {
             self.released.wait_while(&mut state, |state| {
@@ -148,7 +211,10 @@ impl TokenSession {
             .with_context(|| format!("cannot load module {}", self.token.module.display()))?;
         match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
             // An initialized module may run threads, so it stays loaded after its last session.
-            Ok(()) => std::mem::forget(module.clone()),
+            Ok(()) => {
+                std::mem::forget(module.clone());
+                OWN_MODULES.lock().insert(self.token.module.clone());
+            }
             Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
             Err(error) => return Err(error.into()),
         }
@@ -159,7 +225,7 @@ impl TokenSession {
             }
         }
         let [slot] = slots[..] else {
-            bail!("{} tokens have that label, expected 1", slots.len());
+            bail!(TokenCountError(slots.len()));
         };
         Ok(module.open_rw_session(slot)?)
     }

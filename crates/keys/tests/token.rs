@@ -6,20 +6,24 @@ use cryptoki::{context::Pkcs11, session::SessionState};
 use vatrena_keys::{SigningKey, Token, close_token_sessions, file::write_private_file};
 use vatrena_types::MessageSigner;
 
+fn create_token(label: &str) {
+    let arguments = format!("--init-token --free --label {label} --so-pin 000000 --pin 123456");
+    let output = Command::new("softhsm2-util")
+        .args(arguments.split(' '))
+        .output();
+    assert!(output.unwrap().status.success());
+}
+
 #[test]
 #[ignore = "needs Debian's softhsm2"]
-fn key_signs_again_after_its_login_or_its_session_has_ended() {
+fn key_signs_again_after_its_login_its_session_or_its_module_has_ended() {
     let directory = tempfile::tempdir().unwrap();
     let [config_path, pin_path] = ["softhsm2.conf", "pin"].map(|name| directory.path().join(name));
     let config = format!("directories.tokendir = {}", directory.path().display());
     write_private_file(&config_path, &config).unwrap();
     // SAFETY: this is the only test of its process.
     unsafe { std::env::set_var("SOFTHSM2_CONF", config_path) };
-    let arguments = "--init-token --free --label bank --so-pin 000000 --pin 123456";
-    let output = Command::new("softhsm2-util")
-        .args(arguments.split(' '))
-        .output();
-    assert!(output.unwrap().status.success());
+    create_token("bank");
     let token = Token {
         module: "/usr/lib/softhsm/libsofthsm2.so".into(),
         label: "bank".into(),
@@ -50,4 +54,18 @@ fn key_signs_again_after_its_login_or_its_session_has_ended() {
     let state = session.get_session_info().unwrap().session_state();
     assert_eq!(state, SessionState::RoPublic);
     key.try_sign_message("test", b"in a new session").unwrap();
+    drop(session);
+
+    // SoftHSM lists its slots only when it is initialized.
+    create_token("later");
+    let later_token = Token {
+        label: "later".into(),
+        ..token
+    };
+    later_token.check_login().unwrap();
+    key.try_sign_message("test", b"after a reset for another token")
+        .unwrap();
+    module.finalize().unwrap();
+    key.try_sign_message("test", b"after the program has finalized the module")
+        .unwrap();
 }

@@ -1,4 +1,4 @@
-//! SIGINT and SIGTERM.
+//! SIGINT, SIGTERM and SIGHUP.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -16,11 +16,22 @@ static IS_HANDLED: AtomicBool = AtomicBool::new(false);
 
 /// Starts a permanent thread that calls `terminate` with the number of a signal that arrives before any
 /// [`StopSignals::install_handlers`]. Without a handler, the first process of a container ignores both signals.
-pub fn install_default_handler(terminate: fn(i32) -> !) -> std::io::Result<()> {
+/// With `ends_on_hangup`, it also calls it for any SIGHUP.
+pub fn install_default_handler(
+    terminate: fn(i32) -> !,
+    ends_on_hangup: bool,
+) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_io()
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::register_signals() })?;
+    if ends_on_hangup {
+        let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
+        runtime.spawn(async move {
+            hangups.recv().await;
+            terminate(SignalKind::hangup().as_raw_value())
+        });
+    }
     let thread = spawn_thread("signals", move || {
         loop {
             let kind = runtime.block_on(signals.receive_signal());

@@ -48,16 +48,40 @@ class _Login:
         self._keys: dict[bytes, pkcs11.SignMixin] = {}
 
     def use_key(self, key_id: bytes, operation: Callable[[pkcs11.SignMixin], _T]) -> _T:
-        """Run `operation`, and once more in a new session if it fails in an existing one."""
+        """Run `operation`. After a failure, try a new session, and then a reinitialized module.
+
+        A module may keep a lost connection to its device, or an old list of slots, until then.
+        """
         with _session_lock:
             if self._session is not None:
                 with contextlib.suppress(pkcs11.PKCS11Error):
                     return operation(self._find_key(self._session, key_id))
-                with contextlib.suppress(pkcs11.PKCS11Error):
-                    self._session.close()
-            self._session, self._keys = None, {}
-            self._session = self._open_session()
-            return operation(self._find_key(self._session, key_id))
+            try:
+                return operation(self._find_key(self._replace_session(), key_id))
+            except (*_PIN_ERRORS, pkcs11.NoSuchKey):
+                raise
+            except pkcs11.PKCS11Error:
+                self._finalize_module()
+            return operation(self._find_key(self._replace_session(), key_id))
+
+    def _close_session(self) -> None:
+        if self._session is not None:
+            with contextlib.suppress(pkcs11.PKCS11Error):
+                self._session.close()
+        self._session, self._keys = None, {}
+
+    def _replace_session(self) -> pkcs11.Session:
+        self._close_session()
+        self._session = self._open_session()
+        return self._session
+
+    def _finalize_module(self) -> None:
+        """End every session of the module. The next `pkcs11.lib` initializes it again."""
+        for login in _logins.values():
+            if login._module == self._module:
+                login._close_session()
+        with contextlib.suppress(pkcs11.PKCS11Error):
+            pkcs11.lib(self._module).finalize()
 
     def _find_key(self, session: pkcs11.Session, key_id: bytes) -> pkcs11.SignMixin:
         if key_id not in self._keys:
