@@ -46,6 +46,8 @@ const PAGE_TRANSFER_DURATION: Duration = Duration::from_secs(1);
 const PREPARED_BLOCK_COUNT: u64 = 8;
 /// A page that has waited this long for those signatures also requests an assertion of its own.
 const PREPARED_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// How often a page that waits for signatures checks whether its epoch has ended.
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Reads the consecutive pages of one request.
 struct PageReader {
@@ -70,6 +72,8 @@ struct UncertifiedPage {
     start: FeedCursor,
     end: FeedCursor,
     assertion: Assertion,
+    /// The first height of the epoch for which the assertion's digest was computed.
+    first_height: Height,
     /// Set if the page consists of whole blocks whose signatures were requested in advance.
     prepared_subject: Option<FeedSubject>,
     permit: AssertionPermit,
@@ -155,6 +159,7 @@ impl PageReader {
                 timestamp_ms,
                 predicate,
             },
+            first_height,
             prepared_subject: is_prepared.then_some(self.subject),
             permit,
         })
@@ -266,6 +271,22 @@ impl UncertifiedPage {
             }
             collect_signatures(api, principal, self.permit, self.assertion).await
         };
+        // The next committee refuses a digest that lacks only the results of the last epoch, and a refusal is silent.
+        let wait_for_epoch_end = async {
+            loop {
+                tokio::time::sleep(EPOCH_CHECK_INTERVAL).await;
+                if api
+                    .context
+                    .membership
+                    .get_value()
+                    .committee
+                    .get_first_height()
+                    != self.first_height
+                {
+                    return;
+                }
+            }
+        };
         let ranges = tokio::select! {
             biased;
             Some(ranges) = certify_prepared => ranges,
@@ -275,6 +296,7 @@ impl UncertifiedPage {
                 timestamp_ms,
                 signatures: signatures?,
             }],
+            () = wait_for_epoch_end => return Err(Status::unavailable("the epoch of the page has ended")),
         };
         Ok(GetFeedResponse {
             entries: self.entries,
