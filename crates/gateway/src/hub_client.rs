@@ -1,11 +1,13 @@
 //! A client of the gateway, for the demo, the tests and the benchmark.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Full, StreamBody, combinators::BoxBody};
+use hyper::body::Frame;
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Uri};
@@ -48,7 +50,7 @@ pub struct IncomingMessage {
 #[derive(Clone)]
 pub struct HubClient {
     url: Arc<str>,
-    connection: SendRequest<Full<Bytes>>,
+    connection: SendRequest<BoxBody<Bytes, Infallible>>,
 }
 
 impl HubClient {
@@ -79,12 +81,28 @@ impl HubClient {
 
     /// Returns the status code and the body of the answer to a GET of `path` or, with `xml`, to a POST.
     pub async fn send_request(&self, path: &str, xml: Option<String>) -> Result<(u16, String)> {
+        self.send_body(path, xml.map(|xml| Full::from(xml).boxed()))
+            .await
+    }
+
+    /// Posts `xml` as a client does that streams its body: the frame with the data does not end the stream.
+    pub async fn stream_message(&self, xml: &'static str) -> Result<(u16, String)> {
+        let frames = futures_util::stream::iter([Ok(Frame::data(xml.into()))]);
+        self.send_body("/v1/messages", Some(StreamBody::new(frames).boxed()))
+            .await
+    }
+
+    async fn send_body(
+        &self,
+        path: &str,
+        xml: Option<BoxBody<Bytes, Infallible>>,
+    ) -> Result<(u16, String)> {
         let url = format!("{}{path}", self.url);
         let request = match xml {
             Some(xml) => Request::post(url)
                 .header(CONTENT_TYPE, "application/xml")
-                .body(xml.into()),
-            None => Request::get(url).body(Full::default()),
+                .body(xml),
+            None => Request::get(url).body(BoxBody::default()),
         };
         let response = self.connection.clone().send_request(request?).await?;
         let status = response.status().as_u16();

@@ -560,11 +560,7 @@ async fn a_burst_of_short_requests_does_not_close_their_connection() {
     send_signal(pid, Signal::STOP);
     let requests = Vec::from_iter((0..REQUEST_COUNT).map(|_| {
         let client = hub.client.clone();
-        tokio::spawn(async move {
-            client
-                .send_request("/v1/messages", Some("<".to_owned()))
-                .await
-        })
+        tokio::spawn(async move { client.stream_message("<").await })
     }));
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     send_signal(pid, Signal::CONT);
