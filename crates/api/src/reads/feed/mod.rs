@@ -46,8 +46,6 @@ const PAGE_TRANSFER_DURATION: Duration = Duration::from_secs(1);
 const PREPARED_BLOCK_COUNT: u64 = 8;
 /// A page that has waited this long for those signatures also requests an assertion of its own.
 const PREPARED_HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// How often a page that waits for signatures checks whether its epoch has ended.
-const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Reads the consecutive pages of one request.
 struct PageReader {
@@ -273,18 +271,10 @@ impl UncertifiedPage {
         };
         // The next committee refuses a digest that lacks only the results of the last epoch, and a refusal is silent.
         let wait_for_epoch_end = async {
-            loop {
-                tokio::time::sleep(EPOCH_CHECK_INTERVAL).await;
-                if api
-                    .context
-                    .membership
-                    .get_value()
-                    .committee
-                    .get_first_height()
-                    != self.first_height
-                {
-                    return;
-                }
+            let mut updates = api.context.membership.clone();
+            let mut membership = updates.take_value();
+            while membership.committee.get_first_height() == self.first_height {
+                membership = updates.wait_for_update().await;
             }
         };
         let ranges = tokio::select! {
