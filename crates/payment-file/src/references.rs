@@ -44,10 +44,19 @@ pub struct Reference {
     pub message: Option<(String, String)>,
     pub amount: Option<(Decimal, CurrencyCode)>,
     pub date: Option<Day>,
+    /// The customers' accounts in `OrgnlTxRef`, each with its path in a pacs.008 transaction.
+    pub accounts: Vec<(&'static str, String)>,
     /// The message's own sender and receiver are among the `instructing` and the `instructed` ids.
     pub agents: Agents,
     pub action: Action,
 }
+
+const ACCOUNT_PATHS: [&str; 4] = [
+    "DbtrAcct/Id/IBAN",
+    "DbtrAcct/Id/Othr/Id",
+    "CdtrAcct/Id/IBAN",
+    "CdtrAcct/Id/Othr/Id",
+];
 
 #[derive(Debug)]
 pub enum Action {
@@ -227,7 +236,17 @@ impl<'a> Scope<'a> {
                 .ok()
                 .with_context(|| format!("the original's date {} is invalid", quote_cell(text)))
         };
+        let read_account = |path| {
+            Some((
+                path,
+                self.transaction
+                    .find_element("OrgnlTxRef")?
+                    .find_text(path)?
+                    .to_owned(),
+            ))
+        };
         Ok(Reference {
+            accounts: ACCOUNT_PATHS.into_iter().filter_map(read_account).collect(),
             date: date.map(parse_date).transpose()?,
             ids,
             message: group.and_then(read_message),

@@ -287,6 +287,56 @@ async fn a_message_about_a_rejected_duplicate_or_about_a_return_does_not_select_
     ] {
         assert_eq!(debtor.post_message(&message).await, expected, "{message}");
     }
+    let add_account = |iban| {
+        request.replace(
+            "</OrgnlTxRef>",
+            &format!("<CdtrAcct><Id><IBAN>{iban}</IBAN></Id></CdtrAcct></OrgnlTxRef>"),
+        )
+    };
+    let add_instruction = |id| {
+        format_status_request("T2").replace(
+            "<OrgnlTxId>",
+            &format!("<OrgnlInstrId>{id}</OrgnlInstrId><OrgnlTxId>"),
+        )
+    };
+    let ask_about_return = |xml: String| {
+        let group = "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+        xml.replace("<TxInf>", &format!("<TxInf>{group}"))
+            .replace(">T1<", ">R1<")
+    };
+    let creditor = Hub::open_connection(&devnet, 1).await;
+    for (hub, message, expected) in [
+        (&debtor, add_account("DE89370400440532013000"), "ACSC"),
+        (&debtor, add_account("DE10370400430000012345"), "PDNG NARR"),
+        (
+            &debtor,
+            format_payment("T2", "1.00", false).replace("<PmtId>", "<PmtId><InstrId>I1</InstrId>"),
+            "ACSC",
+        ),
+        (&debtor, add_instruction("I1"), "ACSC"),
+        (&debtor, add_instruction("I2"), "PDNG NARR"),
+        (&creditor, format_return("R1", "T2", "1.00"), "ACSC"),
+        (&creditor, ask_about_return(request.clone()), "ACSC"),
+        (
+            &creditor,
+            ask_about_return(request.replace(BIC_A, "BANKCCCC")),
+            "PDNG NARR",
+        ),
+        (
+            &creditor,
+            ask_about_return(add_instruction("I2").replace(">T2<", ">T1<")),
+            "PDNG NARR",
+        ),
+        // The debtor's bank has a rejected return with the id of the one that it has received.
+        (
+            &debtor,
+            format_return("R1", "T9", "1.00").replace(BIC_A, BIC_B),
+            "RJCT NOOR",
+        ),
+        (&debtor, ask_about_return(request.clone()), "PDNG NARR"),
+    ] {
+        assert_eq!(hub.post_message(&message).await, expected, "{message}");
+    }
     let group = "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
     let recall = format_recall("C2", "T1").replace("<OrgnlTxId>", &format!("{group}<OrgnlTxId>"));
     let (code, body) = debtor

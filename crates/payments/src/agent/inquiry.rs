@@ -2,31 +2,30 @@
 
 use anyhow::{Context, Result, ensure};
 use vatrena_payment_file::{
-    Action, ID_ATTRIBUTES, MessageType, PaymentSummary, ReasonCode, Reference, Refusal,
-    TransferStatus, is_equivalent_text, quote_cell,
+    Action, MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus, quote_cell,
 };
 use vatrena_types::{
-    Claim, IdField, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt,
-    Transaction, ValidatorIndex,
+    Claim, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt, Transaction,
+    ValidatorIndex,
 };
 
 use super::Agent;
-use crate::payment::{get_attribute, has_any_id};
-use crate::{Decision, PaymentKind, Transfer};
+use crate::payment::has_any_id;
+use crate::{Decision, PaymentKind};
 
 /// A [`Reference`] whose agents are resolved.
 #[derive(Debug)]
 pub struct Inquiry {
     pub reference: Reference,
     /// The member that owns the ids.
-    member: ValidatorIndex,
-    namespace: IdNamespace,
+    pub(super) member: ValidatorIndex,
+    pub(super) namespace: IdNamespace,
     /// The member that it names as the debtor agent.
-    debtor: Option<ValidatorIndex>,
+    pub(super) debtor: Option<ValidatorIndex>,
     /// The member that it names as the creditor agent, or as the receiver of a recall.
-    creditor: Option<ValidatorIndex>,
+    pub(super) creditor: Option<ValidatorIndex>,
     /// Never empty.
-    ids: Vec<PaymentId>,
+    pub(super) ids: Vec<PaymentId>,
 }
 
 /// What the lookups of an inquiry have shown.
@@ -176,130 +175,6 @@ impl Agent<'_> {
         })
     }
 
-    /// Fails if the amount that `reference` quotes is not that of `transaction`.
-    pub(super) fn check_quoted_amount(
-        self,
-        reference: &Reference,
-        transaction: &Transaction,
-    ) -> Result<(), Refusal> {
-        let payment =
-            PaymentKind::from_transaction(transaction).filter(|(kind, _)| kind.moves_money());
-        match reference.amount.zip(payment) {
-            Some((amount, (_, transfer))) if !self.is_same_amount(amount, transfer) => {
-                Err(ReasonCode::WrongAmount.with_message(format_args!(
-                    "the payment with these ids has another amount than {} {}",
-                    amount.0, amount.1
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Fails if what `inquiry` quotes shows that it means another payment than `transaction`, which has its ids.
-    /// A bank may have sent a second payment with the same id, which was rejected or, after the id window, paid.
-    pub fn check_quotation(
-        self,
-        inquiry: &Inquiry,
-        transaction: &Transaction,
-    ) -> Result<(), Refusal> {
-        let reference = &inquiry.reference;
-        if reference.date != transaction.get_business_date() && transaction.is_version_6() {
-            self.check_quoted_date(inquiry)?;
-            // A resending may change the date only if it has a UUID.
-            let is_uuid = |id: &PaymentId| matches!(id.to_canonical(), PaymentId::Uetr(_));
-            if let Some((stated, own)) = reference.date.zip(transaction.get_business_date())
-                && !inquiry.ids.iter().any(is_uuid)
-            {
-                return Err(ReasonCode::Narrative.with_message(format_args!(
-                    "the payment with these ids is dated {own}, and not {stated}"
-                )));
-            }
-        }
-        if inquiry.namespace == IdNamespace::Payment {
-            let contradictions = [
-                (
-                    self.contradicts_debtor(inquiry, transaction),
-                    "another debtor agent",
-                ),
-                (
-                    self.contradicts_creditor(inquiry, transaction),
-                    "another creditor agent",
-                ),
-                (
-                    has_id_in_other_field(inquiry, transaction),
-                    "this id in another element",
-                ),
-            ];
-            if let Some((_, difference)) = contradictions.iter().find(|(is_found, _)| *is_found) {
-                return Err(ReasonCode::Narrative
-                    .with_message(format_args!("the payment with these ids has {difference}")));
-            }
-        }
-        let stated_id = reference
-            .ids
-            .end_to_end_id
-            .as_deref()
-            .filter(|&id| id != "NOTPROVIDED");
-        let own_id = transaction
-            .get_details()
-            .map(|details| &details.end_to_end_id)
-            .filter(|id| !id.is_empty());
-        if let Some((stated_id, own_id)) = stated_id.zip(own_id)
-            && !is_equivalent_text(stated_id.as_bytes(), own_id.as_bytes())
-        {
-            return Err(ReasonCode::Narrative
-                .with_message("the payment with these ids has another EndToEndId"));
-        }
-        self.check_quoted_amount(reference, transaction)
-    }
-
-    /// Returns whether `inquiry` names a debtor agent that is no member, and that the payment in `transaction` does
-    /// not name. A `Void` names none, and may be the rejection for that very agent.
-    fn contradicts_debtor(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
-        let stated_ids = &inquiry.reference.agents.debtor;
-        let own_id = transaction
-            .get_payment_header()
-            .and_then(|header| header.debtor_agent.as_ref());
-        !stated_ids.is_empty()
-            && inquiry.debtor.is_none()
-            && Transfer::from_transaction(transaction).is_some()
-            && own_id.is_none_or(|id| !stated_ids.contains(id))
-    }
-
-    /// Returns whether `inquiry` names another creditor agent than the payment in `transaction` has.
-    fn contradicts_creditor(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
-        let Some(transfer) = Transfer::from_transaction(transaction) else {
-            return false;
-        };
-        let stated_ids = &inquiry.reference.agents.creditor;
-        let own_id = transaction
-            .get_payment_header()
-            .and_then(|header| header.creditor_agent.as_ref());
-        let find_agent = || {
-            self.genesis
-                .find_member(&self.directory.find_agent(own_id?)?.name)
-        };
-        let own_member = self
-            .genesis
-            .find_settling_member(transfer.payee)
-            .or_else(find_agent);
-        let is_stated = inquiry.creditor.is_some() || !stated_ids.is_empty();
-        // The directory may have changed since the payment.
-        let has_same_id = own_id.is_some_and(|id| stated_ids.contains(id));
-        is_stated && own_member.is_some() && own_member != inquiry.creditor && !has_same_id
-    }
-
-    /// Fails if the network may have forgotten the ids of a payment with the date that `inquiry` quotes.
-    pub(super) fn check_quoted_date(self, inquiry: &Inquiry) -> Result<(), Refusal> {
-        let horizon = self.get_horizon();
-        match inquiry.reference.date {
-            Some(date) if date < horizon => Err(ReasonCode::InvalidCutOffTime.with_message(format_args!(
-                "the network knows no payment of {date} with these ids, and forgets those before {horizon}; see the statement"
-            ))),
-            _ => Ok(()),
-        }
-    }
-
     /// Returns whether the sender of `inquiry` is the bank that may send it about the transaction of `receipt`.
     pub fn is_concerned(self, inquiry: &Inquiry, receipt: &SettlementReceipt) -> bool {
         let transfer =
@@ -363,34 +238,6 @@ impl Agent<'_> {
         };
         (stated, TransferStatus::Pending(Some(refusal)))
     }
-}
-
-/// Returns whether `inquiry` has found `transaction` by a `TxId` that is only its `InstrId`, or the reverse. The
-/// ledger has one namespace for both, but a bank may count them separately.
-fn has_id_in_other_field(inquiry: &Inquiry, transaction: &Transaction) -> bool {
-    let Some(details) = transaction
-        .get_details()
-        .filter(|_| transaction.is_version_6())
-    else {
-        return false;
-    };
-    let parse_id = |field| inquiry.reference.ids.parse_id(field).ok().flatten();
-    let (field, own_id) = match parse_id(IdField::Reference) {
-        Some(_) => (IdField::Reference, &details.reference),
-        None => (IdField::InstructionId, &details.instruction_id),
-    };
-    let is_lookup_id = |id: &PaymentId| inquiry.ids.contains(id);
-    let Some(PaymentId::Reference(stated)) = parse_id(field)
-        .filter(is_lookup_id)
-        .map(|id| id.to_canonical())
-    else {
-        return false;
-    };
-    let own_text = own_id
-        .as_ref()
-        .map(|id| id.as_str())
-        .or(get_attribute(details, ID_ATTRIBUTES[field as usize]));
-    own_text != Some(stated.as_str())
 }
 
 /// A status request names a return, a recall or a refusal by `OrgnlMsgNmId`.

@@ -4,6 +4,7 @@
 mod delivery;
 mod follow_up;
 mod inquiry;
+mod quotation;
 
 use anyhow::Result;
 use foldhash::HashMap;
