@@ -45,3 +45,9 @@ Refusing in `authorize_transaction` would avoid that, but admission calls it und
 Only a retention bounds the index's disk. Making it the default of `genesis assemble` was proposed and withdrawn: every documented `pay --reference` and `pay-file --batch-id`
 would need a date, and a row whose date is edited beyond the window would be paid again. Defaulting the date to today pays a late rerun twice. Paying twice is worse than a disk that
 grows visibly, so ids are kept by default, and the launch states the cost.
+
+## A module that keeps failing
+
+A client reopened a lost session, but a module can also keep a lost connection or an old list of slots until `C_Finalize`. SoftHSM shows the second: it does not list a token that was created after its initialization.
+Both clients now finalize the module and try once more if a new session fails too. A refused PIN or a missing key causes no reset. `C_Finalize` must run alone, and ends the sessions of every token of that module, so
+the Rust client waits at most a second for the other calls, and closes those sessions first. A generation number on each session would avoid that wait, but a call in progress during `C_Finalize` is undefined behavior. No hardware module was tested.

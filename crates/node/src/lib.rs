@@ -1,6 +1,6 @@
 //! Validator and follower of the Vatrena ledger: threads, queues and their wiring.
 //!
-//! `docs/architecture.md` shows the threads and the path of one payment.
+//! `docs/architecture.md` shows the path of one payment, and this crate's README lists the threads.
 
 mod archive_wait;
 mod bulk;

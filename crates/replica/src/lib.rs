@@ -5,7 +5,7 @@
 //! `handle_timers`, then `poll_action` until that returns `None`, and repeats this no later than
 //! `get_next_deadline`. Time is an argument: the duration since the machine's process started. A
 //! machine reads and writes the page cache through a small trait; a sync is always an action.
-//! `docs/architecture.md` shows which thread runs which machine.
+//! `crates/node/README.md` shows which thread runs which machine.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
