@@ -246,8 +246,6 @@ impl Executor {
         self.used_ids.clear_ids();
         let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
         self.total_transaction_count += transaction_count;
-        (self.shared.executed_transaction_count)
-            .store(self.total_transaction_count, Ordering::Relaxed);
         self.context
             .executed_height
             .set_value(ExecutedHeight(block.height));

@@ -43,7 +43,7 @@ use std::{
     fs::File,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize},
+        atomic::{AtomicBool, AtomicUsize},
     },
 };
 
@@ -93,7 +93,6 @@ struct Shared {
     needs_result_records: AtomicBool,
     /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
-    executed_transaction_count: AtomicU64,
     workers: Workers,
     unhashed_checkpoint_count: AtomicUsize,
     snapshot_versions: Mutex<SnapshotVersions>,
@@ -183,7 +182,6 @@ pub fn start_threads(
         backlog: Backlog::default(),
         is_snapshot_requested: AtomicBool::new(false),
         needs_result_records: AtomicBool::new(false),
-        executed_transaction_count: 0.into(),
         executed_bytes: Mutex::new(vec![0; membership.genesis.count_volume_holders()]),
         workers,
         unhashed_checkpoint_count: AtomicUsize::new(0),

@@ -182,11 +182,6 @@ impl Settlements {
         used_ids
     }
 
-    /// Returns the number of transactions executed since the process started.
-    pub fn count_executed_transactions(&self) -> u64 {
-        (self.shared.executed_transaction_count).load(Ordering::Relaxed)
-    }
-
     /// Returns the size of the authorized transactions executed since the process started, by
     /// [`vatrena_types::Genesis::get_volume_holder`].
     pub fn list_executed_bytes(&self) -> Vec<u64> {

@@ -4,13 +4,8 @@
 //! wait for that quorum at the target, whether the bottleneck is a CPU, a link or a disk, here or at
 //! another validator. The target is several times the delay without load, so below saturation the
 //! window stays ahead of the load, also when that multiplies in a failover.
-//!
-//! A failover often comes with a stall, which lowers the lane's own rate just when its load rises. So the
-//! rate is at least that of a mean lane, which follows from the whole ledger and the connected validators.
 
 use std::time::Duration;
-
-use vatrena_flow::RateMeter;
 
 /// The retry hint of a validator whose window is full. It is shorter than the queue, which
 /// thus does not run empty meanwhile.
@@ -34,8 +29,6 @@ const MAX_ADMITTED_BYTES: usize = 512 << 20;
 const INITIAL_BYTES_PER_SECOND: f64 = 16e6;
 /// The time constant of the rate's moving average.
 const AVERAGING_TIME: Duration = Duration::from_secs(1);
-/// The same for the ledger's rate. It outlasts a view change.
-const LEDGER_AVERAGING_TIME: Duration = Duration::from_secs(4);
 
 /// The state of a validator's own lane.
 #[derive(Debug, Clone, Copy, Default)]
@@ -48,10 +41,6 @@ pub struct LaneProgress {
     pub ordering_bytes: usize,
     /// The round trip of the bulk links, without their queues.
     pub bulk_round_trip: Duration,
-    /// What admission would have charged for the executed transactions of all lanes, since any fixed time.
-    pub ledger_bytes: u64,
-    /// The validators with a bulk connection, this one included.
-    pub connected_count: usize,
 }
 
 /// How many admitted bytes may be without a commit, and how many without a settlement.
@@ -69,8 +58,6 @@ pub struct AdmissionWindow {
     bytes_per_second: f64,
     sampled_at: Duration,
     sampled_bytes: u64,
-    ledger_rate: RateMeter,
-    ledger_bytes: Option<u64>,
 }
 
 impl AdmissionWindow {
@@ -81,20 +68,13 @@ impl AdmissionWindow {
             bytes_per_second: INITIAL_BYTES_PER_SECOND,
             sampled_at: now,
             sampled_bytes: 0,
-            ledger_rate: RateMeter::new(LEDGER_AVERAGING_TIME),
-            ledger_bytes: None,
         }
     }
 
     /// Returns the limits until the next call, which should follow within a block interval.
     pub fn update_limits(&mut self, now: Duration, lane: &LaneProgress) -> AdmissionLimits {
         self.update_rate(now, lane);
-        let previous_bytes = self.ledger_bytes.replace(lane.ledger_bytes);
-        let new_bytes = previous_bytes.map_or(0, |bytes| lane.ledger_bytes.saturating_sub(bytes));
-        self.ledger_rate.add_bytes(now, new_bytes as usize);
-        let mean_lane_rate = self.ledger_rate.get_rate(now) / lane.connected_count.max(1) as f64;
-        let bytes_per_second = self.bytes_per_second.max(mean_lane_rate);
-        let get_bytes = |delay: Duration| (bytes_per_second * delay.as_secs_f64()) as usize;
+        let get_bytes = |delay: Duration| (self.bytes_per_second * delay.as_secs_f64()) as usize;
         // A relayed or repaired batch takes up to three round trips.
         let target_delay = QUEUE_DELAY + 3 * lane.bulk_round_trip + self.block_interval;
         let window_bytes = get_bytes(target_delay).max(MIN_WINDOW_BYTES);
@@ -144,7 +124,6 @@ mod tests {
                     uncommitted_bytes: 100 * bytes_per_second as usize,
                     ordering_bytes: bytes_per_second as usize * ordering_ms / 1_000,
                     bulk_round_trip: Duration::from_millis(round_trip_ms),
-                    ..LaneProgress::default()
                 };
                 limits = window.update_limits(now, &lane);
             }
@@ -157,24 +136,5 @@ mod tests {
         assert_eq!(run_lane(10_000_000, 60_000, 50), [17_000, 167_000]);
         assert_eq!(run_lane(10_000_000, 50, 1_050), [35_000, 185_000]);
         assert_eq!(run_lane(100, 50, 50), [524, 18_001]);
-    }
-
-    #[test]
-    fn slow_lane_has_the_window_of_a_mean_one_which_doubles_when_half_of_the_validators_fail() {
-        let mut window = AdmissionWindow::new(Duration::from_millis(100), STEP, Duration::ZERO);
-        let (mut now, mut lane) = (Duration::ZERO, LaneProgress::default());
-        let mut run_steps = |step_count, connected_count| {
-            let mut limits = AdmissionLimits::default();
-            for _ in 0..step_count {
-                now += STEP;
-                lane.disseminated_bytes += 1_000;
-                lane.ledger_bytes += 32_000_000;
-                lane.connected_count = connected_count;
-                limits = window.update_limits(now, &lane);
-            }
-            (limits.max_uncommitted_bytes + 50_000) / 100_000
-        };
-        assert_eq!(run_steps(1_000, 64), 30);
-        assert_eq!(run_steps(1, 32), 60);
     }
 }

@@ -16,7 +16,7 @@ use vatrena_load_control::{
     AdmissionLimits, AdmissionWindow, LaneProgress, SETTLEMENT_DELAY, TRANSACTION_OVERHEAD_BYTES,
 };
 use vatrena_proto::Refusal;
-use vatrena_types::{Parameters, Transaction};
+use vatrena_types::{Height, Parameters, Transaction};
 
 use crate::{
     context::ApiContext,
@@ -62,7 +62,6 @@ pub(crate) struct NodeLoad {
     time_since_finality: Option<Duration>,
     unexecuted_block_count: u64,
     uncertified_block_count: u64,
-    ledger_bytes: u64,
     bulk_round_trip: Duration,
     backlog: LaneBacklog,
 }
@@ -71,7 +70,7 @@ impl NodeLoad {
     pub fn measure_load(
         context: &ApiContext,
         recent_blocks: &RecentBlocks,
-        settlements: &vatrena_execution::Settlements,
+        certified_height: Height,
     ) -> Self {
         let finalized_height = context.finalized_height.get_value().0;
         Self {
@@ -81,10 +80,7 @@ impl NodeLoad {
             time_since_finality: recent_blocks.get_time_since_finality(),
             unexecuted_block_count: finalized_height
                 .saturating_sub(context.executed_height.get_value().0),
-            uncertified_block_count: finalized_height
-                .saturating_sub(settlements.get_certified_height()),
-            ledger_bytes: settlements.list_executed_bytes().iter().sum::<u64>()
-                + settlements.count_executed_transactions() * TRANSACTION_OVERHEAD_BYTES as u64,
+            uncertified_block_count: finalized_height.saturating_sub(certified_height),
             bulk_round_trip: Duration::from_micros(context.bulk_round_trip.get_value().0),
             backlog: context.own_lane.get_backlog(),
         }
@@ -157,8 +153,6 @@ impl AdmissionController {
             uncommitted_bytes: totals.uncommitted_bytes.load(Relaxed),
             ordering_bytes: load.backlog.ordering_bytes,
             bulk_round_trip: load.bulk_round_trip,
-            ledger_bytes: load.ledger_bytes,
-            connected_count: load.connected_count,
         };
         let (drain, membership) = (&context.drain, context.membership.get_value());
         let refusal = match membership.role.is_validator() {

@@ -64,7 +64,11 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
         }
         if let Some(lane) = own_lane {
             answered_height = answer_blocks(api, lane, answered_height)?;
-            let load = NodeLoad::measure_load(&api.context, &api.recent_blocks, &api.settlements);
+            let load = NodeLoad::measure_load(
+                &api.context,
+                &api.recent_blocks,
+                api.settlements.get_certified_height(),
+            );
             admission_controller.renew_limits(&api.context, &api.admission, &load);
         }
     }

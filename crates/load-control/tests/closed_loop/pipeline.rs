@@ -159,9 +159,6 @@ impl Pipeline {
         }
         self.deliver_receipts(now);
         if now.as_millis().is_multiple_of(5) {
-            let committed_count: usize = self.lanes.iter().map(|lane| lane.committed_count).sum();
-            let lanes = self.lanes.iter();
-            let connected_count = (lanes.filter(|lane| lane.behavior != Behavior::Crashed)).count();
             for lane in (self.lanes.iter_mut()).filter(|lane| lane.behavior != Behavior::Crashed) {
                 let held_count = lane
                     .sent
@@ -175,8 +172,6 @@ impl Pipeline {
                     uncommitted_bytes: lane.uncommitted_count * self.payment_bytes,
                     ordering_bytes: ordering_count * self.payment_bytes,
                     bulk_round_trip: BULK_ROUND_TRIP,
-                    ledger_bytes: (committed_count * self.payment_bytes) as u64,
-                    connected_count,
                 };
                 lane.limits = lane.window.update_limits(now, &progress);
                 lane.recent_arrivals *= 0.95;

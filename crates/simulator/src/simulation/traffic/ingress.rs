@@ -103,12 +103,6 @@ impl World {
             let bulk_round_trip = lanes.get_median_round_trip();
             let (settled_height, now) = (self.get_settled_lane_height(host, host), self.now);
             let traffic = self.get_traffic();
-            let connected_count = traffic.ingresses.len();
-            let committed_count: usize = (traffic
-                .ingresses
-                .iter()
-                .map(|ingress| ingress.committed_count))
-            .sum();
             let (ingress, clients) = (&mut traffic.ingresses[host], &mut traffic.clients);
             let mut send_receipts = |batch: &OwnBatch, answer| {
                 for &payment in &batch.payments {
@@ -138,8 +132,6 @@ impl World {
                     * traffic.charged_bytes,
                 ordering_bytes: ordering_count * traffic.charged_bytes,
                 bulk_round_trip,
-                ledger_bytes: (committed_count * traffic.charged_bytes) as u64,
-                connected_count,
             };
             ingress.limits = ingress.window.update_limits(now, &progress);
             self.seal_due_batch(host);
