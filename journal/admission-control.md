@@ -37,3 +37,18 @@ wait of 9.5 s at 5,500/s, with fewer bytes sent per payment.
 
 **Cost.** A sudden 3 s delay of all bulk traffic looks like overload until the round trip has been measured. Commits then took up
 to 4.8 s instead of 3.2 s, for the first 7 s (5 validators, 3,000/s).
+
+## The window of a mean lane
+
+When 31 of 64 validators were killed on hosts, clients moved to idle lanes, whose windows were at the minimum: one of them refused 9,828 of 21,984 submissions in a second.
+Commit e86eb8ee gave every lane at least the window of a mean one, from the ledger's rate and the number of connected validators. The next commit removed it.
+
+The closed loop had 64 validators at 75% of their capacity. 31 crashed, ordering paused for 400 ms, and dissemination and ordering then took 200 ms longer each. These are six seeds.
+
+| Window | Commit p99, ms | Longest wait, ms | Refusals |
+|---|---|---|---|
+| From the lane's own rate | 725 to 757 | 861 to 896 | 663 to 778 |
+| At least a mean lane's | 704 to 729 | 861 to 866 | 394 to 549 |
+
+The gain is 3%, since a refused payment is admitted elsewhere within a round trip. With it, `seven_of_sixteen_attackers_cost_little_more_than_a_crash_near_capacity` also missed its bound by 1 ms.
+Its two runs on hosts both had survivors with half of their CPU time, which hid any effect.
