@@ -123,8 +123,14 @@ def format_answer(transfer: Transfer, reason: str = "") -> str:
     return _format_document(MessageType.STATUS, _format_group_header(), transaction)
 
 
-def format_status_request(transfer: Transfer) -> str:
-    contents = _format_original_ids(transfer), _format_original_reference(transfer)
+def format_status_request(transfer: Transfer, message_name: str = "") -> str:
+    """With a `message_name` such as `pacs.004.001.09`, ask about that message under these ids."""
+    group = format_element("OrgnlMsgId", "UNKNOWN"), format_element("OrgnlMsgNmId", message_name)
+    contents = (
+        message_name and format_element("OrgnlGrpInf", *group),
+        _format_original_ids(transfer),
+        _format_original_reference(transfer),
+    )
     transaction = format_element("TxInf", *contents)
     return _format_document(MessageType.STATUS_REQUEST, _format_group_header(), transaction)
 

@@ -45,9 +45,9 @@ _OPTIONAL_QUOTES = (
 class _Message:
     bank: str
     xml: str
+    status_request: str
+    """Quotes the `EndToEndId` of the payment, which no other payment has."""
     final_statuses: set[str] = field(default_factory=set)
-    status_request: str = ""
-    """Quotes the `EndToEndId` of this payment, which no other has."""
 
 
 class ResendingCampaign:
@@ -129,11 +129,15 @@ class ResendingCampaign:
                 (transfer.creditor_bank, messages.format_recall_refusal(transfer, own_id)),
             ]
         )
+        request = messages.format_status_request(
+            replace(transfer, tx_id=own_id, uetr="", date=today), messages.find_schema_name(xml)
+        )
         xml = re.sub("(?<=<CreDtTm>).{10}", str(today), _replace_end_to_end_id(xml, end_to_end_id))
         for pattern in self._random.sample(_OPTIONAL_QUOTES, self._random.choice([0, 3, 6])):
             xml = re.sub(pattern, "", xml)
-        amount = _AMOUNTS[0] * ("<PmtRtr>" in xml)
-        self._send_first_attempt(_Message(self._owners[bank], xml), amount)
+        request = _replace_end_to_end_id(request, end_to_end_id)
+        message = _Message(self._owners[bank], xml, request)
+        self._send_first_attempt(message, _AMOUNTS[0] * ("<PmtRtr>" in xml))
 
     def _send_payment(self, tx_id: str, today: datetime.date) -> None:
         debtor, creditor = self._random.sample(_BANKS, 2)
@@ -151,7 +155,7 @@ class ResendingCampaign:
             _replace_end_to_end_id(format_message(transfer), end_to_end_id)
             for format_message in (messages.format_payment, messages.format_status_request)
         )
-        message = _Message(self._owners[debtor], xml, status_request=request)
+        message = _Message(self._owners[debtor], xml, request)
         self._send_first_attempt(message, transfer.amount)
 
     def _send_first_attempt(self, message: _Message, amount: Decimal) -> None:
@@ -171,7 +175,7 @@ class ResendingCampaign:
 
     def _resend_messages(self) -> None:
         def resend_message(message: _Message) -> None:
-            for xml in filter(None, (message.xml, message.status_request)):
+            for xml in message.xml, message.status_request:
                 self._post_message(message, xml)
 
         balances = list(map(self._read_balance, _BANKS))
