@@ -623,3 +623,72 @@ async fn a_burst_of_short_requests_does_not_close_their_connection() {
         "ACSC"
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cursor_above_the_agreed_block_of_a_recovery_is_refused() {
+    let mut devnet = start_devnet();
+    let read_cursor = async |devnet: &Devnet, cursor: &str| {
+        let hub = Hub::open_connection(devnet, 1).await;
+        hub.client
+            .get_messages(&format!("cursor={cursor}"))
+            .await
+            .map(|page| page.next_cursor)
+    };
+    let kept_cursor = read_cursor(&devnet, "latest").await.unwrap();
+    devnet.process.stop_with(Signal::TERM);
+    let names = ["validator-0", "validator-1", "validator-2"];
+    let backup = tempfile::tempdir().unwrap();
+    let status = std::process::Command::new("cp")
+        .arg("-a")
+        .args(names)
+        .arg(backup.path())
+        .current_dir(devnet.get_directory())
+        .status();
+    assert!(status.unwrap().success());
+    devnet.restart_with_options("--gateways");
+    let debtor = Hub::open_connection(&devnet, 0).await;
+    assert_eq!(
+        debtor
+            .post_message(&format_payment("T1", "1.00", false))
+            .await,
+        "ACSC"
+    );
+    let abandoned_cursor = read_cursor(&devnet, "latest").await.unwrap();
+    devnet.process.stop_with(Signal::TERM);
+    for name in names {
+        let path = devnet.get_directory().join(name);
+        std::fs::remove_dir_all(&path).unwrap();
+        std::fs::rename(backup.path().join(name), path).unwrap();
+    }
+    for name in names {
+        devnet
+            .run_command(&format!(
+                "recovery inspect --dir {name} --output {name}.report"
+            ))
+            .assert_exit(0);
+    }
+    let reports = names.map(|name| format!("{name}.report")).join(" ");
+    devnet
+        .run_command(&format!(
+            "recovery decide --genesis genesis.toml --output decision {reports}"
+        ))
+        .assert_exit(0);
+    for name in names {
+        devnet
+            .run_command(&format!("recovery apply --dir {name} decision"))
+            .assert_exit(0);
+    }
+    devnet
+        .run_command("recovery apply --genesis genesis.toml decision")
+        .assert_exit(0);
+    devnet.restart_with_options("--gateways");
+
+    let error = read_cursor(&devnet, &abandoned_cursor).await.unwrap_err();
+    assert!(
+        error.to_string().contains("from before a recovery"),
+        "{error}"
+    );
+    let next_cursor = read_cursor(&devnet, &kept_cursor).await.unwrap();
+    assert!(next_cursor.ends_with("r1"), "{next_cursor}");
+    read_cursor(&devnet, &next_cursor).await.unwrap();
+}
