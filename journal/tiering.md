@@ -66,6 +66,10 @@ so the entries were lost if the node stopped before the next block. The writer n
 **`recovery inspect` advised to discard an intact disk.** It compared the store with the batch checkpoint, which after a kill is up to a second old. It now compares with the blocks that the report has.
 The first fix looked only at the store's last block, and an empty block is complete even without any batch.
 
+**A store was continued with another chain.** When all disks returned to an old copy, the validators forked, and then appended the new chain to the old one in their stores. The worker had assumed that a block
+at a sealed height is the sealed block. The manifest now has the height up to which that is known, and the worker compares hashes before it appends, evicts or backs up above it.
+A start also asks the store, for at most 2 s, whether it is more than one checkpoint ahead. No crash causes that, so the validator then counts its disk as lost, which prevents this fork if the stores answer.
+
 ## Measurements
 
 In one run of `validators_write_ten_times_their_budget_with_kills_and_outages`, three validators with budgets of 32 MiB each stored 352 MB of payments in directories, with 11 kills and

@@ -251,6 +251,44 @@ fn report_for_a_recovery_never_advises_to_replace_later_blocks_with_the_store() 
 }
 
 #[test]
+fn validators_whose_stores_are_ahead_of_their_old_disks_wait_instead_of_forking() {
+    let mut cluster = start_with_directories(3);
+    let names = cluster.list_validators();
+    let seal_payments = |cluster: &mut Cluster| {
+        cluster.send_payments(1);
+        for name in &names {
+            let report = cluster.wait_for_report(name, "its height", |_| true);
+            let height = report
+                .store
+                .unwrap()
+                .sealed_height
+                .max(report.finalized.height);
+            cluster.wait_for_report(name, "a later sealed block", |report| {
+                report.store.as_ref().unwrap().sealed_height > height
+            });
+        }
+    };
+    seal_payments(&mut cluster);
+    for name in &names {
+        cluster.stop_node(name, Signal::TERM);
+        let mut copy = std::process::Command::new("cp");
+        copy.args(["-a", "data", "old"])
+            .current_dir(cluster.get_path(name));
+        assert!(copy.status().unwrap().success());
+    }
+    cluster.start_validators();
+    (0..2).for_each(|_| seal_payments(&mut cluster));
+    for name in &names {
+        cluster.stop_node(name, Signal::KILL);
+        let [data, old] = ["data", "old"].map(|path| cluster.get_path(name).join(path));
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(old, data).unwrap();
+    }
+    cluster.start_validators();
+    wait_for_finding(&cluster, FindingCode::DataLost, true);
+}
+
+#[test]
 fn restore_refuses_the_store_of_another_validator() {
     let cluster = lose_sealed_log();
     cluster.edit_config(FIRST, |config| {

@@ -89,7 +89,7 @@ pub use segment_monitor::{SegmentMonitor, SegmentReport};
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
 pub use tier::{
     ObjectClient, PutMode, RestoreSummary, SealedLog, TierConfig, TierReport, TierWorker,
-    initialize_store, inspect_store, restore_node,
+    initialize_store, inspect_store, is_disk_outdated, restore_node,
 };
 pub use wal::Wal;
 

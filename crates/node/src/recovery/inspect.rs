@@ -77,11 +77,22 @@ pub fn check_coverage(directory: &Path, report: &Report) -> Result<Vec<String>> 
             ));
         }
     }
-    let sealed = crate::store::read_sealed_cursor(&node)
+    let log = StoredLog::open(&NodeFiles(directory.into()))?;
+    let (sealed, sealed_hash) = crate::store::read_sealed_end(&node, log.own_height)
         .context("the store may have the only copy of a payment; if it is lost for good, remove [store] from node.toml")?;
-    let sealed_height = sealed.height;
+    let (sealed_height, common_height) = (sealed.height, sealed.height.min(log.own_height));
+    if let Some((header, hash)) = log.read_header(common_height)?.zip(sealed_hash)
+        && header.get_hash() != hash
+    {
+        warnings.push(format!(
+            "the chain has forked: the store has another block {common_height} than data/, and its chain ends at block \
+             {sealed_height}. This report has only the chain of data/. To let the members choose, also run `vatrena restore` \
+             and this command in a copy of the node's directory without data/"
+        ));
+        return Ok(warnings);
+    }
     // The assembled height is that of the last checkpoint, so after a kill only the ranges show the newest blocks.
-    let assembled_height = StoredLog::open(&NodeFiles(directory.into()))?.assembled_height;
+    let assembled_height = log.assembled_height;
     let mut ranges = report.complete_ranges.iter();
     if sealed_height <= assembled_height
         || ranges.any(|&(first, last)| first <= assembled_height + 1 && last >= sealed_height)

@@ -32,6 +32,9 @@ pub(crate) fn open_with_free_space(
     if config.store.is_none() {
         return open_stores();
     }
+    if let Some(member) = member {
+        super::old_disk::mark_old_disk(directory, config, member)?;
+    }
     let budget = DiskBudget::new(
         directory.get_data_directory(),
         config.disk_budget_mib,

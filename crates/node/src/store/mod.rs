@@ -4,6 +4,7 @@ mod client;
 mod config;
 mod full_disk;
 mod http;
+mod old_disk;
 
 use std::{
     sync::{Arc, OnceLock},
@@ -150,18 +151,29 @@ fn find_member(directory: &NodeDirectory) -> Result<Option<ValidatorIndex>> {
         .and_then(|(member, _)| member))
 }
 
-/// Returns the last block that the node's store has. Its height is 0 without a store.
-pub(crate) fn read_sealed_cursor(directory: &NodeDirectory) -> Result<LogCursor> {
+/// Returns the last block that the node's store has, and the hash of the store's block at that height or at
+/// `max_height`, whichever is lower. Without a store the height is 0. The hash is `None` if that block is damaged.
+pub(crate) fn read_sealed_end(
+    directory: &NodeDirectory,
+    max_height: Height,
+) -> Result<(LogCursor, Option<Digest>)> {
     if NodeConfig::read_file(&directory.get_config_path())?
         .store
         .is_none()
     {
-        return Ok(LogCursor::default());
+        return Ok((LogCursor::default(), None));
     }
-    Ok(run_command(directory, |sealed_log| {
-        vatrena_storage::inspect_store(sealed_log)
-    })?
-    .0)
+    run_command(directory, |sealed_log| {
+        let (cursor, _) = vatrena_storage::inspect_store(sealed_log)?;
+        let height = Some(cursor.height.min(max_height)).filter(|&height| height > 0);
+        match height
+            .map(|height| sealed_log.read_block_hash(height))
+            .transpose()
+        {
+            Err(error) if error.is_corruption() => Ok((cursor, None)),
+            result => Ok((cursor, result?)),
+        }
+    })
 }
 
 /// Attaches the sealed log to `log` and starts the thread, if the node has a store. That seals nothing before the

@@ -53,6 +53,9 @@ pub(crate) struct TierState {
     pub contents: StoreContents,
     /// The store had the blocks up to this height before this manifest knew of it, so the staging files may lack them.
     pub adopted_height: Height,
+    /// The sealed blocks up to this height are known to be of the node's own chain. Later ones are from a
+    /// checkpoint that this disk has not seen written, and after a fork may be of another chain.
+    pub verified_height: Height,
     /// The sealed segments from this height on are verified and repaired, up to the first intact one.
     pub suspect_height: Option<Height>,
 }
@@ -96,6 +99,9 @@ impl TierState {
                     .min(stored_height + 1),
             );
         }
+        state.verified_height = (self.verified_height)
+            .min(self.contents.get_sealed_height())
+            .min(state.contents.get_sealed_height());
         state
     }
 }

@@ -30,7 +30,9 @@ pub(crate) use self::checkpoint::TierState;
 pub(crate) use self::evicted_run::RUN_PART_BYTES;
 pub use self::policy::TierConfig;
 pub use self::remote_store::{ObjectClient, PutMode};
-pub use self::restore::{RestoreSummary, initialize_store, inspect_store, restore_node};
+pub use self::restore::{
+    RestoreSummary, initialize_store, inspect_store, is_disk_outdated, restore_node,
+};
 pub use self::sealed_log::SealedLog;
 pub(crate) use self::summary::FileSummary;
 pub use self::worker::{TierReport, TierWorker};

@@ -31,6 +31,16 @@ pub struct TierConfig {
     pub verify_interval: Duration,
 }
 
+/// How the sealed blocks relate to the node's own chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum ChainMatch {
+    /// Every sealed block of which the node knows the hash has that hash.
+    #[default]
+    Verified,
+    Unverified,
+    Forked,
+}
+
 /// The state of the worker and of the node's files.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Observation {
@@ -38,6 +48,7 @@ pub(super) struct Observation {
     pub is_connected: bool,
     /// Whether the node executes, and so has results.
     pub is_executing: bool,
+    pub chain: ChainMatch,
     /// The node has the header, the batches and the results of every unsealed block up to this height.
     pub sealable_height: Height,
     pub sealed_height: Height,
@@ -57,6 +68,8 @@ pub(super) enum Step {
     /// Checks the store's identity, and compares its newest checkpoint with the manifest.
     Connect,
     Probe,
+    /// Compares a sealed block that this disk has not uploaded with the node's own.
+    CompareChains,
     AppendBlocks,
     SealSegment,
     /// Starts the waiting uploads, and commits the finished ones in order.
@@ -75,6 +88,7 @@ pub(super) struct TierPolicy {
     connect_at: Duration,
     probe_at: Duration,
     evict_at: Duration,
+    compare_at: Duration,
     backup_at: Duration,
     verify_at: Duration,
     /// `None` while the open segment is empty.
@@ -98,6 +112,7 @@ impl TierPolicy {
             connect_at: Duration::ZERO,
             probe_at: PROBE_INTERVAL,
             evict_at: Duration::ZERO,
+            compare_at: Duration::ZERO,
             backup_at: Duration::ZERO,
             verify_at: config.verify_interval,
             seal_at: None,
@@ -119,7 +134,13 @@ impl TierPolicy {
         if take_if_due(&mut self.probe_at, now, PROBE_INTERVAL) {
             steps.push(Step::Probe);
         }
-        if state.is_executing {
+        if state.chain == ChainMatch::Unverified
+            && take_if_due(&mut self.compare_at, now, EVICTION_INTERVAL)
+        {
+            steps.insert(0, Step::CompareChains);
+            return steps;
+        }
+        if state.is_executing && state.chain != ChainMatch::Forked {
             steps.extend(self.plan_sealing(now, state));
             if state.upload_count > 0 || steps.contains(&Step::SealSegment) {
                 steps.push(Step::AdvanceUploads);

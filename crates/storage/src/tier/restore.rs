@@ -32,18 +32,42 @@ pub fn initialize_store(sealed_log: &SealedLog) -> Result<bool> {
     sealed_log.check_store().map(|()| is_new)
 }
 
-/// Returns the last block that the store has, and the validator that has written it.
+/// Returns the last block that the store has, and the validator that has written it. Later reads of `sealed_log`
+/// see the blocks up to that one.
 pub fn inspect_store(sealed_log: &SealedLog) -> Result<(LogCursor, Option<ValidatorIndex>)> {
     sealed_log.check_store()?;
     let (_, newest) = checkpoint::read_newest(&sealed_log.store)?;
     let last_entry = newest
         .as_ref()
         .and_then(|newest| newest.contents.root.last());
+    (newest.iter()).for_each(|newest| sealed_log.set_root(newest.contents.root.clone()));
     let last_block = last_entry.map(|entry| entry.last.clone());
     Ok((
         last_block.unwrap_or_default(),
         newest.and_then(|newest| newest.member),
     ))
+}
+
+/// Returns whether the store shows that `data_directory` is an old copy of the disk of `member`. A crash leaves its
+/// manifest at most one checkpoint behind the store.
+pub fn is_disk_outdated(
+    data_directory: impl Into<DiskPath>,
+    member: ValidatorIndex,
+    sealed_log: &SealedLog,
+) -> Result<bool> {
+    let manifest = Manifest::open(data_directory)?;
+    let state = manifest.get_state().tier.clone();
+    if state.store_id.is_none() {
+        return Ok(false);
+    }
+    sealed_log.check_store()?;
+    let (number, newest) = checkpoint::read_newest(&sealed_log.store)?;
+    // A recovery that the store does not know yet has abandoned whatever the disk lacks.
+    let recovery_count = manifest.list_recovery_plans().len();
+    Ok(number > state.checkpoint_number + 1
+        && newest.is_some_and(|newest| {
+            newest.member == Some(member) && newest.recoveries.len() >= recovery_count
+        }))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -104,6 +128,7 @@ pub fn restore_node(
         }
     }
     let state = TierState {
+        verified_height: evicted.height,
         store_id: Some(store_id),
         checkpoint_number,
         contents: newest.contents,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use hashlink::LruCache;
 use parking_lot::{Mutex, RwLock};
-use vatrena_types::{Digest, Height};
+use vatrena_types::{Digest, FinalizedBlock, Height, decode};
 
 use super::catalog::{CATALOG_DIRECTORY, CatalogStore, Entry, SegmentRef, Target};
 use super::evicted_run::RunCache;
@@ -118,6 +118,17 @@ impl SealedLog {
             );
         }
         result
+    }
+
+    /// Returns the hash of the sealed block at `height`.
+    pub fn read_block_hash(&self, height: Height) -> Result<Digest> {
+        let bytes = self.read_record(RecordKey::Header(height))?;
+        decode::<FinalizedBlock>(&bytes)
+            .map(|block| block.header.get_hash())
+            .map_err(|error| {
+                self.store
+                    .create_corrupt("log", &format!("block {height}: {error}"))
+            })
     }
 
     /// Returns heights that include the block of the record, if that is sealed.

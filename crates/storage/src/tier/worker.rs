@@ -10,7 +10,7 @@ use super::backup::{BackupJob, discard_unused_objects};
 use super::catalog::insert_entry;
 use super::checkpoint::{self, Checkpoint, TierState};
 use super::eviction::Eviction;
-use super::policy::{EvictionBounds, Observation, Step, TierConfig, TierPolicy};
+use super::policy::{ChainMatch, EvictionBounds, Observation, Step, TierConfig, TierPolicy};
 use super::sealed_segment::SegmentBuilder;
 use super::sealer::{UploadQueue, append_blocks, upload_segment};
 use crate::disk::DiskPath;
@@ -63,6 +63,8 @@ pub struct TierWorker {
     is_connected: bool,
     builder: SegmentBuilder,
     unreadable_record: Option<RecordKey>,
+    /// A height at which the store has another block than the node. The worker then writes nothing.
+    forked_height: Option<Height>,
     uploads: UploadQueue,
     backlog_since: Option<Duration>,
     /// A segment that a read has found damaged, or the next sample.
@@ -91,6 +93,7 @@ impl TierWorker {
             is_connected: false,
             builder: SegmentBuilder::new(state.contents.get_sealed_height() + 1),
             unreadable_record: None,
+            forked_height: None,
             uploads: UploadQueue::default(),
             backlog_since: None,
             sampled_height: None,
@@ -161,7 +164,9 @@ impl TierWorker {
         TierReport {
             location: store.get_location().to_owned(),
             is_readable: store.get_failure().is_none(),
-            failure: self.failure.clone(),
+            failure: (self.forked_height)
+                .map(|height| format!("the store has another block {height} than this node: the chain has forked; keep the store, and follow docs/recovery.md"))
+                .or_else(|| self.failure.clone()),
             sealed_height: contents.get_sealed_height(),
             evicted_height: self.log.get_evicted_cursor().height,
             backup_height: self.get_backup_height(),
@@ -192,6 +197,9 @@ impl TierWorker {
 
     fn find_sealable_height(&self, results: &HeightStore) -> Height {
         let appended_height = self.builder.get_next_height() - 1;
+        if self.state.verified_height < self.state.contents.get_sealed_height() {
+            return appended_height;
+        }
         let stores = [self.log.get_block_store().get_height_store(), results];
         let heights = stores.map(|store| {
             store
@@ -216,6 +224,11 @@ impl TierWorker {
         Observation {
             is_connected: self.is_connected,
             is_executing: results.is_some(),
+            chain: match (self.forked_height, self.find_unverified_height()) {
+                (Some(_), _) => ChainMatch::Forked,
+                (None, Some(_)) => ChainMatch::Unverified,
+                (None, None) => ChainMatch::Verified,
+            },
             sealable_height: results
                 .map_or(Height(0), |results| self.find_sealable_height(results)),
             sealed_height: self.state.contents.get_sealed_height(),
@@ -223,7 +236,9 @@ impl TierWorker {
             is_segment_full: self.builder.is_full(self.config.segment_bytes),
             upload_count: self.uploads.get_length(),
             has_suspect_segment: self.state.suspect_height.or(self.sampled_height).is_some(),
-            has_new_snapshot: self.snapshot_height > self.get_backup_height(),
+            // A backup must be of the store's chain.
+            has_new_snapshot: self.snapshot_height > self.get_backup_height()
+                && self.state.verified_height >= self.state.contents.get_sealed_height(),
             backup: self
                 .backup
                 .as_ref()
@@ -243,6 +258,7 @@ impl TierWorker {
         match step {
             Step::Evict => self.evict_blocks(get_results(), space)?,
             Step::Connect | Step::Probe => self.connect_store()?,
+            Step::CompareChains => self.compare_chains()?,
             Step::AppendBlocks => {
                 let last_height = self.find_sealable_height(get_results());
                 self.unreadable_record = append_blocks(
@@ -290,14 +306,64 @@ impl TierWorker {
         let bounds = EvictionBounds {
             evicted_height: self.log.get_evicted_cursor().height,
             absent_height: self.state.adopted_height,
-            sealed_height: self.state.contents.get_sealed_height(),
             restart_height: eviction.read_restart_height(),
+            sealed_height: match self.find_unverified_height() {
+                Some(_) => self.state.verified_height,
+                None => self.state.contents.get_sealed_height(),
+            },
             suspect_heights: self
                 .state
                 .suspect_height
                 .map(|height| (height, get_last_height(height))),
         };
         eviction.evict_blocks(bounds, space)
+    }
+
+    /// Returns the highest own header that shows the hash of a sealed block, which is its own or its parent's, unless
+    /// that block is verified.
+    fn find_unverified_height(&self) -> Option<Height> {
+        let (verified_height, sealed_height) = (
+            self.state.verified_height,
+            self.state.contents.get_sealed_height(),
+        );
+        if verified_height >= sealed_height {
+            return None;
+        }
+        let heights = self.log.get_block_store().get_heights();
+        let mut height = heights.get_highest_height().min(sealed_height + 1);
+        if let Some(gap) = heights.iter_gaps(height).find(|gap| gap.contains(&height)) {
+            height = *gap.start() - 1;
+        }
+        (height > verified_height.max(self.log.get_evicted_cursor().height)).then_some(height)
+    }
+
+    fn compare_chains(&mut self) -> Result<()> {
+        let read_own_header = |height| self.log.get_header(height).ok().flatten();
+        // The failed read of a damaged header has it fetched.
+        let Some(header) = self.find_unverified_height().and_then(read_own_header) else {
+            return Ok(());
+        };
+        let (height, own_hash) = match header.height > self.state.contents.get_sealed_height() {
+            true => (header.height - 1, header.parent),
+            false => (header.height, header.get_hash()),
+        };
+        match self.sealed_log.read_block_hash(height) {
+            // The failed read has started the repair of that segment.
+            Err(error) if error.is_corruption() => Ok(()),
+            Err(error) => Err(error),
+            Ok(hash) if hash == own_hash => self.commit_locally(TierState {
+                verified_height: height,
+                ..self.state.clone()
+            }),
+            Ok(_) => {
+                tracing::error!(
+                    height = height.0,
+                    "the object store has another chain than this node"
+                );
+                self.forked_height = Some(height);
+                Ok(())
+            }
+        }
     }
 
     fn connect_store(&mut self) -> Result<()> {
@@ -336,6 +402,7 @@ impl TierWorker {
             self.sealed_log.clear_cache();
             self.builder = SegmentBuilder::new(self.state.contents.get_sealed_height() + 1);
             (self.uploads, self.repair, self.backup) = (UploadQueue::default(), None, None);
+            self.forked_height = None;
         }
         (self.has_connected, self.is_connected) = (true, true);
         // A store that is full answers these reads, so only a write shows that it works again.
@@ -388,6 +455,7 @@ impl TierWorker {
                 segment.entry.clone(),
             )?;
         }
+        state.verified_height = state.contents.get_sealed_height();
         self.commit_state(state)?;
         self.uploads.remove_finished();
         Ok(())

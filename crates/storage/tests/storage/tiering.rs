@@ -217,6 +217,40 @@ fn a_read_only_store_takes_a_damaged_record_from_the_object_store() {
 }
 
 #[test]
+fn a_store_with_another_chain_gets_no_write_and_causes_no_eviction() {
+    let (stored_chain, own_chain) = (create_chain(0), create_chain(3));
+    // The store ends below the node's chain, and then at the same height.
+    for stored_count in [8, BLOCK_COUNT as usize] {
+        let (disk, store) = (
+            create_disk(&stored_chain[..2]),
+            Arc::<MemoryStore>::default(),
+        );
+        run_worker(&disk, &store).unwrap();
+        let old_disk = disk.copy_disk(1);
+        Node::open(&disk)
+            .unwrap()
+            .store_blocks(&stored_chain[2..stored_count])
+            .unwrap();
+        run_worker(&disk, &store).unwrap();
+        let objects = store.objects.lock().clone();
+
+        Node::open(&old_disk)
+            .unwrap()
+            .store_blocks(&own_chain[2..])
+            .unwrap();
+        cover_blocks(&old_disk, &own_chain);
+        // The second start begins with the store's checkpoint in the manifest.
+        for _ in 0..2 {
+            let report = run_worker(&old_disk, &store).unwrap();
+            assert!(report.evicted_height <= 2, "{report:?}");
+            assert!(report.failure.unwrap().contains("the chain has forked"));
+        }
+        assert!(*store.objects.lock() == objects);
+        assert!(open_node(&old_disk, &store).unwrap().has_blocks(&own_chain));
+    }
+}
+
+#[test]
 fn a_store_that_corrupts_uploads_causes_no_eviction() {
     let blocks = create_chain(0);
     let disk = create_disk(&blocks);
