@@ -103,7 +103,7 @@ pub fn start_threads(
         state_hasher,
         server: request_sender,
     };
-    context.spawn_thread("certifier", move |context| {
+    context.spawn_responsive_thread("certifier", move |context| {
         let result = thread.run_loop(context);
         match thread.certifier.find_foreign_results() {
             // The chain thread writes the evidence and stops the node.

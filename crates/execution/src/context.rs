@@ -64,6 +64,16 @@ impl ExecutionContext {
         self.supervisor.spawn_thread(name, move |_| body(&context))
     }
 
+    /// For a thread through which every block passes in turn. It preempts the `verify` threads when it wakes.
+    pub(crate) fn spawn_responsive_thread(
+        self: &Arc<Self>,
+        name: &str,
+        body: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let context = self.clone();
+        (self.supervisor).spawn_responsive_thread(name, move |_| body(&context))
+    }
+
     /// Returns the network in the latest known epoch.
     pub(crate) fn get_genesis(&self) -> Arc<Genesis> {
         self.membership.get_value().genesis.clone()

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
-use vatrena_ledger::{AccountState, CheckpointSchedule, UsedIds};
+use vatrena_ledger::{AccountState, CheckpointSchedule, Ledger, UsedIds};
 use vatrena_replica::{
     certification::{Input, MAX_BACKLOG_BLOCKS},
     routing::{BulkInput, ControlInput},
@@ -34,6 +34,9 @@ use super::{
 const MAX_BACKLOG_BYTES: usize = 640 << 20;
 /// A changed account, and an estimate of the tree nodes that change with it.
 const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
+/// The executor releases the ledger after the batch that reaches this many transactions, or 1 to 3 ms. At each
+/// release it may have to wait until the blocked readers have had a core.
+const LOCKED_TRANSACTION_COUNT: usize = 1_024;
 const BACKPRESSURE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The memory of each executed block that is not complete, oldest first.
@@ -99,7 +102,7 @@ pub fn start_thread(
         used_ids: UsedIds::default(),
         transaction_count: 0,
     };
-    context.spawn_thread("executor", move |context| {
+    context.spawn_responsive_thread("executor", move |context| {
         while let Some(mut chunk) = receive_item(context, &chunks) {
             if !executor.load_used_ids(&mut chunk)? {
                 break;
@@ -119,12 +122,10 @@ pub fn start_thread(
                 let Some(batches) = receive_item(context, check) else {
                     return Ok(());
                 };
-                for checked in batches {
-                    let count = checked.get_batch().get_transactions().len();
-                    let outcomes = certified_outcomes.split_off(..count).unwrap_or_default();
-                    report_forgeries(&bulk, &chunk.block, &checked);
-                    executor.execute_batch(&chunk.block, checked, outcomes);
+                for checked in &batches {
+                    report_forgeries(&bulk, &chunk.block, checked);
                 }
+                executor.execute_batches(&chunk.block, batches, &mut certified_outcomes);
             }
             if chunk.ends_block {
                 if !epoch_end.prepare_signature(&chunk.block)? {
@@ -178,18 +179,41 @@ impl Executor {
         Ok(false)
     }
 
+    /// Takes the outcomes of `batches` from the start of `certified_outcomes`, unless that is empty.
+    fn execute_batches(
+        &mut self,
+        block: &BlockHeader,
+        batches: Vec<CheckedBatch>,
+        certified_outcomes: &mut &[Outcome],
+    ) {
+        let (shared, mut batches) = (self.shared.clone(), batches.into_iter());
+        while batches.len() > 0 {
+            let (mut ledger, mut locked_count) = (shared.ledger.write(), 0);
+            let mut executed = Vec::new();
+            while locked_count < LOCKED_TRANSACTION_COUNT
+                && let Some(checked) = batches.next()
+            {
+                let count = checked.get_batch().get_transactions().len();
+                let outcomes = certified_outcomes.split_off(..count).unwrap_or_default();
+                executed.push(self.execute_batch(&mut ledger, block, checked, outcomes));
+                locked_count += count;
+            }
+            drop(ledger);
+            self.result_builder.add_batches(executed);
+        }
+    }
+
     fn execute_batch(
         &mut self,
+        ledger: &mut Ledger,
         block: &BlockHeader,
         checked: CheckedBatch,
         certified_outcomes: &[Outcome],
-    ) {
-        let batch = checked.get_batch();
-        let transactions = batch.get_transactions();
-        let mut ledger = self.shared.ledger.write();
+    ) -> ExecutedBatch {
+        let transactions = checked.get_batch().get_transactions();
         let (timestamp_ms, used_ids) = (block.timestamp_ms, &mut self.used_ids);
         let executions =
-            checked.execute_transactions(&mut ledger, certified_outcomes, timestamp_ms, used_ids);
+            checked.execute_transactions(ledger, certified_outcomes, timestamp_ms, used_ids);
         let genesis = self.context.get_genesis();
         let mut executed_bytes = self.shared.executed_bytes.lock();
         executed_bytes.resize(genesis.count_volume_holders(), 0);
@@ -203,7 +227,7 @@ impl Executor {
                     transaction.get_bytes().len() as u64;
             }
         }
-        drop((executed_bytes, ledger));
+        drop(executed_bytes);
         self.transaction_count += transactions.len() as u32;
         let outcomes: Vec<_> = executions
             .iter()
@@ -211,13 +235,13 @@ impl Executor {
             .collect();
         self.sampler.add_batch(transactions, &outcomes);
         // The accounts are still in this core's cache.
-        (self.postings).add_batch(&self.shared.ledger.read(), transactions, &outcomes);
-        self.result_builder.add_batch(ExecutedBatch {
+        self.postings.add_batch(ledger, transactions, &outcomes);
+        ExecutedBatch {
             batch: checked.into_batch(),
             executions,
             outcomes,
             claims: BlockClaims::from_header(&genesis, block),
-        });
+        }
     }
 
     /// Adds the block's resolutions to its results and its postings. Returns `None` when the node stops.

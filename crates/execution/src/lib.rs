@@ -80,7 +80,7 @@ struct Shared {
     /// The height of the snapshot from which execution has started.
     resumed_height: Height,
 
-    /// The newest executed state. The executor locks it for one batch at a time.
+    /// The newest executed state. The executor locks it for a few milliseconds at a time.
     ledger: RwLock<Ledger>,
     index: SequenceIndex,
     feed_index: FeedIndex,

@@ -1,4 +1,4 @@
-//! The threads that work ahead of the executor. One reads the log, and the other looks up its payment ids.
+//! The threads that work ahead of the executor. One reads the log, and the others look up its payment ids.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -15,13 +15,15 @@ use crate::{
     ExecutionContext, Shared,
     claims::BlockClaims,
     prefetcher::Prefetcher,
-    receive_item,
     signatures::{PendingCheck, SignatureChecker},
 };
 
 /// A chunk ends with the batch that reaches this size, so it holds less than 3 MiB of batches.
 const CHUNK_BYTES: usize = 2 << 20;
-const MAX_QUEUED_CHUNKS: usize = 16;
+/// Half a second at the full rate, so that one thread without a core does not hold up the others.
+const MAX_QUEUED_CHUNKS: usize = 32;
+/// A search mostly waits for its slowest read, so those of several chunks overlap.
+const SEARCH_THREAD_COUNT: usize = 4;
 /// A block this far below the assembled height is decoded in parallel. A recent one is in the cache.
 const PREFETCH_BLOCK_COUNT: u64 = 4;
 /// How often to look for a header or a batch that is being repaired.
@@ -54,12 +56,12 @@ pub fn start_thread(
 ) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
     let workers = Workers {
-        searches: start_search_thread(context, shared.clone())?,
+        searches: start_search_threads(context, shared)?,
         checker: SignatureChecker::start_threads(context)?,
         prefetcher: Prefetcher::start_threads(context)?,
     };
     let shared = shared.clone();
-    context.spawn_thread("execution-read", move |context| {
+    context.spawn_responsive_thread("execution-read", move |context| {
         let mut height = first_height;
         while !context.is_stopping() {
             if context.log.wait_for_height(height, STOP_CHECK_INTERVAL) >= height {
@@ -82,20 +84,23 @@ struct Workers {
 
 type SearchRequest = (IdSearch, Sender<IdSearch>);
 
-/// Starts the thread that searches the index's files, so that the executor's work per id is the same on a
-/// ledger of any age.
-fn start_search_thread(
+/// Starts the threads that search the index's files, so that the executor's work per id is the same on a
+/// ledger of any age. They end when the result is dropped.
+fn start_search_threads(
     context: &Arc<ExecutionContext>,
-    shared: Arc<Shared>,
+    shared: &Arc<Shared>,
 ) -> Result<Sender<SearchRequest>> {
     let (sender, requests) = crossbeam_channel::bounded::<SearchRequest>(MAX_QUEUED_CHUNKS);
-    context.spawn_thread("id-search", move |context| {
-        while let Some((mut search, reply)) = receive_item(context, &requests) {
-            shared.index.start_search(&mut search)?;
-            _ = reply.send(search);
-        }
-        Ok(())
-    })?;
+    for _ in 0..SEARCH_THREAD_COUNT {
+        let (shared, requests) = (shared.clone(), requests.clone());
+        context.spawn_responsive_thread("id-search", move |_| {
+            for (mut search, reply) in requests {
+                shared.index.start_search(&mut search)?;
+                _ = reply.send(search);
+            }
+            Ok(())
+        })?;
+    }
     Ok(sender)
 }
 
@@ -151,8 +156,10 @@ fn send_block(
         Ok(sender.send(chunk).is_ok())
     };
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
-    let is_lagging = context.log.get_assembled_height() >= height + PREFETCH_BLOCK_COUNT;
-    let mut prefetched = is_lagging.then(|| workers.prefetcher.iter_batches(&header));
+    // Handing a cached batch to another thread and back would only add two waits for a core.
+    let needs_prefetch = context.log.get_assembled_height() >= height + PREFETCH_BLOCK_COUNT
+        && !(header.iter_batches()).all(|position| context.log.is_cached(position));
+    let mut prefetched = needs_prefetch.then(|| workers.prefetcher.iter_batches(&header));
     for (lane, lane_height) in header.iter_batches() {
         let read_batch = || match context.log.read_required_batch(lane, lane_height) {
             Err(LogError::Unavailable { .. }) => Ok(None),

@@ -55,7 +55,7 @@ impl ResultBuilder {
             unsent_batches: Vec::new(),
             unsent_transaction_count: 0,
         };
-        context.spawn_thread("result-builder", move |context| {
+        context.spawn_responsive_thread("result-builder", move |context| {
             let mut open_block = OpenBlock::default();
             for (batches, end) in jobs {
                 let own_lane = context.membership.get_value().member;
@@ -74,9 +74,11 @@ impl ResultBuilder {
         Ok(builder)
     }
 
-    pub fn add_batch(&mut self, executed: ExecutedBatch) {
-        self.unsent_transaction_count += executed.outcomes.len();
-        self.unsent_batches.push(executed);
+    pub fn add_batches(&mut self, batches: Vec<ExecutedBatch>) {
+        for executed in batches {
+            self.unsent_transaction_count += executed.outcomes.len();
+            self.unsent_batches.push(executed);
+        }
         if self.unsent_transaction_count >= JOB_TRANSACTION_COUNT {
             self.send_job(None);
         }

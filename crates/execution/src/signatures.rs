@@ -28,7 +28,7 @@ const MAX_POOLED_JOBS: usize = 4;
 const MAX_THREAD_COUNT: usize = 24;
 /// On a saturated host, the threads that acknowledge and vote go first: a quorum may need them for
 /// every commit, whereas execution may lag. `journal/signatures-before-execution.md` has the measurements.
-const THREAD_NICE_INCREMENT: i32 = 10;
+const THREAD_NICE_INCREMENT: i32 = 5;
 
 /// A batch whose transactions' signatures have been checked.
 pub struct CheckedBatch {

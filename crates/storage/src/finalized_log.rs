@@ -387,6 +387,11 @@ impl FinalizedLog {
         });
     }
 
+    /// Returns whether [`Self::read_batch`] would find the batch in memory.
+    pub fn is_cached(&self, position: LanePosition) -> bool {
+        self.cache.lock().get_ordered(position).is_some()
+    }
+
     /// Tells the cache that execution has read every batch up to `header`.
     pub fn release_executed(&self, header: &BlockHeader, now: Instant) {
         let lane_heights = header.lanes.iter().map(|entry| entry.height).collect();
