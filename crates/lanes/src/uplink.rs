@@ -29,8 +29,10 @@ const RECENT_BATCH_COUNT: usize = 1_024;
 /// A batch that is not held counts among them only up to this far above its lane's finalized height.
 /// Otherwise its owner could displace the ordered batches by sending far ahead.
 pub(crate) const MAX_RECENT_LEAD: u64 = RECENT_BATCH_COUNT as u64 / 4;
-/// A send queue that stays congested for longer is neither one burst, nor waiting for a higher grant
-/// on a link of seconds.
+/// A send queue that stays congested for longer than this, plus the round trips below, is neither one
+/// burst, nor waiting for a higher grant. What is queued by then delays the peer once a quorum needs it.
+const MIN_CONGESTION_TIME: Duration = Duration::from_secs(1);
+const CONGESTION_ROUND_TRIP_COUNT: u32 = 3;
 const MAX_CONGESTION_TIME: Duration = Duration::from_secs(4);
 /// Served copies count for this long. Their holders may be Byzantine, and serve nobody.
 const REFERRAL_TIMEOUT: Duration = Duration::from_millis(300);
@@ -262,8 +264,9 @@ impl Uplink {
 
     /// Returns whether `peer` takes less than is pushed to it. A further copy would arrive after the
     /// peer has fetched the batch, and take the rate that it needs for the others.
-    pub fn is_backlogged(&self, now: Duration, peer: PeerIndex) -> bool {
-        self.congested_at[peer].is_some_and(|time| now >= time + MAX_CONGESTION_TIME)
+    pub fn is_backlogged(&self, now: Duration, peer: PeerIndex, round_trip: Duration) -> bool {
+        let timeout = MIN_CONGESTION_TIME + CONGESTION_ROUND_TRIP_COUNT * round_trip;
+        self.congested_at[peer].is_some_and(|time| now >= time + timeout.min(MAX_CONGESTION_TIME))
     }
 
     pub fn charge_live_bytes(&mut self, now: Duration, size_bytes: usize) {

@@ -58,7 +58,7 @@ const MAX_UNSPREAD_BLOCKS: usize = 4_096;
 #[derive(Debug, Clone, Copy)]
 enum Allowance {
     Quorum,
-    /// All but [`LAGGING_SHARE`] have reported it. Settlement may need the others too.
+    /// A quorum responds, and all of those but [`LAGGING_SHARE`] have reported it. Settlement may need the others too.
     NearlyAll,
     Unreported,
 }
@@ -326,7 +326,12 @@ impl Windows {
                 None => self.lanes.iter().map(|lane| lane.spread_height).collect(),
             }
         });
-        let spread_height = quorum_height.min(self.find_spread_height(&heights));
+        // With exactly a quorum up, its height is that of the slowest validator, which must not stop the
+        // commits while it fills its gaps. Byzantine validators gain nothing: they could report the block.
+        let spread_height = match heights.len() >= self.quorum {
+            true => self.find_spread_height(&heights),
+            false => Height(0),
+        };
         self.update_disputed_rate(now, spread_height);
 
         while let Some(&(height, ..)) = self.blocks.front() {

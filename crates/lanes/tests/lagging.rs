@@ -8,8 +8,8 @@ use cluster::{
     Cluster,
     load::{Load, PACED_SHARE},
 };
-use vatrena_lanes::{Cause, Message};
-use vatrena_types::Height;
+use vatrena_lanes::{Cause, Input, Message, PacedRates};
+use vatrena_types::{Height, PeerIndex};
 
 #[test]
 fn validator_whose_lane_is_full_gets_no_more_pushes() {
@@ -60,6 +60,46 @@ fn pushes_to_a_validator_on_a_narrow_link_do_not_queue_without_bound() {
     load.run_for_ms(15_000);
     let delays = load.list_assembly_delays(NARROW, Duration::from_secs(44));
     assert!(delays.into_iter().max().unwrap() < Duration::from_millis(100));
+}
+
+#[test]
+fn lanes_advance_while_the_last_validator_of_a_quorum_fills_its_gaps() {
+    const SIZE: usize = 32;
+    const QUORUM: usize = 17;
+    const LAGGING: usize = 0;
+    let mut load = Load::with_link(SIZE, 250e6, 30, |node, peer| {
+        10 + (node * 7 + peer * 13 + node * peer) as u64 % 31
+    });
+    let set_rates = |load: &mut Load, lane_count: usize, ingress: f64| {
+        for (lane, owner) in load.owners.iter_mut().enumerate().skip(1) {
+            owner.bytes_per_second = f64::from(lane < lane_count) * 77e6 / (lane_count - 1) as f64;
+        }
+        load.cluster.links.narrow_ingress = Some((LAGGING, ingress as usize / 1_000));
+        let rates = PacedRates {
+            ingress,
+            catch_up_ingress: ingress,
+            ..PacedRates::from_link_rate(PACED_SHARE * 250e6)
+        };
+        (load.cluster).deliver_input(LAGGING, Input::PacedRates(rates));
+    };
+    set_rates(&mut load, SIZE, 45e6);
+    load.run_for_ms(8_000);
+    let start = load.cluster.now;
+    (load.honest_count, load.cluster.muted_count) = (QUORUM, SIZE - QUORUM);
+    set_rates(&mut load, QUORUM, 150e6);
+    for peer in QUORUM..SIZE {
+        load.cluster.links.isolated_nodes.insert(peer);
+        for node in 0..QUORUM {
+            (load.cluster).deliver_input(node, Input::Disconnected(PeerIndex(peer)));
+        }
+    }
+    load.run_for_ms(8_000);
+    let delays = (1..QUORUM).flat_map(|lane| load.list_holding_delays(lane, start));
+    let longest_delay = delays.max().unwrap();
+    println!("{longest_delay:?}");
+    assert!(longest_delay < Duration::from_secs(1), "{longest_delay:?}");
+    let delays = load.list_assembly_delays(LAGGING, start + Duration::from_millis(7_500));
+    assert!(delays.into_iter().max().unwrap() < Duration::from_millis(200));
 }
 
 /// The f Byzantine owners offer more than their windows allow, deliver it to `holder_count` honest

@@ -94,7 +94,10 @@ impl<L: Copy> Lanes<L> {
                 .is_some_and(|&height| height >= self.own_entry.height);
         self.is_voter(peer)
             && !self.statuses.refuses_lane(peer, lane)
-            && (may_be_needed || !self.uplink.is_backlogged(now, peer))
+            && (may_be_needed
+                || !self
+                    .uplink
+                    .is_backlogged(now, peer, self.peers.get_round_trip(peer)))
     }
 
     /// Returns the responsive validators that accept the own lane. If they are no quorum, the silence
