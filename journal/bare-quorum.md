@@ -46,3 +46,26 @@ On hosts, Δ, one interval, and the sealing and dissemination at their medians a
 A p99 of 400 needs those seven to take 140 ms in all, so it takes quieter hosts or a smaller Δ, not another rule.
 
 `finality_takes_under_a_second_on_loaded_hosts_with_exactly_a_quorum` is an expected failure: with 15 of 32 validators silent on the noisy profile, a commit takes up to 1.08 s, against 0.44 s with none.
+
+## A survivor with gaps
+
+On 64 hosts, commits stopped for 7 s after 31 validators were killed, although every survivor was receiving. One of them had lost half of its CPU time, and lacked about 400 MB of old batches.
+Two rules made the others wait for it:
+
+1. A block left the windows when a quorum had stored it and every earlier block. With exactly a quorum up, that is the slowest validator. The rule protects against nothing that Byzantine validators
+   can do, since they can report any block. A block now also leaves when a quorum responds and all but an eighth of the committee report it, at the same 60% of the paced rate.
+2. Owners went on pushing to a congested peer for 4 s. New batches then waited behind 115 to 190 MB of old ones. The limit is now 1 s plus three round trips.
+
+The lanes' simulation has 64 validators on the links of `main`. One receives only at the given rate, then 31 others crash, and it receives at 150 MB/s. The table has the median and the longest time until the quorum holds a batch, in ms, over the next 7 s.
+
+| Rules | 65 MB/s for 8 s | 45 MB/s for 8 s | 10 MB/s for 3 s |
+|---|---|---|---|
+| The earlier ones | 361; 3,565 | 2,686; 5,768 | 103; 2,629 |
+| The first change | 69; 1,860 | 71; 3,445 | 98; 2,668 |
+| And pushes end after 1 s | 67; 834 | 68; 1,275 | 70; 1,936 |
+| And after 0.3 s | 67; 390 | 68; 900 | 69; 1,527 |
+
+With 0.3 s, the slow validator had more to fetch, and in the second case it was still behind after 7 s, which delays settlement. Real hosts also fetch more slowly than they drain a queue, so the limit is the more cautious one.
+The final rules were run with 32 validators in the second case: the longest time fell from 4,115 ms to 971.
+
+Charging an absent batch to the rate limit with a typical size, instead of the largest possible one, changed nothing beyond the noise.
