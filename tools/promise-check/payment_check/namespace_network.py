@@ -91,9 +91,9 @@ class NamespaceNetwork(Network):
         self.behavior = behavior
         fault = {"kind": "byzantine", "behavior": behavior, "validators": [_LYING_INDEX]}
         faults = [fault | {"start_s": 0, "end_s": 0}] if behavior else []
-        stream = self.processes[LYING_MEMBER].stdin
-        assert stream
-        stream.write(json.dumps(faults).encode() + b"\n")
+        if process := self.processes.get(LYING_MEMBER):
+            assert process.stdin
+            process.stdin.write(json.dumps(faults).encode() + b"\n")
 
     def count_lies(self) -> int:
         path = self.directory / "adversary" / f"validator-{_LYING_INDEX}.lies.json"
