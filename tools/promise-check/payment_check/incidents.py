@@ -189,6 +189,8 @@ class Incidents:
         options = "--genesis=current.toml", f"--chain-id={chain_id}"
         network.require_success("member", "join", "--dir", member, *options)
         network.configure_node(member)
+        if network.get_option(f"{MEMBERS[0]}/node.toml", "test_protocol"):
+            network.set_option(f"{member}/node.toml", "test_protocol", True)
         if self._decision_name:
             network.require_success("recovery", "apply", "--dir", member, self._decision_name)
         network.start_node(member)
