@@ -157,15 +157,21 @@ async fn payments_commit_and_revocations_apply_while_the_quorum_lacks_result_cer
         })
         .await;
     };
-    tokio::time::sleep(get_revocation_delay(&network.genesis.parameters)).await;
+    wait_for_value("the lease of the certified state ends", async || {
+        let answer = revoked_client.get_head(GetHeadRequest::default()).await;
+        answer
+            .err()
+            .filter(|status| status.message().contains("is behind"))
+    })
+    .await;
     commit_transaction(network.sign_payment("alice", 2, "bob", 1)).await;
-    let status = revoked_client.get_head(GetHeadRequest::default()).await;
-    assert!(status.unwrap_err().message().contains("is behind"));
 
     let serial = credential.get_grant().serial;
     let operation = Operation::RevokeCredential { serial };
     commit_transaction(network.sign_operation("member-0", 3, operation)).await;
     tokio::time::sleep(get_revocation_delay(&network.genesis.parameters)).await;
+    // Admission is open, so only the revocation explains the following refusal.
+    commit_transaction(network.sign_payment("alice", 3, "bob", 2)).await;
     let payment = network.sign_payment("bob", 1, "alice", 1);
     let answer = read_first_answer(&mut revoked_client, &payment).await;
     assert!(
@@ -175,7 +181,7 @@ async fn payments_commit_and_revocations_apply_while_the_quorum_lacks_result_cer
 
     is_withholding.store(false, Relaxed);
     cluster.wait_for_validator(0).await;
-    assert_eq!(cluster.get_balance("bob").await, 10);
+    assert_eq!(cluster.get_balance("bob").await, 12);
 }
 
 #[tokio::test]
