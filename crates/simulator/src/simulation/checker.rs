@@ -333,8 +333,8 @@ impl World {
         let validator = self.hosts[host].get_validator();
         // A link that breached Δ delivers its backlog at once.
         let has_backlog = [host, usize::from(peer)].iter().any(|&end| {
-            (self.hosts[end].health.slow_control.as_ref())
-                .is_some_and(|slow| self.now < slow.until + 2 * self.delta)
+            (self.hosts[end].health.control_backlog_end)
+                .is_some_and(|time| self.now < time + 2 * self.delta)
         });
         if !self.honest.contains(peer) {
             self.coverage.add_mark(Mark::ByzantineThrottled);

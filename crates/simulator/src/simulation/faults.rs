@@ -66,6 +66,8 @@ pub(super) struct Health {
     pub partition_side: u8,
     pub reaches_byzantine: bool,
     pub slow_control: Option<SlowControl>,
+    /// By then every delayed control message has arrived, also those of a fault that `slow_control` has replaced.
+    pub control_backlog_end: Option<Duration>,
     pub slow_bulk_until: Duration,
     pub slow_disk_until: Duration,
     pub overflow: Option<Overflow>,
@@ -326,6 +328,8 @@ impl World {
                     until,
                     max_extra_delay: self.random.draw_scaled_duration(60 * self.delta, 6),
                 });
+                let backlog_end = &mut self.hosts[host].health.control_backlog_end;
+                *backlog_end = Some(until).max(*backlog_end);
                 self.mark_faulty(host, until + self.delta);
             }
             FaultKind::ControlReset => {
