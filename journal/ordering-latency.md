@@ -178,3 +178,19 @@ time withheld, and 9% of its control messages missed Δ. Three further runs were
 
 40 ms was the default for a few commits, and was withdrawn. The client's tolerance includes the interval, and two of its tests then failed: a view change demoted
 three honest validators, and lossy links displaced 13% of the payments instead of 8%. A larger margin in the client failed five others.
+
+## How many answers a poll waits for
+
+A poll whose announced batches are certified still waited for 7/8 of the answers, for the sake of its early tips. That was tuned on links without a tail. On hosts, 3/4 had looked 15 to 30 ms better in cluster C.
+`vatrena-simulator leaders`, in virtual time: commit p50 / p99 in ms.
+
+| Share of the answers | Quiet, 64 validators, 2 seeds | Noisy, 64 validators, 2 seeds | Noisy, 64, another seed | Noisy, 32, 2 seeds |
+|---|---|---|---|---|
+| 7/8 | 79 / 104 | 273 / 387 | 302 / 421 | 273 / 390 |
+| 3/4 | 79 / 104 | 270 / 382 | 297 / 418 | 272 / 390 |
+| **5/8** | 77 / 104 | 261 / 374 | 292 / 411 | 265 / 383 |
+| Only a quorum | | | 301 / 415 | |
+
+So 5/8 gains about 10 ms on noisy hosts, and costs nothing on quiet ones. It changes nothing while f validators withhold their votes, since every answer is needed then. It has no run of its own on hosts, where identical runs differ by more than that.
+
+With 32 validators on noisy hosts and f that withhold, the commit took 628 / 877. Polling younger early tips gave 625 / 897, and complaining after I + 4h gave 615 / 879. Waiting 4h for the answers gave 608 / 840, but needs a longer deadline for every leader.
