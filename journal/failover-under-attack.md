@@ -40,3 +40,6 @@ Censors of few payments were never demoted. With spare capacity the effect is sm
 Validators that censor everything skip nothing, so that scenario stayed at 594 ms. Two copies in the first hedge exceeded the bound of 5% duplicates in the last scenario.
 
 The guards are for real clients, which the simulation does not model. An answer from the log no longer counts as a later commit. And the copy must be late by a margin of progress time, since a client that was paused handles its answers in any order.
+
+On 64 hosts with a mean steal of 17%, these rules hedged 2.8% of the payments, which is all that the tokens allow. No run of the earlier rules had that much noise. Reserving half of the tokens for late copies was then tried in the closed loop:
+the last column went back to 739 ms and 1,078 commits, so it was dropped.

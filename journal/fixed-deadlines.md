@@ -38,10 +38,35 @@ On a quiet machine with 32 cores, `local-64-crash` and `local-64-byzantine` satu
 | | Fixed deadlines | 17.3, 16.2, 18.4 | 11, 14, 10 |
 
 So the fixed deadlines replaced leaders until the back-off had raised h, at first always for complaints. Half of a round trip is the median hop, and a deadline must cover the tail.
-h is now at least the whole round trip, as it was before. These workloads were not run again after that change.
+h is now at least the whole round trip, as it was before. That did not end the view changes. Three alternating runs each of `local-64-crash` on an idle machine, in which the workload itself causes one:
+
+| An owner polls for a complaint after | Complaints | View changes | Commit p99 in s |
+|---|---|---|---|
+| I + h | 2,223, 3,090, 3,176 | 11, 14, 14 | 16.3, 17.2, 15.4 |
+| I + 4h | 1,554, 1,369, 1,558 | 9, 9, 11 | 14.5, 18.0, 11.1 |
+| Never, which is no design | 0 | 1, 1, 1 | 15.1, 15.9, 11.6 |
+
+So complaints cause all of them: a saturated leader must verify and order one from every lane, ten times a second. But they do not cause the latency, since batches took seconds to reach a quorum in every variant. The delay was left at I + h, which bounds a censor.
 
 In one run each, `restart-storm` failed with a settlement after 7.0 s and 16 view changes. `tight-links` passed, and so did its variants `-crash`, `-byzantine` and `-silent`, with longest commits of 173, 713, 540 and 995 ms.
 `local-byzantine` for 150 s at Δ = 100 ms had a commit p99 of 133 ms, a longest wait of 662 ms, and replaced only its equivocating leader.
+
+## On 64 hosts
+
+Five runs of `main` and `main-crash`, with a mean steal of 6 to 17%. No leader on a responsive host was replaced while at most f validators were faulty. A leader's crash gave its second a p99 of 512 ms in the quietest run.
+One leader was replaced for late complaints, when its host lost 46% of its CPU time. Its successor's host was as slow, since the election ignores speed.
+
+In one run with 31 down, 12 of one survivor's 32 inbound links were 0.5 to 5 s late. That is a 32nd fault: the survivor casts no vote without timely links to a quorum, and nothing committed.
+Its peers still measured short round trips to it now and then, and replaced four leaders in vain.
+
+**Not built: a leader that resigns because its host is slow.** It cannot tell its own slowness from that of all hosts, so a saturated network would change leaders without end. Voters can compare round trips, but Byzantine validators that are near them would then make every correct leader look slow.
+
+## Complaints that reach the leader only on request
+
+Four of 30,000 seeds blamed a timely leader, all with honest links of 0.8Δ and Byzantine validators that answer probes at once, so that h stayed at 0.4Δ. There were two causes.
+
+- The owner had kept its complaint from the leader. That path crosses the link to the leader four times, and the deadline allowed for two. It now allows for four, so a Byzantine leader that answers probes late can censor for 930 ms instead of 810.
+- With a window of two rounds, each proposal was made on the vote that opened the window. Such an input may not verify a complaint, so proposals passed it by. The leader now verifies it while the window is full.
 
 ## Rejected
 

@@ -8,12 +8,12 @@
 //! | Cause | Effect | What Byzantine validators gain |
 //! |---|---|---|
 //! | A quorum answers the probes only within a round trip r | h is at least r, up to Δ | They can make r that of the slowest correct peer |
-//! | The round trip to the leader exceeds 2h | It replaces two of the six hops of P | A Byzantine leader adds at most 2Δ - 2h |
+//! | The round trip to the leader exceeds 2h | It replaces two of the six hops of P, and four for the delivery of a complaint | A Byzantine leader adds at most 2Δ - 2h for each two |
 //! | k > 4 terms of the last 30 minutes ended at a deadline | h is `hop_ms` × 2^((k - 4) / 8), up to Δ | A run of Byzantine leaders raises h for the later ones |
 //!
 //! | For n = 64 and Δ = 100 ms | h = 40 ms | The leader also answers probes late | h = Δ |
 //! |---|---|---|---|
-//! | The longest wait before a leader that does not deliver is replaced | 690 ms | 810 ms | 1.4 s |
+//! | The longest wait before a leader that does not deliver is replaced | 690 ms | 930 ms | 1.4 s |
 //! | The bound of Theorem 5 | 1.8 s | 1.9 s | 2.5 s |
 //! | Each further leader that delivers nothing | 670 ms | 790 ms | 1.2 s |
 //!
@@ -91,7 +91,7 @@ pub(crate) struct RoundTrips {
     /// Within which a quorum answers. Byzantine validators cannot raise it above that of a correct peer.
     /// All of it counts for one hop, since deadlines must cover the tail of the delays on loaded hosts.
     pub quorum: Duration,
-    /// A Byzantine leader can raise it, so it counts only for the two hops that cross that link.
+    /// A Byzantine leader can raise it, so it counts only for the hops that cross that link.
     pub leader: Duration,
 }
 
@@ -100,6 +100,7 @@ pub(crate) struct Timeouts {
     /// h, up to Δ: the allowance for a message alone. Only disks and CPUs need more.
     pub hop: Duration,
     delivery_timeout: Duration,
+    complaint_timeout: Duration,
     commit_timeout: Duration,
     block_interval: Duration,
 }
@@ -118,6 +119,7 @@ impl Timeouts {
         Self {
             hop: hop.min(settings.delta),
             delivery_timeout,
+            complaint_timeout: delivery_timeout + round_trips.leader.saturating_sub(2 * hop),
             commit_timeout: delivery_timeout + settings.get_vote_wait(VoteSetting::Wide),
             block_interval: settings.block_interval,
         }
@@ -134,10 +136,15 @@ impl Timeouts {
         3 * self.hop
     }
 
-    /// Returns P. The longest path is that of a complaint that its owner keeps from the leader: the wait
-    /// for a notice, the notice, a request, its answer, the wait for a poll or a block, and the proposal.
+    /// Returns P.
     pub fn get_delivery_timeout(&self) -> Duration {
         self.delivery_timeout
+    }
+
+    /// Returns P for a complaint. If its owner keeps it from the leader, four messages cross the link to the
+    /// leader: the notice, a request, its answer and the proposal.
+    pub fn get_complaint_timeout(&self) -> Duration {
+        self.complaint_timeout
     }
 
     /// Returns T.

@@ -162,6 +162,18 @@ fn alternating_long_stalls_fork_only_with_a_short_timeout_for_the_recovery() {
     assert!(finds_fork(|seed| build(seed, &[RemovedRule::StallTimeout])));
 }
 
+/// The input that opens the window may not verify a complaint (S3), so the leader must do that meanwhile.
+#[test]
+fn leader_with_a_full_window_orders_forwarded_complaints_in_time() {
+    let scenario = Scenario::generate(1_100_024_327);
+    assert_eq!(
+        (scenario.parameters.window_rounds, scenario.delay_profile),
+        (2, DelayProfile::NearByzantine),
+        "the seed draws another scenario"
+    );
+    run_passing_scenario(&scenario);
+}
+
 #[test]
 fn every_machine_recovers_from_the_overflow_of_its_queue() {
     assert_seeds_pass(0..100, &[Mark::QueueItemDropped], |seed| Scenario {

@@ -132,7 +132,7 @@ impl Consensus {
             return None;
         }
         let earliest_start = self.find_window_opening().max(activated_at);
-        let (start, reason) = find_earliest_duty([
+        let duties = [
             self.awaits_first_block()
                 .then_some((activated_at, BlameReason::NoProposal)),
             self.find_unanswered_announcement()
@@ -141,12 +141,18 @@ impl Consensus {
                 .map(|start| (start, BlameReason::NoProposal)),
             self.complaints
                 .find_oldest_complaint(|lane| self.view.delivery.lane_heights[lane]),
-        ])?;
-        let timeout = self.timeouts.get_delivery_timeout();
-        Some((
-            self.get_deadline(start.max(earliest_start), timeout),
-            reason,
-        ))
+        ];
+        find_earliest_duty(duties.map(|duty| {
+            let (start, reason) = duty?;
+            let timeout = match reason {
+                BlameReason::Censorship(_) => self.timeouts.get_complaint_timeout(),
+                _ => self.timeouts.get_delivery_timeout(),
+            };
+            Some((
+                self.get_deadline(start.max(earliest_start), timeout),
+                reason,
+            ))
+        }))
     }
 
     fn find_late_commit(&mut self, activated_at: Duration) -> Option<BlameReason> {

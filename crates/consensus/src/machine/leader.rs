@@ -8,7 +8,9 @@ use vatrena_types::{
 };
 
 use super::{
-    Consensus, Verdict, early_start::VoteReports, leader_complaints::ComplaintQueue,
+    Consensus, Verdict,
+    early_start::VoteReports,
+    leader_complaints::{ComplaintQueue, ComplaintScope},
     leader_polls::Polling,
 };
 use crate::{
@@ -105,17 +107,18 @@ impl Consensus {
         let Some((parent, proposed_at)) = tip else {
             // Polling during the view change lets round 0 order the payments that have waited.
             self.conclude_polls();
-            self.order_complaints();
+            self.order_complaints(ComplaintScope::All);
             self.start_poll();
             self.propose_first_block();
             return;
         };
         let round = parent.round + 1;
         if !self.is_within_window(round, parent.height + 1) {
-            return;
+            // The input that opens the window may have no allowance to verify a complaint (S3).
+            return self.order_complaints(ComplaintScope::Unpolled);
         }
         let concluded_poll = self.conclude_polls();
-        self.order_complaints();
+        self.order_complaints(ComplaintScope::All);
         if concluded_poll.is_some() {
             return self.propose_block(&parent, round, concluded_poll);
         }

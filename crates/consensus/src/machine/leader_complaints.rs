@@ -16,6 +16,13 @@ use crate::{
     peers::Work,
 };
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum ComplaintScope {
+    All,
+    /// Only the complaints that wait for no poll, and so need their own certificates anyway.
+    Unpolled,
+}
+
 #[derive(Debug, Default)]
 struct QueuedLane {
     /// The highest complaint that came from the owner and is verified.
@@ -132,7 +139,7 @@ impl Consensus {
     }
 
     /// Schedules the tips of the complaints that are due for the next proposal.
-    pub(super) fn order_complaints(&mut self) {
+    pub(super) fn order_complaints(&mut self, scope: ComplaintScope) {
         let max_age_ms = self.get_max_adoption_age_ms();
         let poll_timeout = self.settings.block_interval + self.timeouts.get_answer_timeout();
         while let Some(leadership) = &mut self.view.leadership {
@@ -140,7 +147,9 @@ impl Consensus {
             let concluded_poll_sent_at = leadership.polling.concluded_poll_sent_at;
             let Some((&lane, queued)) = queue.lanes.iter_mut().find(|(lane, queued)| {
                 let has_been_polled = queued.polled_since.is_none_or(|time| {
-                    time < concluded_poll_sent_at || self.clock.has_passed(time + poll_timeout)
+                    scope == ComplaintScope::All
+                        && (time < concluded_poll_sent_at
+                            || self.clock.has_passed(time + poll_timeout))
                 });
                 has_been_polled && self.clock.has_passed(queue.next_order_times[**lane])
             }) else {

@@ -1,12 +1,16 @@
 //! Byzantine validators that are near everyone keep the quorum's round trip short, and choose the time
 //! to each certificate. The deadlines must still cover the links to a correct leader (C6).
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
-use vatrena_consensus::{BlameReason, Config, Input, Message};
+use vatrena_consensus::{Attestation, BlameReason, Complaint, Config, Input, Message, Poll};
 use vatrena_types::{Parameters, ValidatorIndex};
 
-use crate::harness::{Cluster, milliseconds};
+use crate::{
+    harness::{Cluster, get_batch_id, milliseconds},
+    honest_leaders::sign_certificate,
+    time_bounds::start_settled_cluster,
+};
 
 /// What the Byzantine validators withhold.
 #[derive(Debug, Clone, Copy)]
@@ -97,4 +101,39 @@ fn byzantine_validators_that_make_commits_wait_for_a_distant_voter_cause_no_blam
         let blames = list_blames_of_correct_leader(delta_ms, delay_ms, 1, withholding);
         assert_eq!(blames, [], "Δ = {delta_ms} ms, links of {delay_ms} ms");
     }
+}
+
+/// The notice, the request, its answer and the proposal each cross the link to the leader.
+#[test]
+fn complaints_that_their_owner_keeps_from_a_distant_leader_cause_no_blame() {
+    let mut cluster = start_settled_cluster(5);
+    let view = cluster.get_view();
+    let [leader, victim, owner] = [0, 1, 2].map(|offset| cluster.get_leader(offset));
+    cluster.active_lanes.clear();
+    cluster.run_for(milliseconds(500));
+    let (delay, peer) = (milliseconds(99), leader);
+    let round_trip = Some(2 * delay);
+    cluster.apply_input(victim, Input::LinkMeasured { peer, round_trip });
+    let extra_delay = delay - cluster.control_delay;
+    // The victim's other round trips stay short, as if Byzantine validators answered its probes.
+    cluster.filter = Box::new(move |sender, target, _| {
+        Some(extra_delay * u32::from([sender, target].contains(&victim)))
+    });
+    for height in 100..130 {
+        let poll = Poll {
+            timestamp_ms: cluster.get_time().wall_ms,
+            candidates: vec![get_batch_id(owner, height)],
+        };
+        let certificate = sign_certificate(&cluster, Attestation::attest_all(&poll));
+        let message = Message::Complaint(Arc::new(Complaint { poll, certificate }));
+        cluster.apply_input(
+            victim,
+            Input::Message {
+                peer: owner,
+                message,
+            },
+        );
+        cluster.run_for(milliseconds(500));
+    }
+    assert_eq!(cluster.list_blame_reasons(view), []);
 }
