@@ -59,6 +59,9 @@ One leader was replaced for late complaints, when its host lost 46% of its CPU t
 In one run with 31 down, 12 of one survivor's 32 inbound links were 0.5 to 5 s late. That is a 32nd fault: the survivor casts no vote without timely links to a quorum, and nothing committed.
 Its peers still measured short round trips to it now and then, and replaced four leaders in vain.
 
+In one run of `main-byzantine`, the p99 was 1,488 ms, and 500 to 900 ms in most seconds. Five Byzantine validators won elections in a row. The slowest 1% waited where two of their terms failed back to back: one after 0.6 s without a block and the next after 0.6 s, and later one that was late and one that equivocated.
+A leader that delivered nothing stayed for about 600 ms instead of 390, probably because the round trips had raised h. One correct leader was replaced too, on a host that lost a quarter of its CPU time while it sent 30 MB/s of control messages.
+
 **Not built: a leader that resigns because its host is slow.** It cannot tell its own slowness from that of all hosts, so a saturated network would change leaders without end. Voters can compare round trips, but Byzantine validators that are near them would then make every correct leader look slow.
 
 ## Complaints that reach the leader only on request

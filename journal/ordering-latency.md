@@ -187,10 +187,13 @@ A poll whose announced batches are certified still waited for 7/8 of the answers
 | Share of the answers | Quiet, 64 validators, 2 seeds | Noisy, 64 validators, 2 seeds | Noisy, 64, another seed | Noisy, 32, 2 seeds |
 |---|---|---|---|---|
 | 7/8 | 79 / 104 | 273 / 387 | 302 / 421 | 273 / 390 |
-| 3/4 | 79 / 104 | 270 / 382 | 297 / 418 | 272 / 390 |
-| **5/8** | 77 / 104 | 261 / 374 | 292 / 411 | 265 / 383 |
+| **3/4** | 79 / 104 | 270 / 382 | 297 / 418 | 272 / 390 |
+| 5/8 | 77 / 104 | 261 / 374 | 292 / 411 | 265 / 383 |
 | Only a quorum | | | 301 / 415 | |
 
-So 5/8 gains about 10 ms on noisy hosts, and costs nothing on quiet ones. It changes nothing while f validators withhold their votes, since every answer is needed then. It has no run of its own on hosts, where identical runs differ by more than that.
+So 3/4 gains up to 5 ms on noisy hosts and 5/8 about 10 ms, and neither costs anything on quiet ones. They change nothing while f validators withhold their votes, since every answer is needed then.
+
+5/8 was committed first, and withdrawn. Only 3/4 has evidence from hosts, and 5/8 failed `load_beyond_the_links_keeps_goodput_and_is_over_within_seconds`. That failure says little: over 12 seeds, the mean goodput was 3,752, 3,788 and 3,755 a second for 7/8, 3/4 and 5/8,
+and that test's bound on the worst second held in 5, 5 and 3 of them. The test is deterministic, but any change to the ordering can flip it.
 
 With 32 validators on noisy hosts and f that withhold, the commit took 628 / 877. Polling younger early tips gave 625 / 897, and complaining after I + 4h gave 615 / 879. Waiting 4h for the answers gave 608 / 840, but needs a longer deadline for every leader.

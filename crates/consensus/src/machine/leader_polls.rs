@@ -191,8 +191,8 @@ impl Consensus {
         let mut concluded_poll = None;
         while let Some(index) = polling.open_count.checked_sub(1) {
             let tally = &polling.tallies[index];
-            // An early tip is not worth the slowest three eighths of the answers: the next poll has it too.
-            let has_most_answers = 8 * tally.responders.len() >= 5 * (participants.len() + 1);
+            // An early tip is not worth the slowest quarter of the answers: the next poll has it too.
+            let has_most_answers = 4 * tally.responders.len() >= 3 * (participants.len() + 1);
             let timeout_at = tally.sent_at + self.timeouts.get_answer_timeout();
             let deadline = (tally.get_grace_deadline(self.settings.block_interval / 4))
                 .map_or(timeout_at, |deadline| deadline.min(timeout_at));
