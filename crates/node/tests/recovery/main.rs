@@ -172,14 +172,19 @@ fn unreported_blocks_are_abandoned_only_on_request_and_a_second_recovery_restore
 
 #[test]
 fn repeated_application_keeps_a_later_lock_and_does_not_vouch_for_a_replaced_disk() {
-    let chain = create_chain(8);
+    let mut chain = create_chain(6);
+    // The continued chain has a view from after the recovery.
+    chain[6].header = BlockHeader::new(BlockFields {
+        view: (1 << 32) + 1,
+        ..BlockFields::clone(&chain[6].header)
+    });
     let nodes = create_nodes(&chain, &[Progress::create_uniform(5)]);
     let (decision, node) = (decide_from_nodes(&nodes).unwrap(), &nodes[0]);
     node.apply_decision(&decision).unwrap();
     node.write_chain(
         &chain,
         Progress {
-            wal: 8,
+            wal: 6,
             ..Progress::default()
         },
         &mut DurableData::default(),
