@@ -56,4 +56,4 @@ With all 32 cores and a load average near 40, the `executor` thread is the limit
 | The same with `MIMALLOC_ALLOW_THP=1 MIMALLOC_ALLOW_LARGE_OS_PAGES=1`, alternating | 824,000 to 946,000 | 1.04 to 1.20 | 909 to 965 |
 | The results and indexes are stored, so no signature is verified | 917,000 to 947,000 | 1.05 to 1.08 | 580 to 646 |
 
-Huge pages thus gain about a fifth, for 200 MiB. They stay off, since their effect on latency and on a long run's memory is unmeasured. Advising them for the accounts and the tree alone is the next thing to try.
+Huge pages thus gain about a fifth, for 200 MiB. They stay off, since their effect on latency and on a long run's memory is unmeasured. [A later entry](execution-pipeline.md) turns them on, and has a replay verify every signature again.
