@@ -6,7 +6,7 @@ the time of its decision; [docs/](../docs) describes it today.
 [The review of the documents](document-review.md), and those of the weakened tests of [consensus](weakened-consensus-tests.md) and [lanes](weakened-lanes-tests.md), have a verdict per item.
 So do the [defects that were only suspected](suspected-defects.md).
 [bugs/](bugs/README.md) has one record per bug, and an index by cause. [Limits of the fault model](limits-of-the-fault-model.md) and
-[limits of access control](access-limits-review.md) argue what cannot be fixed. [Eleven reproductions](replaced-cases.md) needed a replacement.
+[limits of access control](access-limits-review.md) argue what cannot be fixed. [Some reproductions](replaced-cases.md) needed a replacement.
 
 ## Ordering
 

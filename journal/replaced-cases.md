@@ -1,5 +1,9 @@
 # Reproductions that a fix outdated
 
+Each bug of 0.4.0 and 0.5.0 that a tester found has a script that reproduces it on the released programs. The scripts are not in this repository.
+
+## At 0.5.0
+
 Eleven of the 107 scripts that reproduce the bugs of 0.4.0 cannot pass on a fixed version. [replaced-cases.patch](replaced-cases.patch) adapts them; some need the program of 0.4.0 in `VATRENA_0_4_0`.
 The other 96 passed unchanged at 3d12c84, on a busy machine. Models that wrote neither the fix nor the replacement compared each with its original.
 
@@ -15,3 +19,35 @@ The other 96 passed unchanged at 3d12c84, on a busy machine. Models that wrote n
 | `expired-reason-unverified` | Its lookup may find the cancellation | As strict |
 | `own-lane-fills-disks` | It paid as the flood's own payer, whose member has used its disk share | Stricter in requiring the owner's suspension; weaker in not requiring that member to pay |
 | `add-member-archive-halt` | Its set-up pays 205,000 UETRs, whose checks outlast its timeout, so the client of 0.4.0 pays them | As strict |
+
+## At 0.6.0
+
+The 107 scripts, with those replacements, and 24 for the bugs of 0.5.0 ran on a busy machine. Of these 131, 119 pass and 12 are replaced by tests.
+[release-0.6.0.md](release-0.6.0.md) names the commits.
+
+These scripts pass after an adaptation, which the model that ran them wrote and no other has compared with the original:
+
+| Script | Adaptation |
+|---|---|
+| `forged-own-batch-stops-lane` | Its own TLS client speaks wire version 5 |
+| `backfill-deadlock-stops-settlement` | The Python client signs its references, since transaction version 2 is refused |
+| The other scripts on disks that pin a client to one validator | The Python client's private fields have moved. The originals passed too, but no longer pinned anything |
+| `no-repair-during-backfill` | The same. It finds its batch by a reference, since the remittance is encrypted |
+| `add-member-rebuilds-index` | The same. The original passed too, but its load threads had died |
+| `expired-reason-unverified` | The cancellation that a lookup finds is a `Void` |
+| `frozen-payer-added-id-rjct` | The resending with an added id is `ACSC`, no longer `PDNG` |
+| `reused-id-unsigned-absence` | An id can no longer be reused while a lookup finds it. The script now resends within the window, which must not hide the first payment |
+
+These no longer reach their fault:
+
+| Script | Why | Test of its invariant |
+|---|---|---|
+| Four of the recovery | `member confirm-log` is gone | [The recovery's entry](recovery-by-decision.md) lists them |
+| `fork-recovery-hangs` | The same | `fork_after_a_change_has_valid_evidence_and_the_minority_chain_continues` |
+| `archive-fails-on-full-disk` | `vatrena archive` is gone | `validator_whose_volume_filled_during_an_outage_evicts_at_its_next_start` |
+| `archive-shared-destination-truncates` | The same | `a_store_that_corrupts_uploads_causes_no_eviction`, `restore_refuses_the_store_of_another_validator` |
+| `index-rebuild-drops-archive` | The same | `rebuild_of_an_index_waits_for_the_archive`, `files_that_are_restored_after_a_rebuild_are_indexed_without_a_restart` |
+| `add-member-archive-halt` | The same | `added_lanes_need_no_rebuild` |
+| `archive-supplementary-groups` | The same | None: no command writes to an archive, and a node writes its store as its own user |
+| `results-directory-empty` | Its preloaded library no longer sees the node's `mkdir` | `results_that_every_node_has_lost_are_certified_again_by_new_keys`, `each_part_of_the_log_is_fetched_again_before_and_after_a_change` |
+| `execution-stops-for-index-rebuild` | In 40,000 new ids, no search met the damaged pages; the reason was not investigated | `execution_uses_certified_outcomes_after_its_own_search_has_found_damage` |
