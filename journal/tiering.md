@@ -75,4 +75,48 @@ A start also asks the store, for at most 2 s, whether it is more than one checkp
 In one run of `validators_write_ten_times_their_budget_with_kills_and_outages`, three validators with budgets of 32 MiB each stored 352 MB of payments in directories, with 11 kills and
 11 outages. The largest data directory, sampled after every 3.2 MB, had 17 MiB, and all three passed `audit`. That took 128 s in the test profile on a shared 32-core machine.
 
-Nothing ran at the full rate, on a shaped link, over TLS, or against Amazon's S3. The memory of a long run, and the time to restore ten million accounts, are unknown.
+Unless stated, the following runs had release builds, three validators and directory stores on tmpfs, on a 32-core Intel Xeon that other jobs kept 95 to 99% busy. They precede the comparison of the store's chain.
+
+### Ten times the budget
+
+`vatrena-bench` offered 7,500 payments a second for 540 s, with `disk_budget_mib = 192`, `segment_mib = 4` and a store for each validator. It killed a validator 12 times, and a script took a store away 12 times, for 10 s.
+The log had 2.11 GB, or 10.5 budgets. All 4,048,086 payments settled without a violation, all three validators passed `audit`, and the largest data directory had 130 MiB.
+Afterwards, two accounts had equal feeds on a node with evicted runs, on a restored node, and on one that had rebuilt its feed index from the store.
+
+### An hour
+
+`workloads/local-store.toml`: 10,000 payments a second with one id each, on 3 cores, which is far below what the machine carries alone. To accelerate the id window, the build was patched so that a day lasts 120 s, and so that the generator dates each payment.
+All 35,965,890 payments settled without a violation. The log had 18.8 GB, or 15 budgets of 1,200 MiB. The table has the median and the range of the minutes, each for the largest validator.
+
+| Minutes | Data directory, MiB | Resident memory, MiB | Commit p99, ms |
+|---|---|---|---|
+| 0 to 9 | 330 (231 to 376) | 426 (379 to 444) | 48 (46 to 53) |
+| 10 to 19 | 388 (350 to 411) | 452 (422 to 481) | 49 (45 to 58) |
+| 20 to 29 | 432 (383 to 460) | 450 (435 to 467) | 46 (45 to 52) |
+| 30 to 39 | 452 (412 to 503) | 452 (442 to 465) | 45 (44 to 48) |
+| 40 to 49 | 460 (439 to 479) | 470 (444 to 482) | 49 (47 to 88) |
+| 50 to 59 | 451 (423 to 506) | 495 (477 to 528) | 49 (46 to 163) |
+
+**The target, flat within 10% in the second half, was met only by the disk's medians.** The disk grew until the feed index reached its share, and then varied by 11% around its median. The id index had 77 MiB after 18 minutes and 83 MiB at the end.
+Resident memory rose by 9% between those medians, and the cause was not sought. The p99 exceeded 58 ms only in minutes 49 and 50, for an unknown reason; the machine's other jobs were not recorded.
+
+### Execution on a large id index
+
+`MERGE=true FILTER_MIB=N scripts/old-ledger.sh DIRECTORY 1000000000` at 3adf4e67, on an idle 32-core AMD EPYC virtual machine with ext4. A billion ids are the most for which its disk also had room for the merge. The index was evicted from the page cache before each run, and
+was being merged for the last three quarters of the 5.6 million payments, which had two ids each. The configurations alternated.
+
+| Stored ids | Filter memory | Thousand payments a second | CPU of the `index-*` threads per payment, µs |
+|---|---|---|---|
+| 0 | | 454, 489, 426, 433, 401, 449 | 0.6 to 0.7 |
+| 1 billion | All filters, 2.5 bytes per id | 442, 393, 350 | 3.3 to 3.6 |
+| 1 billion | 476 MiB, 0.5 bytes per id | **88, 106, 113** | 33 to 41 |
+
+**The target of 300,000 is met during a merge, and missed beyond the filters' memory.** At the simulated 0.3 reads per id, those rates are 50,000 to 70,000 random reads a second, where the target needs 180,000. Whether the disk or the
+32 reading threads are the limit was not isolated. The page cache could hold the whole index, so a host with little memory may be slower.
+
+### A restore
+
+With 10 million accounts and an idle network, `restore` downloaded 935 MiB. From the start of that command, the validator voted after 2.9, 2.9 and 2.3 s, and had certified the newest block after 6.9, 4.9 and 3.3 s.
+By arithmetic, a link of 2 Gbit/s would add 5 s. The index had only 540,000 ids, and a restore downloads all of them first.
+
+Nothing ran at the full rate, on a shaped link, over TLS, or against Amazon's S3.
