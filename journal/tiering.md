@@ -85,7 +85,7 @@ Afterwards, two accounts had equal feeds on a node with evicted runs, on a resto
 
 ### An hour
 
-`workloads/local-store.toml`: 10,000 payments a second with one id each, on 3 cores, which is far below what the machine carries alone. To accelerate the id window, the build was patched so that a day lasts 120 s, and so that the generator dates each payment.
+`workloads/local-store.toml --set disk_budget_mib=1200`: 10,000 payments a second with one id each, on 3 cores, which is far below what the machine carries alone. To accelerate the id window, the build was patched so that a day lasts 120 s, and so that the generator dates each payment.
 All 35,965,890 payments settled without a violation. The log had 18.8 GB, or 15 budgets of 1,200 MiB. The table has the median and the range of the minutes, each for the largest validator.
 
 | Minutes | Data directory, MiB | Resident memory, MiB | Commit p99, ms |
@@ -97,8 +97,8 @@ All 35,965,890 payments settled without a violation. The log had 18.8 GB, or 15 
 | 40 to 49 | 460 (439 to 479) | 470 (444 to 482) | 49 (47 to 88) |
 | 50 to 59 | 451 (423 to 506) | 495 (477 to 528) | 49 (46 to 163) |
 
-**The target, flat within 10% in the second half, was met only by the disk's medians.** The disk grew until the feed index reached its share, and then varied by 11% around its median. The id index had 77 MiB after 18 minutes and 83 MiB at the end.
-Resident memory rose by 9% between those medians, and the cause was not sought. The p99 exceeded 58 ms only in minutes 49 and 50, for an unknown reason; the machine's other jobs were not recorded.
+**In the second half, the medians are flat within the target of 10%, but single minutes are not, and memory was still rising.** The disk grew until the feed index reached its share, and then varied by 11% around its median. The id index had 77 MiB after 18 minutes and 83 MiB at the end.
+Resident memory rose by 9.5% between those medians, and the cause was not sought. The p99 exceeded 58 ms only in minutes 49 and 50, for an unknown reason; the machine's other jobs were not recorded.
 
 ### Execution on a large id index
 
