@@ -31,6 +31,9 @@ The proof needs the stalled peer to notice that its connection is closed. If the
 That was a gap in the earlier rule too, found by reading, and the wait may now last 30Δ. A review by a model that wrote none of the change found no fork in the new rule, but the same gap after a short stall:
 the wait was then far below the idle timeout, although a suspended peer may hold a lock behind a closed window. The short wait now ends only once each such peer has been heard again.
 
+**Search.** 6,000 seeds of the simulator passed with 3, 5 and 7 validators, f of them twins, and pauses of up to eight times `startup_timeout_ms`. An instrumented earlier run of that campaign ended about 1,500 recoveries by the new rule.
+The model checker has no recoveries, so it says nothing about this rule.
+
 **Open.** The network still halts if the peer went silent during the first stall, or within 8 s before it: 2 s until the connection closes, and 6 s to reconnect. For stalls of `startup_timeout_ms` or more, step 3 shows that no rule can do better for a peer that went silent during one.
 The rule also needs that no other responder is recovering.
 
