@@ -62,6 +62,9 @@ Its peers still measured short round trips to it now and then, and replaced four
 In one run of `main-byzantine`, the p99 was 1,488 ms, and 500 to 900 ms in most seconds. Five Byzantine validators won elections in a row. The slowest 1% waited where two of their terms failed back to back: one after 0.6 s without a block and the next after 0.6 s, and later one that was late and one that equivocated.
 A leader that delivered nothing stayed for about 600 ms instead of 390, probably because the round trips had raised h. One correct leader was replaced too, on a host that lost a quarter of its CPU time while it sent 30 MB/s of control messages.
 
+Three later runs without faults, with a mean steal of 15 to 19%, each replaced one leader for late complaints. So did a run of 0.5.0 on those hosts. Each time the leader's messages were over 200 ms late by then.
+Two of those hosts had lost 24 to 43% of their CPU time. The third had lost only 12%, but its control traffic had risen from 21 to 33 MB/s, probably with the certificates of complaints. So complaints may overload a leader that is merely slow. That is open.
+
 **Not built: a leader that resigns because its host is slow.** It cannot tell its own slowness from that of all hosts, so a saturated network would change leaders without end. Voters can compare round trips, but Byzantine validators that are near them would then make every correct leader look slow.
 
 ## Complaints that reach the leader only on request
