@@ -2,7 +2,7 @@
 
 mod harness;
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use harness::cluster::{Cluster, overwrite_range};
 use harness::{Process, Signal, wait_until};
@@ -268,21 +268,31 @@ fn validators_whose_stores_are_ahead_of_their_old_disks_wait_instead_of_forking(
             });
         }
     };
+    let copy_directory = |directory, source, destination| {
+        let mut copy = std::process::Command::new("cp");
+        copy.args(["-a", source, destination])
+            .current_dir::<PathBuf>(directory);
+        assert!(copy.status().unwrap().success());
+    };
     seal_payments(&mut cluster);
     for name in &names {
         cluster.stop_node(name, Signal::TERM);
-        let mut copy = std::process::Command::new("cp");
-        copy.args(["-a", "data", "old"])
-            .current_dir(cluster.get_path(name));
-        assert!(copy.status().unwrap().success());
+        copy_directory(cluster.get_path(name), "data", "old");
     }
     cluster.start_validators();
     (0..2).for_each(|_| seal_payments(&mut cluster));
     for name in &names {
         cluster.stop_node(name, Signal::KILL);
-        let [data, old] = ["data", "old"].map(|path| cluster.get_path(name).join(path));
-        fs::remove_dir_all(&data).unwrap();
-        fs::rename(old, data).unwrap();
+    }
+    for name in &names {
+        // On a busy machine, the check of the store can time out. A validator without peers finalizes nothing.
+        wait_until("the store has answered a start", || {
+            fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
+            copy_directory(cluster.get_path(name), "old", "data");
+            cluster.start_node(name);
+            cluster.wait_for_report(name, "its start", |_| true);
+            (cluster.stop_node(name, Signal::TERM)).contains("the object store is ahead")
+        });
     }
     cluster.start_validators();
     wait_for_finding(&cluster, FindingCode::DataLost, true);
