@@ -68,4 +68,12 @@ The lanes' simulation has 64 validators on the links of `main`. One receives onl
 With 0.3 s, the slow validator had more to fetch, and in the second case it was still behind after 7 s, which delays settlement. Real hosts also fetch more slowly than they drain a queue, so the limit is the more cautious one.
 The final rules were run with 32 validators in the second case: the longest time fell from 4,115 ms to 971.
 
-Charging an absent batch to the rate limit with a typical size, instead of the largest possible one, changed nothing beyond the noise.
+A run on hosts then had three such survivors, and the simulation showed that two already undo the gain. Each applied the rate limit for the other's lag, and charged its own absent batches at the largest possible size.
+
+| With two slow validators of 32 | Longest time, ms |
+|---|---|
+| The rules above | 4,385 |
+| An absent batch is charged at the smallest size | 2,700 |
+| A validator that lacks a block applies no limit to it, once nearly all others have it | 914 |
+
+The last is the rule. The validators that have the block still limit the rate.

@@ -340,7 +340,10 @@ impl Windows {
                     .iter()
                     .all(|limiter| limiter.has_tokens(now))
             };
-            let allowance = if height <= spread_height.min(lowest_peer_height) {
+            // The validators that have the block limit the rate for those that lag. A limit at the latter
+            // would only keep them from acknowledging new batches.
+            let is_unlimited = height <= lowest_peer_height || height > own_height;
+            let allowance = if height <= spread_height && is_unlimited {
                 None
             } else if height <= spread_height && has_tokens(Allowance::NearlyAll) {
                 Some(Allowance::NearlyAll)

@@ -63,16 +63,17 @@ fn pushes_to_a_validator_on_a_narrow_link_do_not_queue_without_bound() {
 }
 
 #[test]
-fn lanes_advance_while_the_last_validator_of_a_quorum_fills_its_gaps() {
+fn lanes_advance_while_two_validators_of_a_bare_quorum_fill_their_gaps() {
     const SIZE: usize = 32;
     const QUORUM: usize = 17;
     const LAGGING: usize = 0;
+    const OTHER_LAGGING: usize = 1;
     let mut load = Load::with_link(SIZE, 250e6, 30, |node, peer| {
         10 + (node * 7 + peer * 13 + node * peer) as u64 % 31
     });
     let set_rates = |load: &mut Load, lane_count: usize, ingress: f64| {
-        for (lane, owner) in load.owners.iter_mut().enumerate().skip(1) {
-            owner.bytes_per_second = f64::from(lane < lane_count) * 77e6 / (lane_count - 1) as f64;
+        for (lane, owner) in load.owners.iter_mut().enumerate().skip(2) {
+            owner.bytes_per_second = f64::from(lane < lane_count) * 77e6 / (lane_count - 2) as f64;
         }
         load.cluster.links.narrow_ingress = Some((LAGGING, ingress as usize / 1_000));
         let rates = PacedRates {
@@ -80,7 +81,10 @@ fn lanes_advance_while_the_last_validator_of_a_quorum_fills_its_gaps() {
             catch_up_ingress: ingress,
             ..PacedRates::from_link_rate(PACED_SHARE * 250e6)
         };
-        (load.cluster).deliver_input(LAGGING, Input::PacedRates(rates));
+        (load.cluster.links.slow_nodes).insert(OTHER_LAGGING, ingress as usize / 1_000);
+        for node in [LAGGING, OTHER_LAGGING] {
+            (load.cluster).deliver_input(node, Input::PacedRates(rates));
+        }
     };
     set_rates(&mut load, SIZE, 45e6);
     load.run_for_ms(8_000);
@@ -94,7 +98,7 @@ fn lanes_advance_while_the_last_validator_of_a_quorum_fills_its_gaps() {
         }
     }
     load.run_for_ms(8_000);
-    let delays = (1..QUORUM).flat_map(|lane| load.list_holding_delays(lane, start));
+    let delays = (2..QUORUM).flat_map(|lane| load.list_holding_delays(lane, start));
     let longest_delay = delays.max().unwrap();
     println!("{longest_delay:?}");
     assert!(longest_delay < Duration::from_secs(1), "{longest_delay:?}");
