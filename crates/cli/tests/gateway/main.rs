@@ -244,6 +244,31 @@ async fn a_message_that_misquotes_its_payment_has_no_effect() {
     assert_balances(&devnet, ["999990.00", "1000010.00"]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_status_request_does_not_select_a_payment_that_lacks_the_quoted_fields() {
+    let devnet = start_devnet();
+    let debtor = Hub::open_connection(&devnet, 0).await;
+    devnet
+        .run_command("pay --from alice --to bob --amount 5.00 --reference T1")
+        .assert_exit(0);
+    let request = format_status_request("T1");
+    let agent = format!("<CdtrAgt><FinInstnId><BICFI>{BIC_B}</BICFI></FinInstnId></CdtrAgt>");
+    let id = "<OrgnlEndToEndId>E1</OrgnlEndToEndId>";
+    for (message, expected) in [
+        (format_payment("T1", "999.00", false), "RJCT AM05"),
+        (
+            request.replace("<OrgnlTxId>", &format!("{id}<OrgnlTxId>")),
+            "PDNG NARR",
+        ),
+        (
+            request.replace("</OrgnlTxRef>", &format!("{agent}</OrgnlTxRef>")),
+            "PDNG NARR",
+        ),
+    ] {
+        assert_eq!(debtor.post_message(&message).await, expected, "{message}");
+    }
+}
+
 /// The network has no id window, and the bank has sent a second payment with the id of the first.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_message_about_a_rejected_duplicate_or_about_a_return_does_not_select_the_payment() {

@@ -89,7 +89,7 @@ impl Agent<'_> {
             })
     }
 
-    /// Returns whether `inquiry` names another creditor agent than the payment in `transaction` has.
+    /// Returns whether `inquiry` names a creditor agent that the payment in `transaction` is not shown to have.
     fn contradicts_creditor(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
         let Some(transfer) = Transfer::from_transaction(transaction) else {
             return false;
@@ -109,7 +109,7 @@ impl Agent<'_> {
         let is_stated = inquiry.creditor.is_some() || !stated_ids.is_empty();
         // The directory may have changed since the payment.
         let has_same_id = own_id.is_some_and(|id| stated_ids.contains(id));
-        is_stated && own_member.is_some() && own_member != inquiry.creditor && !has_same_id
+        is_stated && (own_member.is_none() || own_member != inquiry.creditor) && !has_same_id
     }
 
     /// Fails if the network may have forgotten the ids of a payment with the date that `inquiry` quotes.
@@ -152,9 +152,10 @@ fn find_other_detail(reference: &Reference, transaction: &Transaction) -> Option
             .zip(own)
             .is_some_and(|(stated, own)| !is_equivalent_text(stated.as_bytes(), own.as_bytes()))
     };
-    // With a readable document, an empty id shows that the payment has none.
+    // A payment that has no such id, or an unreadable one, is not shown to be the quoted one. A `Void` keeps none.
+    let is_payment = Transfer::from_transaction(transaction).is_some();
     let end_to_end_id = Some(details.end_to_end_id.as_str())
-        .filter(|id| !id.is_empty() || !transaction.get_document().is_empty());
+        .filter(|id| is_payment || !id.is_empty() || !transaction.get_document().is_empty());
     let instruction_id = details.instruction_id.as_ref().map(|id| id.as_str());
     let instruction_id = instruction_id.or(get_attribute(details, INSTRUCTION_ID_ATTRIBUTE));
     let normalize_account = |text: &str| text.replace(' ', "").to_uppercase();
