@@ -48,11 +48,13 @@ async fn idle_connections_lock_out_no_client() {
     )
     .await;
     rpc_client.get_status(GetStatusRequest {}).await.unwrap();
-    let report = cluster.get_report(0);
-    assert!(
-        report.connection_count <= 16 && report.closed_connection_counts["evicted"] >= 2,
-        "{report:?}"
-    );
+    // An eviction is counted by the task of the evicted connection, which may not have run yet.
+    wait_for_value("both evictions are counted", async || {
+        let report = cluster.get_report(0);
+        assert!(report.connection_count <= 16, "{report:?}");
+        (report.closed_connection_counts.get("evicted") >= Some(&2)).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
