@@ -16,6 +16,8 @@ use vatrena_types::{Directory, Operation, Receipt, Transaction, TransactionBody}
 
 const VALIDATOR_COUNT: u16 = 3;
 const ARCHIVE_NAME: &str = "test-network.tar.gz";
+/// The files of the manifest also end in `.log`.
+const EXCLUDED_FILES: [&str; 5] = ["node.log", "output-*.log", "*.jsonl", "*.pid", "*.receipt"];
 const FIRST_PAYMENT: &str = "pay --from alice --to bob --amount 12.50 --sequence 1 --remittance R1";
 const ID_PAYMENT: &str = "pay --from alice --to carol --amount 10";
 const UETR: &str = "7f8c1f0e-3b1a-4c5d-9e2f-0a1b2c3d4e5f";
@@ -78,6 +80,14 @@ fn old_receipts_verify() {
         ("0.5.0", "settlement", settlement),
         ("0.5.0", "rejection", rejection),
         ("0.5.0", "details", "settled: alice pays 10.00 EUR to carol"),
+        (
+            "0.6.0",
+            "commit",
+            "does not prove the outcome: alice pays 1.00 EUR",
+        ),
+        ("0.6.0", "settlement", settlement),
+        ("0.6.0", "rejection", rejection),
+        ("0.6.0", "details", "settled: alice pays 10.00 EUR to carol"),
     ] {
         let arguments = format!("verify --genesis genesis.toml {name}.receipt");
         run_command(&get_fixture_directory(version), &arguments)
@@ -94,6 +104,7 @@ fn old_data_directories_pass_the_audit() {
         ("0.3.0", "12 transactions (10 settled)"),
         ("0.4.0", "(11 settled)"),
         ("0.5.0", "(12 settled)"),
+        ("0.6.0", "(11 settled)"),
     ] {
         let directory = extract_network(version);
         for index in 0..VALIDATOR_COUNT {
@@ -176,6 +187,23 @@ fn network_of_0_4_0_resumes_without_rebuilding_anything() {
 #[test]
 fn network_of_0_5_0_resumes_without_rebuilding_anything() {
     assert_network_resumes("0.5.0");
+}
+
+#[test]
+fn network_of_0_6_0_resumes_without_rebuilding_anything() {
+    assert_network_resumes("0.6.0");
+}
+
+#[test]
+fn ids_and_encrypted_payloads_of_0_6_0_stay_in_force() {
+    let devnet = Devnet::start_in(extract_network("0.6.0"), VALIDATOR_COUNT);
+    (devnet.run_command(&format!("{ID_PAYMENT} --reference INV-1 --uetr {UETR}")))
+        .assert_exit(0)
+        .assert_contains("first attempt");
+    assert_eq!(devnet.read_balance("carol"), "70.00");
+    (devnet.run_command("lookup --payer alice --sequence 1"))
+        .assert_exit(0)
+        .assert_contains("for \"R1\"");
 }
 
 #[test]
@@ -416,7 +444,7 @@ fn write_fixture() {
         Command::new("tar")
             .args(["--create", "--gzip", "--sort=name", "--file"])
             .arg(output_directory.join(ARCHIVE_NAME))
-            .args(["log", "jsonl", "pid", "receipt"].map(|suffix| format!("--exclude=*.{suffix}")))
+            .args(EXCLUDED_FILES.map(|pattern| format!("--exclude={pattern}")))
             .arg(".")
             .current_dir(devnet.get_directory()),
     )

@@ -22,7 +22,7 @@ const ARCHIVED_VALIDATORS: [u16; 2] = [1, 2];
 const IMPORT_BACKUP: &str = "data/batches/archived.manifest";
 
 macro_rules! test_releases {
-    ($($module:ident: $version:literal),*) => {$(
+    ($store_test:ident: $assert_stores:ident, $($module:ident: $version:literal),*) => {$(
         mod $module {
             #[test]
             fn nodes_keep_their_logs_without_peers() {
@@ -35,14 +35,18 @@ macro_rules! test_releases {
             }
 
             #[test]
-            fn stores_replace_the_archives_despite_a_kill_at_each_step() {
-                super::assert_stores_replace_the_archives($version);
+            fn $store_test() {
+                super::$assert_stores($version);
             }
         }
     )*};
 }
 
-test_releases!(v0_1_0: "0.1.0", v0_2_0: "0.2.0", v0_3_0: "0.3.0", v0_4_0: "0.4.0", v0_5_0: "0.5.0");
+test_releases!(
+    stores_replace_the_archives_despite_a_kill_at_each_step: assert_stores_replace_the_archives,
+    v0_1_0: "0.1.0", v0_2_0: "0.2.0", v0_3_0: "0.3.0", v0_4_0: "0.4.0", v0_5_0: "0.5.0"
+);
+test_releases!(node_is_restored_from_its_store: assert_store_restores_a_node, v0_6_0: "0.6.0");
 
 /// Runs each complete validator alone, since peers would repair whatever a migration loses.
 fn assert_nodes_keep_their_logs(version: &str) {
@@ -184,6 +188,27 @@ fn assert_stores_replace_the_archives(version: &str) {
     }
 }
 
+/// The restored node runs alone, so that its store is the only source of its log and its state.
+fn assert_store_restores_a_node(version: &str) {
+    let (network, index) = (extract_network(version), ARCHIVED_VALIDATORS[0]);
+    let directory = network.path();
+    fs::remove_dir_all(locate_node(directory, index).0.join("data")).unwrap();
+    let summary = run_command(
+        directory,
+        &format!("restore --json --dir validator-{index}"),
+    );
+    let snapshot_height = summary.assert_exit(0).parse_json()["snapshot_height"].as_u64();
+    assert!(snapshot_height > Some(0));
+    run_node_alone(directory, index, snapshot_height.unwrap());
+
+    let audit = audit_node(directory, index);
+    let expected = read_expected(directory, &format!("audit-{index}.json"));
+    let expected: Value = serde_json::from_str(&expected).unwrap();
+    for field in ["transaction_count", "settled_count"] {
+        assert_eq!(audit[field], expected[field], "{field}");
+    }
+}
+
 fn assert_log_is_equal(directory: &Path) {
     let log = parse_lines(&read_from_node(directory, "log --transactions --json"));
     let expected_log = parse_lines(&read_expected(directory, "log.jsonl"));
@@ -278,7 +303,10 @@ fn extract_network(version: &str) -> TempDir {
 fn read_archived_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
     ["archive-1", "archive-2"]
         .iter()
-        .flat_map(|name| fs::read_dir(directory.join(name)).unwrap())
+        .map(|name| directory.join(name))
+        // Since 0.6.0, a network has stores instead.
+        .filter(|_| !directory.join("store-1").exists())
+        .flat_map(|path| fs::read_dir(path).unwrap())
         .map(|entry| entry.unwrap().path())
         .filter(|path| path.is_file())
         .map(|path| (path.display().to_string(), fs::read(path).unwrap()))
