@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 87 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 43 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 44 |
 | [Input was misread](#input-was-misread) | 30 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 22 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 20 |
@@ -17,7 +17,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 22 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
-| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 34 |
+| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 35 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 22 |
 | [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 32 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 41 |
@@ -164,6 +164,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
 - [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)
 - [The repetition of a settled payment with an added UETR was reported as expired](bug-until-final-expired-for-settled-id.md)
+- [An undated payment matched any quoted date](bug-undated-holder-matches-any-date.md)
 
 ## Input was misread
 
@@ -414,6 +415,7 @@ See [the lease](../freshness-lease.md).
 - [A settlement account that another member held received payments](bug-settlement-account-holder-unchecked.md)
 - [A validator in state transfer could not be offered a change](bug-state-transfer-misses-offered-change.md)
 - [`change submit` could not observe a change that ended its own credential](bug-submit-own-suspension-unknown.md)
+- [After a lost keyring, the gateway did not start](bug-gateway-checks-key-before-changes.md)
 
 ## A scope or a revocation was not enforced, or a scope did not suffice
 

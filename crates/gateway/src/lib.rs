@@ -114,7 +114,11 @@ pub async fn run_gateway(
         config,
     });
     let mut tasks = tokio::task::JoinSet::new();
-    gateway.check_decryption_key()?;
+    // A change that this client has not followed yet may have replaced the key.
+    if gateway.check_decryption_key().is_err() {
+        gateway.bank.client.get_head_height().await?;
+        gateway.check_decryption_key()?;
+    }
     tasks.spawn(gateway.clone().refresh_accounts().map(Ok));
     tasks.spawn(gateway.clone().follow_feed());
     tasks.spawn(gateway.clone().close_idle_readers().map(Ok));

@@ -4,6 +4,7 @@
 mod harness;
 mod hub;
 
+use harness::changes::{prepare_change, submit_change};
 use harness::{Devnet, Process, Signal, send_signal};
 use hub::*;
 use vatrena_gateway::hub_client::{
@@ -716,4 +717,22 @@ async fn a_cursor_above_the_agreed_block_of_a_recovery_is_refused() {
     let next_cursor = read_cursor(&devnet, &kept_cursor).await.unwrap();
     assert!(next_cursor.ends_with("r1"), "{next_cursor}");
     read_cursor(&devnet, &next_cursor).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_starts_with_the_keyring_that_has_replaced_a_lost_one() {
+    let mut devnet = Devnet::start(1);
+    let directory = devnet.get_directory();
+    std::fs::remove_file(directory.join("keys/member-0.keyring")).unwrap();
+    let output = devnet
+        .run_command("member new-encryption-key")
+        .assert_exit(0);
+    let options = format!("--encryption-key {}", output.stdout.trim());
+    let members = [("member-0", "client.toml".to_owned())];
+    submit_change(directory, &prepare_change(directory, &options, &members));
+
+    // The new gateway's genesis file has only the lost key.
+    devnet.restart_with_options("--gateways");
+    let mut hub = Hub::open_connection(&devnet, 0).await;
+    assert!(hub.read_all("").await.is_empty());
 }

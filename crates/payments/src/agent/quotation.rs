@@ -41,12 +41,21 @@ impl Agent<'_> {
             self.check_quoted_date(inquiry)?;
             // A resending may change the date only if it has a UUID.
             let is_uuid = |id: &PaymentId| matches!(id.to_canonical(), PaymentId::Uetr(_));
-            if let Some((stated, own)) = reference.date.zip(transaction.get_business_date())
+            if let Some(stated) = reference.date
                 && !inquiry.ids.iter().any(is_uuid)
             {
-                return Err(ReasonCode::Narrative.with_message(format_args!(
-                    "the payment with these ids is dated {own}, and not {stated}"
-                )));
+                if let Some(own) = transaction.get_business_date() {
+                    return Err(ReasonCode::Narrative.with_message(format_args!(
+                        "the payment with these ids is dated {own}, and not {stated}"
+                    )));
+                }
+                if inquiry.namespace == IdNamespace::Payment
+                    && self.is_outgoing_payment(transaction)
+                {
+                    return Err(ReasonCode::Narrative.with_message(format_args!(
+                        "the payment with these ids has no date, and is not that of {stated}"
+                    )));
+                }
             }
         }
         // A status request about a return, a recall or a refusal quotes the parties of its original.
@@ -73,6 +82,16 @@ impl Agent<'_> {
             ))),
             None => self.check_quoted_amount(reference, transaction),
         }
+    }
+
+    /// Returns whether `transaction` is a payment from this bank that its hub has not received. A hub dates each
+    /// payment that it sends, but may quote the booking day of an undated one that it has received.
+    fn is_outgoing_payment(self, transaction: &Transaction) -> bool {
+        let header = transaction.get_payment_header();
+        header.is_some_and(|header| header.member == self.member)
+            && Transfer::from_transaction(transaction).is_some_and(|transfer| {
+                self.genesis.find_settling_member(transfer.payee) != Some(self.member)
+            })
     }
 
     /// Returns whether the agents in `inquiry` show that it may be about the follow-up of another bank. Only this

@@ -466,3 +466,39 @@ fn earlier_messages_keep_their_content_and_status_after_a_bic_has_moved() {
         Status::Withheld(Withholding::SimilarPayment)
     );
 }
+
+#[test]
+fn quoted_date_selects_an_undated_payment_only_at_the_creditor_bank() {
+    let banks = Banks::new();
+    let transfer = Transfer {
+        payer: parse_account("alice"),
+        payee: parse_account("member-1.EUR"),
+        currency: get_euro(),
+        amount: 500,
+    };
+    let details = PaymentDetails {
+        reference: Some("T1".parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    let holder = execute_payment(&Payment::new(transfer, details, ""), Outcome::Settled, true);
+    let selects_holder = |bank_index, quotation: &str| {
+        let xml = format!(
+            "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03\"><FIToFIPmtStsReq><GrpHdr><MsgId>M</MsgId>\
+             <CreDtTm>2027-01-09T09:00:00Z</CreDtTm></GrpHdr><TxInf><OrgnlTxId>T1</OrgnlTxId>{quotation}</TxInf>\
+             </FIToFIPmtStsReq></Document>"
+        );
+        let Ok(Request::References(message)) = Request::parse(xml.into(), &ReadOptions::default())
+        else {
+            unreachable!("the message is a valid pacs.028");
+        };
+        let agent = banks.create_agent(bank_index);
+        let inquiries = agent.create_inquiries(MessageType::StatusRequest, message.references);
+        agent
+            .check_quotation(&inquiries.unwrap()[0], &holder.transaction)
+            .is_ok()
+    };
+    let quotation = "<OrgnlTxRef><IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt></OrgnlTxRef>";
+    assert!(selects_holder(0, ""));
+    assert!(!selects_holder(0, quotation));
+    assert!(selects_holder(1, quotation));
+}
