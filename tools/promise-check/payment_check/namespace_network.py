@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import shutil
-import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +20,7 @@ _CLIENT_HOST = "clients"
 _HOSTS = (*MEMBERS, FOLLOWER, JOINING_MEMBER, _CLIENT_HOST)
 _LYING_INDEX = MEMBERS.index(LYING_MEMBER)
 _S3_PORT = 8443
+_S3_SERVICES = ("master", "volume", "filer", "s3")
 _S3_CREDENTIALS = {"accessKey": "node", "secretKey": "secret"}
 _WAIT_TIMEOUT_S = 240
 
@@ -156,11 +156,14 @@ class NamespaceNetwork(Network):
                 _S3_CREDENTIALS
             )
         )
+        # The server names its sockets in /tmp by these ports, so concurrent runs need their own.
+        first_port = 10_000 + len(_S3_SERVICES) * (os.getpid() % 2_400)
+        ports = (f"-{name}.port={port} " for port, name in enumerate(_S3_SERVICES, first_port))
         command = (
             f"weed server -dir=. -ip={host} -ip.bind={host} -master.telemetry=false "
             "-master.volumeSizeLimitMB=256 -volume.max=100 -volume.minFreeSpace=0 "
             f"-s3 -s3.config=s3.json -s3.port.iceberg=0 -s3.port.https={_S3_PORT} "
-            "-s3.cert.file=s3.pem -s3.key.file=s3.key "
+            f"-s3.cert.file=s3.pem -s3.key.file=s3.key {''.join(ports)}"
             "-s3.localSocket=s3.sock -filer.localSocket=filer.sock"
         )
         with (
@@ -170,7 +173,7 @@ class NamespaceNetwork(Network):
             try:
                 yield server
             finally:
-                os.kill(server.pid, signal.SIGKILL)
+                server.kill()
 
     def _is_ready(self, node: str) -> bool:
         return bool(node == LYING_MEMBER and self.behavior) or super()._is_ready(node)
