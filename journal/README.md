@@ -114,6 +114,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [The checks of release 0.6.0](release-0.6.0.md)
 - [Independent fault tests of the redesigns](fault-tests-of-0.6.0.md)
 - [Independent tests of the object store, of changes without a restart, and of the fixed deadlines](fault-tests-of-stores-and-changes.md)
+- [Independent check of the promises of 0.6.0](fault-tests-of-the-release.md)
 - [Independent check of the promises](promise-check.md)
 - [An independent attempt to get a double payment or a false status](payment-check.md)
 - [A second attempt, and the first test of instant payments](payment-check-2.md)
