@@ -36,9 +36,10 @@ def _build_parser() -> argparse.ArgumentParser:
     campaign = commands.add_parser("campaign", help="send random versions of payments")
     instant = commands.add_parser("instant", help="reserve, answer, recall and return payments")
     gateway = commands.add_parser("gateway", help="exchange ISO 20022 messages through gateways")
-    gateway.add_argument("--schemas", type=_resolve_path, help="validate with these XSD files")
     gateway.add_argument("--admit-member", action="store_true", help="a bank joins during the run")
     resending = commands.add_parser("resending", help="resend all messages on later days")
+    for command in (campaign, gateway, resending):
+        command.add_argument("--schemas", type=_resolve_path, help="validate with these XSD files")
     parser.set_defaults(schemas=None, admit_member=False)
     for command in (campaign, instant, gateway, resending):
         command.add_argument(

@@ -23,6 +23,7 @@ from .instructions import Channel, get_member, send_instruction
 from .library import look_up_with_library, send_with_library
 from .network import FOLLOWER, LIES_FILE_NAME, MEMBERS, Network
 from .oracle import Lookup, Oracle, Sending
+from .schemas import validate_messages
 from .workload import OPENING_BALANCES, Workload
 
 _SENDER_COUNT = 12
@@ -104,6 +105,8 @@ class Campaign:
     def run_check(self) -> Findings:
         findings = self.record_run().check_answers()
         findings.counts += self._findings.counts
+        reports = map(Path.read_text, self._network.directory.glob("files/*.report.xml"))
+        validate_messages(reports, self._scenario.schema_directory, findings)
         return findings
 
     def record_run(self) -> Oracle:

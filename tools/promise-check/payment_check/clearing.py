@@ -5,7 +5,6 @@ import csv
 import itertools
 import json
 import random
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
@@ -19,8 +18,9 @@ from .deployment import admit_member, create_token
 from .gateways import INSTANCE_COUNT, Gateways
 from .hub import Hub
 from .hub_traffic import HubTraffic
-from .messages import CUSTOMER_IBANS, CUSTOMER_MARKER, find_schema_name
+from .messages import CUSTOMER_IBANS, CUSTOMER_MARKER
 from .network import FIRST_FREE_PORT_OFFSET, LIES_FILE_NAME, MEMBERS, Network
+from .schemas import validate_messages
 
 *_BANKS, _THIRD_BANK = MEMBERS
 _JOINING_BANK = _BANKS[-1]
@@ -38,8 +38,9 @@ class ClearingCampaign:
     def run_check(self) -> Findings:
         findings = ClearingOracle(self.record_run()).check_record()
         findings.counts += self._findings.counts
-        if self._scenario.schema_directory:
-            self._validate_messages(self._scenario.schema_directory, findings)
+        inboxes = (xml for bank in self._record.banks.values() for xml in bank.inbox)
+        messages = *self._record.responses, *inboxes
+        validate_messages(messages, self._scenario.schema_directory, findings)
         return findings
 
     def record_run(self) -> ClearingRecord:
@@ -158,12 +159,3 @@ class ClearingCampaign:
             for text in (CUSTOMER_MARKER, *CUSTOMER_IBANS)
             if text.encode() in data
         ]
-
-    def _validate_messages(self, schema_directory: Path, findings: Findings) -> None:
-        inboxes = (xml for bank in self._record.banks.values() for xml in bank.inbox)
-        for xml in (*self._record.responses, *inboxes):
-            schema = schema_directory / f"{find_schema_name(xml)}.xsd"
-            command = ["xmllint", "--noout", "--nonet", "--schema", str(schema), "-"]
-            result = subprocess.run(command, input=xml, capture_output=True, text=True)
-            findings.check_condition(result.returncode == 0, "schema", f"{result.stderr}: {xml}")
-            findings.counts["validated messages"] += 1

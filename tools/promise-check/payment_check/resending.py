@@ -22,6 +22,7 @@ from .campaign import CampaignScenario
 from .gateways import INSTANCE_COUNT, Gateways
 from .messages import Transfer, parse_items
 from .network import BICS, FIRST_FREE_PORT_OFFSET, MEMBERS, Network
+from .schemas import validate_messages
 
 _BANKS = MEMBERS[:3]
 _OPENING_BALANCE = 10**6
@@ -191,6 +192,7 @@ class ResendingCampaign:
         if response.status != HTTPStatus.OK:
             self._findings.counts[f"HTTP {response.status}"] += 1
             return ""
+        validate_messages([response.body], self._scenario.schema_directory, self._findings)
         [report], [request] = parse_items(response.body), parse_items(xml)
         status = report.get_status()
         self._findings.counts[f"{request.type} {status} {report.get_reason()}".strip()] += 1
