@@ -76,6 +76,35 @@ A node fetches results from its peers during a state transfer, for a repair, and
 | 8 | 819,000; 805,000; 856,000 | 434,000; 453,000; 448,000 |
 | 24 | 842,000; 815,000; 846,000 | 881,000; 938,000; 895,000 |
 
+## Results
+
+Payments a second, on 24 vCPUs unless stated. Version 0.5.0 lacks `vatrena-bench capacity`, so its source took presigned payments through the API; its four `verify` threads were the limit.
+
+| Machine | Payments | Version | Runs |
+|---|---|---|---|
+| EPYC | Plain | 047f9a2 | 242,000; 224,000; 242,000 |
+| | | b0f94094 | 635,000; 631,000; 905,000 |
+| | | 7ac3084d | 663,000; 936,000; 667,000 |
+| | Plain, 24 senders | b0f94094 | 859,000; 892,000; 873,000 |
+| | Plain, 8 vCPUs | b0f94094 | 423,000; 427,000; 428,000 |
+| | Two ids | b0f94094 | 673,000; 718,000; 784,000 |
+| | Instant | 7ac3084d | 273,000; 283,000; 293,000 |
+| Xeon, at a load average of 50 | Plain | 608835a3 | 1,083,000; 1,008,000; 627,000 |
+
+The slow plain runs on the EPYC took the same CPU time per payment as the fast ones, and no batch waited longer than 1.1 s. So the source probably appended too slowly for a part of them; the cause was not found.
+
+With 40 million accounts on the EPYC, in `large-state`:
+
+| | 047f9a2 | 7ac3084d |
+|---|---|---|
+| Resident bytes per account | 497, 494, 492 | 237, 238, 237 |
+| First start, s | 78, 83, 83 | 14.5, 15.2, 17.3 |
+| Restart from a snapshot, s; one run | | 2.9 |
+| Longest settlement with a snapshot at 30,000 a second, ms; one run | 223 | 116 |
+| Peak memory in that run, GiB | 23.5 | 9.5 |
+
+The load of the second and third runs was void in both versions, since the validator did not vote. The script had restored its directory from hard links, which the first run had probably modified.
+
 ## What did not gain, or was not built
 
 - **Compiler settings.** One codegen unit changed nothing in the signatures, and thin LTO nothing in the node: 22.5-23.4 against 22.1-23.8. Fat LTO gained 5 to 9% in one noisy timing of the signatures alone, and was not adopted.
