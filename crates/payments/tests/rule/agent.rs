@@ -502,3 +502,25 @@ fn quoted_date_selects_an_undated_payment_only_at_the_creditor_bank() {
     assert!(!selects_holder(0, quotation));
     assert!(selects_holder(1, quotation));
 }
+
+#[test]
+#[should_panic(expected = "the resending has another reason")]
+fn a_resending_keeps_its_reason_at_a_gateway_that_lacks_its_creditor_agent() {
+    let banks = Banks::new();
+    let outcome = Outcome::InsufficientFunds;
+    let own = execute_payment(&banks.create_payment(), outcome, true);
+    // A gateway whose directory lacks the creditor agent derives no transfer from the same message.
+    let resending = Payment {
+        transfer: None,
+        ..banks.create_payment()
+    };
+    let context = StatusContext {
+        horizon: Day::MIN,
+        genesis_version: 5,
+    };
+    assert_eq!(
+        resending.compute_status(&own, &[], context).unwrap().status,
+        Status::Rejected(Rejection::Ledger(outcome)),
+        "the resending has another reason"
+    );
+}
