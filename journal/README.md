@@ -119,6 +119,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [An independent attempt to get a double payment or a false status](payment-check.md)
 - [A second attempt, and the first test of instant payments](payment-check-2.md)
 - [A third attempt: instant payments, the gateway and encrypted payloads](payment-check-3.md)
+- [A fourth attempt: what a message quotes, tokens, restores and a member that joins](payment-check-4.md)
 - [Review of the protocol against the code](protocol-review.md)
 - [Second review of the protocol](protocol-review-2.md)
 - [A model's review of the send budget, the lottery and the budget of lateness](protocol-review-4.md)
