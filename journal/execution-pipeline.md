@@ -105,6 +105,10 @@ With 40 million accounts on the EPYC, in `large-state`:
 
 The load of the second and third runs was void in both versions, since the validator did not vote. The script had restored its directory from hard links, which the first run had probably modified.
 
+In one capacity run with 40 million uniform accounts at 150,000 payments a second, the longest settlement took 248 ms while a snapshot was written, and the start 12.4 s. Another exceeded its time limit.
+
+**200 million accounts remain unmeasured.** Generating them takes 456 s. The first attempt then reached its time limit. In the second, which shared the machine with those runs, the node's process was gone when the script looked for it, and its log was not kept.
+
 ## What did not gain, or was not built
 
 - **Compiler settings.** One codegen unit changed nothing in the signatures, and thin LTO nothing in the node: 22.5-23.4 against 22.1-23.8. Fat LTO gained 5 to 9% in one noisy timing of the signatures alone, and was not adopted.
