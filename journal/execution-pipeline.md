@@ -108,6 +108,7 @@ The load of the second and third runs was void in both versions, since the valid
 In one capacity run with 40 million uniform accounts at 150,000 payments a second, the longest settlement took 248 ms while a snapshot was written, and the start 12.4 s. Another exceeded its time limit.
 
 **200 million accounts remain unmeasured.** Generating them takes 456 s. The first attempt then reached its time limit. In the second, which shared the machine with those runs, the node's process was gone when the script looked for it, and its log was not kept.
+By calculation it had to refuse the file: the benchmark gives each account 10^11 minor units, so more than 92 million accounts exceed a currency's largest supply of 2^63 - 1.
 
 ## What did not gain, or was not built
 
