@@ -290,3 +290,133 @@ Alternating runs on 32 cores, in milliseconds. The host withheld CPU time in the
 | `60e8cc4` | 160, 134, 135 | 259, 205, 217 | 332, 249, 264 | 624, 630, 641 |
 
 Three pairs with `561b636` were inconclusive, since the host withheld 260 to 600 CPU seconds per run: the commit p99 was 28.9, 8.5 and 4.9 s at 0.4.0, against 10.4, 19.4 and 10.0 s.
+
+## The figures in the manual of 0.5.0
+
+They are from `30c8bbe` unless stated, with Δ = 100 ms. Times are in milliseconds, and percentiles leave out the first 5 s.
+
+### 64 hosts
+
+Each validator had a virtual machine with 8 AMD EPYC vCPUs, 32 GiB and ext4. 28 more with 4 vCPUs ran the clients, and four each read the whole log. These hosts are noisy:
+
+- A user-space tunnel joins them. A control message takes 16 ms at p50 and 57 ms at p99, of which the workload adds 1-5.
+- The hypervisor withholds 3-5% of a host's CPU time on average, and 16-47% on the worst host of a run.
+
+The clients of one load process verify each certificate once between them. The workloads' 60 s were cut to the durations below.
+
+```sh
+vatrena-bench generate workloads/main.toml --duration-s 20 --hosts hosts.txt --dir run --name "$NAME"    # on every host
+vatrena-bench host --dir run --name "$NAME" --start-at "$START" --embedded-nodes --leave-down --catch-up-timeout-s 6 --result "$NAME.json.gz"
+vatrena-bench merge *.json.gz --report report.json
+```
+
+#### The main workload
+
+150,000 payments a second from 30,000 connections, with four members on bulk links of 1-3 s.
+
+| Workload | Duration | Commit p50 | Commit p99 | Settle p99 | Control messages over Δ |
+|---|---|---|---|---|---|
+| Target | | | 200 | 400 | 0.01% |
+| `main`, three runs | 20 s | 193, 189, 194 | **285, 287, 281** | 342, 353, 343 | 0.11-0.17% |
+| `main` at 15,000 a second | 12 s | 139 | 180 | 216 | 0.004% |
+
+The first second of a run is slower, with a p99 of up to 573. No leader was replaced.
+
+At p50, a payment waits 22 ms for its batch to be sealed, 95 for dissemination, and 69 for ordering. The hosts' delay per
+message is the largest cost: with a hop of h, the floor is [about 130 + 5h at p99](packets-and-wake-ups.md). A validator sent the ledger's bytes once on average, and used 2.8 cores and at most 1.4 GiB.
+
+| Threads | `verify` | `bulk` | `api` | `control` | `executor` | `batch-writer` | `state-hasher` |
+|---|---|---|---|---|---|---|---|
+| Cores per validator | 1.13 | 0.33 | 0.25 | 0.25 | 0.24 | 0.18 | 0.15 |
+
+A client that reads and verifies the whole log was 289-422 behind at p99. These hosts carry about 150 MB/s, which 300,000 payments a second exceed.
+
+`main-reads` adds 100,000 reads a second. In one run of 12 s, on a build shortly before `6eb30c0`, all were answered: lookups at a p99 of 89 (target 50), and proven balances
+at 194 (target 300). The commit p99 was 287, against 264 for `main` on that build.
+
+#### Faults
+
+At 150,000 payments a second. Every run carried the whole load and agreed on one log. **All but one exceeded their workload's
+`max_wait_ms`**, which the checker reports under P9.
+
+| Workload | Duration | Commit p50 | Commit p99 | Settle p99 | Longest wait | Control messages over Δ |
+|---|---|---|---|---|---|---|
+| `main-byzantine`, three runs | 36 s | 268, 276, 277 | **627, 728, 1,863** | 1,162, 1,283, 2,462 | 2,480, 2,616, 5,109 | 0.79-1.27% |
+| Target | | | 500 | 800 | 1,500 | 0.4% |
+| `main-crash`, three runs | 42 s | 202, 205, 201 | **706, 755, 8,208** | 899, 913, 8,397 | 1,554, 1,460, 22,495 | 0.07-0.11% |
+| Target, while 31 are down | | | 400 | | 1,000 | |
+
+- `main-byzantine`: the tail comes from the start of the attacks and from Byzantine leaders; the third run drew three of them in a row. In most other seconds, p99 is 370-600. An honest
+  validator sent 1.5 times the ledger's bytes, which brings these hosts close to their limit.
+- `main-crash`: p99 is about 1,000 in the 2 s after 31 are down, and then 490-810. Every certificate needs all 33 others, so the most starved host
+  [sets the pace](bare-quorum.md). In the third run, the generator of one load host fell 7 s behind before the crash, and it had all of the slowest 1%.
+- Every replaced leader was Byzantine or crashed. Counting each late message against a validator, however, up to 56 were faulty: these hosts do not
+  meet Δ = 100 ms under attack. Choose Δ with `vatrena probe` ([launch.md](../docs/launch.md)).
+
+#### Runs without a full report
+
+In these, one to four validator hosts delivered no result in time. The figures are from the histograms of all client hosts, one run each, and **no history was checked**.
+
+| Workload | Duration | Result | Target |
+|---|---|---|---|
+| `main-leaders` | 52 s | Commit p99 1,308; over 1,000 in 16 of the seconds; longest wait 3,088 | 1,000 in every second; 1,500 |
+| `main-change` | 38 s | The change made payments wait for up to 8,237 | 1,000 |
+| `main-feeds` | 15 s | Commit p99 310. A member's feed was 6,828 behind at p99, and an account's 9,224 | 300 |
+
+### 16 hosts for 30 minutes
+
+`endurance` at `bc036d9`, on such hosts, with archiving: 270 million payments, all committed, at a p50 of 233 and a p99 of 591. By minute, p99 was 449-947, without a clear trend. Each host has four
+times the clients of `main`, and is saturated. The largest validator's memory grew from 1.5 GiB to 2.2 GiB after 10 minutes and 2.6 GiB after 30, so it is not yet shown to be flat.
+The validator on a slow link [never caught up](byte-budget.md#a-slow-validator-that-never-caught-up), which the checker reports under P5.
+
+### One machine
+
+16 validators on 32 vCPUs of an AMD EPYC (Zen 5, with AVX-512 IFMA), data on tmpfs, in a real-time scheduling class.
+
+```sh
+cargo build --release
+chrt --rr 1 target/release/vatrena-bench run workloads/tight-links-silent.toml --dir /dev/shm/run --report report.json
+```
+
+`local-ids` offers 30,000 payments a second, each with two ids. It ran alternately at two commits, on another 32-core AMD EPYC and without `chrt`. No run had a violation.
+The host withheld 16 CPU seconds in the second run of `d43a3d7`, and at most 5 in the others.
+
+| Commit | Commit p50 | Commit p99 | Settle p99 | CPU seconds of the validators |
+|---|---|---|---|---|
+| `047f9a2` (0.5.0) | 246, 179, 185, 166 | 1,211, 376, 330, 283 | 1,808, 439, 399, 346 | 460, 445, 431, 441 |
+| `d43a3d7` | 155, 269, 186, 154 | 316, 628, 396, 268 | 377, 749, 478, 324 | 451, 434, 436, 444 |
+
+Its clients are on loopback, so these runs leave out the pacing of the API. In `local-attacks`, the longest wait was 890.
+`vatrena balance` takes about 101 on a devnet, since its [head proof](../docs/freshness.md) waits for Δ, against 40 to 62 in 0.5.0. Those are three alternating runs on a busy machine, of a test build against a release build.
+
+The `tight-links` workloads offer 20,000 a second for 25 s, on links of 2.2 times the ledger's rate; 2.3 times what the links carry of it, since they omit the chain id. 7 validators turn faulty after 3 s.
+The target for them is 1.5 times the p99 under crashes, a settle p99 of 800, and a longest wait of 1,500.
+
+| Faulty validators | Commit p99 | Settle p99 | Longest wait | Meets the target |
+|---|---|---|---|---|
+| None, for 16 s | 148 | 168 | 200 | |
+| Crashed | 264 | 281 | 761 | |
+| The mix of `tight-links-byzantine` | 149 | 338 | 885 | Yes |
+| `censor` | 152 | 176 | 576 | Yes |
+| `equivocate` | 150 | 273 | 562 | Yes |
+| `flood` | 184 | 337 | 654 | Yes |
+| `silent`, two runs | 295, 270 | 309, 286 | 1,697, 1,425 | In one run |
+| `withhold_body`, two runs | 173, 336 | 411, 640 | 1,452, 1,583 | In one run |
+| `false_ack`, two runs | 267, 297 | 1,122, 1,299 | 2,210, 2,326 | No |
+| `free_ride`, two runs | 489, 662 | 506, 679 | 1,846, 1,810 | No; p99 is about 290 from 5 s after its start |
+
+A further run with crashes had a p99 of 16,474: the hypervisor withheld 13% of the machine's CPU time, and the generator fell 4 s behind. In `tight-links-overload`, p99 was
+303 five seconds after the overload, and normal a second later. [Byzantine owners](../docs/lanes.md) can cost more than any behavior above.
+
+`local-64`, `unshaped-16` and `unshaped-64` saturate one machine's CPU and miss their targets; the [journal](packets-and-wake-ups.md) has
+their costs without IFMA. [network.md](../docs/network.md) times control traffic on a full link.
+
+### An old ledger
+
+One validator executes 5.6 million payments with two ids each ([method](../docs/benchmark.md)). Three alternating runs at `bc036d9`, on one of the 8-core hosts, with the index on its disk.
+The targets are 300,000 a second and 10 s with two billion ids, which that disk does not hold; the [journal](earlier-figures.md#two-billion-ids-on-a-busy-machine) has that size on a busy machine.
+
+| Stored ids | Payments a second | Peak memory | Restart after SIGKILL |
+|---|---|---|---|
+| 0 | 527,000; 538,000; 505,000 | 0.9 GiB | 5.3 to 6.0 s |
+| 900 million | 525,000; 516,000; 408,000 | 3.1 GiB | 3.6 to 5.9 s |

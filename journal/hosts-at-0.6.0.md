@@ -55,11 +55,70 @@ On four hosts, a replay read 110 MB/s from the disk, since these machines keep a
 A healthy validator used 3.3 to 3.5 cores on these hosts. In `perf`, payment signatures were about 40% of that. Dissemination, authentication of batches, execution, the writer, consensus and
 state hashing took 5 to 12% each, and no function outside the signatures took over 3%.
 
-## Next
-
-Submissions need only the node's own execution to know every revocation. With that rule and a larger backlog of executed blocks, commits could go on for about ten seconds without certificates.
-
 ## Questions for the release
 
 5. Do the [fixed deadlines](fixed-deadlines.md), and commits that go on without result certificates, remove the collapse? One machine cannot run 64 validators at this rate.
 6. What are the figures of the main workloads, beside those of 0.5.0 on the same hosts in the same minutes?
+
+## The runs of the release
+
+Five clusters ran these, in this order. The steal is the mean over the validators' hosts, and then that of the worst one. The third and the fourth cluster had eight spare hosts, which replaced the worst ones after each run; that lowered the mean from 18% to about 11% once, and hardly at all the second time.
+The rate is 150,000 a second unless stated. "Unresolved" means that over 1% of the payments had no receipt 30 s after the load.
+
+| Build | Workload | Steal, % | Committed a second | Commit p50 | Commit p99 |
+|---|---|---|---|---|---|
+| b2be7f38 with 786ca73f | `main` | 6; 34 | 149,980 | 164 | 290 |
+| b2be7f38 with 786ca73f | `main-crash` | 6; 36 | 149,849 | 184 | 1,942 |
+| About 2fcf303c, with a34d524e and e86eb8ee | `main-crash` | 17; 63 | 99,191 | 317 | Unresolved |
+| a34d524e | `main` | 18; 58 | 149,980 | 259 | 563 |
+| a34d524e | `main-instant` | 13; 53 | 74,976 | 209 | 401 |
+| a34d524e with e86eb8ee | `main-crash` | 12; 51 | 127,555 | 256 | Unresolved |
+| a34d524e | `main-byzantine` | 11; 39 | 149,854 | 346 | 1,488 |
+| a34d524e | `target` | 10; 55 | 235,799 | 1,135 | 24,117 |
+| c48e4cbc | `main` | 17; 62 | 149,980 | 319 | 928 |
+| c48e4cbc | `main-feeds` | 15; 51 | 149,980 | 276 | 670 |
+| c48e4cbc | `main-crash` | 14; 48 | 123,121 | 276 | Unresolved |
+| 047f9a2 | `main` | 15; 63 | 149,980 | 308 | 1,390 |
+| c48e4cbc | `main` | 15; 53 | 149,980 | 233 | 1,133 |
+| 703b64e0 | `main` | 21; 57 | 149,820 | 247 | 557 |
+| 047f9a2 | `main` | 18; 58 | 149,820 | 259 | 1,544 |
+| 703b64e0 | `main-crash` at 75,000 | 18; 56 | 74,922 | 198 | 839 |
+| 047f9a2 | `main-crash` at 75,000 | 17; 52 | 70,176 | 244 | 6,193 |
+| 703b64e0 | `main-change` | 16; 53 | 149,872 | 208 | 840 |
+| 703b64e0 | `main-byzantine` | 16; 54 | 149,872 | 351 | 995 |
+| 703b64e0 | `main-crash` at 75,000 | 17; 70 | 58,472 | 200 | 12,321 |
+| 047f9a2 | `main-crash` at 75,000 | 19; 46 | 74,917 | 240 | 965 |
+| 703b64e0 | `main` | 15; 61 | 149,852 | 179 | 281 |
+| 047f9a2 | `main` | 21; 58 | 149,852 | 263 | 451 |
+| 703b64e0 | `main-crash` at 75,000 | 16; 58 | 74,860 | 197 | 1,421 |
+| 047f9a2 | `main-crash` at 75,000 | 16; 54 | 74,847 | 241 | 1,614 |
+| 703b64e0 | `main` | 19; 68 | 149,734 | 225 | 521 |
+| 047f9a2 | `main` | 21; 65 | 149,734 | 333 | 2,933 |
+| 703b64e0 | `main-byzantine` | 21; 60 | 103,970 | 8,045 | 27,591 |
+| 703b64e0 | `main-crash` | 17; 56 | 128,915 | 272 | Unresolved |
+| 703b64e0 | `main-instant` | 17; 60 | 74,840 | 205 | 553 |
+| 703b64e0 | `main-byzantine` | 18; 57 | 121,368 | 2,345 | 13,279 |
+| 703b64e0 | `catch-up` | 15; 54 | 149,820 | 170 | 443 |
+
+No run lost a payment or forked. Every run with a fault exceeded its longest wait. The second `main` of c48e4cbc replaced a timely leader in its first second, and in the last `main` of 047f9a2 a validator had not caught up after 10 s.
+Five further runs missed their start time or had an invalid argument, and have no result.
+
+### What they showed
+
+**The collapse is gone where the survivors have the CPU time, and remains where they do not.** The one `main-crash` whose worst survivor had a steal of 36% carried the whole load. The four others each had survivors at about 50% or more, and these were up to 30 s behind before the crash.
+No `main-crash` of the final build ran on quiet hosts, so the later changes have only the simulation's figures: [direct copies for a dead relay](hot-lanes.md#when-relays-crash) and [ordering beside a survivor with gaps](bare-quorum.md#a-survivor-with-gaps).
+At half of the rate, the two versions cannot be told apart with 31 down: each had one run of three with a p99 over 6 s. The leader's crash costs about half of what it did.
+
+**Commits go on without result certificates** since 786ca73f. A node learns revocations from its own execution, so a submission needs no certified state. 15 s of payments may await settlement, and the executed blocks that wait for certificates may take 640 MiB instead of 96.
+That does not help a survivor that is 27 s behind and executes only at the live rate, as at least two runs had: commits resumed, and then stopped at that bound.
+
+| What still delays a bare quorum | Evidence | An idea that was not tried |
+|---|---|---|
+| Old pushes arrive before new ones | After the crash, one survivor received about 350 MB that it had not requested, over 5 s. They probably waited in socket buffers, which the owner's test for congestion does not see | Bound those buffers by the round trip |
+| A lagging host fetches slowly | Sources declined more bytes than they served to it, and declined bytes count against its pace. It fetched 5 to 10 MB/s | A rank for validators that a quorum needs |
+| Rate control misses a queue | With 31 down, its estimate is the minimum over the live peers. 12 of one host's 32 control links were seconds late while it raised its limit for catch-up | The delay of the fastest quorum, for that limit alone |
+| Starvation lowers the ledger's rate | In the third `main-byzantine`, the rate fell to about 55 MB/s while correct hosts were 15 to 25 s behind | None. Whether the earlier end of pushes to a congested peer makes this more likely was not measured |
+
+**Huge pages** for the allocator ran on every second host of one run. The median validator used 2.25 cores instead of 2.32, and 1,288 MiB instead of 1,142.
+
+**`target`** saturates these hosts at 250,000 a second: they were 11% idle, and execution, which has the lowest priority, fell behind.

@@ -13,4 +13,4 @@ The defects among these delays are fixed: [doubled timeouts](bug-byzantine-leade
 
 Three have no deterministic test. With exactly q validators up, [every hop waits for the slowest](../bare-quorum.md); the simulator's noisy hosts stay below a second at n = 32.
 The rest of the pause at a change is the restart of the node's machines and their replay, which neither harness runs.
-`tight-links` has [exceeded its longest wait](../../docs/performance.md#one-machine) of 1.5 s under `false_ack`, `free_ride`, `silent` and `withhold_body`. The simulator has no `free_ride`; under the others, 16 validators stayed below 1.1 s in three seeds each.
+`tight-links` has [exceeded its longest wait](../earlier-figures.md#the-figures-in-the-manual-of-050) of 1.5 s under `false_ack`, `free_ride`, `silent` and `withhold_body`. The simulator has no `free_ride`; under the others, 16 validators stayed below 1.1 s in three seeds each.
