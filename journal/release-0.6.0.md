@@ -22,7 +22,7 @@ No run forked or lost a payment.
 The three failures also occur at 917cbb0a:
 
 - **1200079517 and 1200089916 are open.** A timely validator blames a timely leader, once for a late block and once for a late complaint. Both seeds have f Byzantine validators that are near everyone. The cause was not analyzed.
-- **1200046926 is a false alarm,** by a reading of its trace that no other model has checked. The checker reports a vote without a synced header. The validator had synced that header at 3.038 s, and first voted at 3.090 s.
+- **1200046926 is a false alarm,** which [a second model confirmed](#independent-review). The checker reports a vote without a synced header. The validator had synced that header at 3.038 s, and first voted at 3.090 s.
   It had finalized another block at that height, so its checkpoint at 3.232 s rightly dropped the header. A repetition of the vote, from just before that checkpoint, was written at 3.357 s.
   The check is unchanged, so this seed still fails.
 
@@ -76,3 +76,30 @@ One pass over all 83 test binaries that use real time, and two partial ones, fou
 
 The process harness stays in `crates/cli/tests/harness`, and was not moved to `testkit`. The commands' tests already share it, and only their package gets the program's path from Cargo.
 The in-memory clusters of `consensus`, `lanes` and `execution` remain, for [the reasons given before](node-simulator.md#what-it-replaces).
+
+## Independent review
+
+A model that wrote none of the code made this review at 1b78f529.
+
+### Seed 1200046926
+
+**The failure is a false alarm, and breaks no proof.** The seed still fails at that commit, and its trace has the times given above.
+Validator 1 synced the header of view 95, height 6 before it signed the vote. At 3.199 s its block store had synced the finalized block of view 98 at that height.
+The checkpoint then dropped the header, and a stall delayed a repetition of the vote until after that.
+
+A validator can therefore send a vote whose header is no longer durable. By the code, that needs no stall and can be a first vote, since finalizing a block of a later view does not clear the current view's rounds.
+But `find_next_block` signs only after the header's sync, and `needs_logging` drops a header only when the block store durably has a finalized block at its height, as C8 allows.
+If that is the same block, its header is durable. If it is a rival, Theorem 1 excludes that the voted block is ever committed, and Theorem 3 needs only the headers of committed blocks and their ancestors.
+Lemma 5 rests on abstention, and not on stored headers.
+
+`check_synced` is thus stricter than the protocol. It should accept a vote whose signer had synced the header and has since synced a finalized block at that height. It is unchanged.
+
+### Changed tests
+
+These verdicts come from reading the changes and the code that they test. The tests were not rerun.
+
+- **ba8a3dd2 is as strict.** It still requires the refusal, the finding, its message and its action, now within one timeout instead of two, and the finding may name no party at all. The finding need not outlast the load any more. The checks that the lane continues are unchanged.
+- **680a6020 is as strict,** except that the count of evictions may arrive later. The test opens no connection while it waits, and asserts the limit of 16 connections on every poll.
+- **76e7e842 is as strict.** Its assertions are unchanged. The old input had a lock above the agreed block with a view from before the recovery, which a node must now discard. The new log has one header above the agreed block instead of three, and must still stay unchanged.
+- **04013170 is stricter.** It corrects the simulated `stat`, and adds the check that a recovered node has space for payments. The exemption that left the README belonged to the command that 222d7767 had deleted.
+- **ee150e7d is slightly less strict, and rightly so.** It differs only if a delay fault replaces one that ends later. Throttling is then excused until 2Δ after the later end, because messages that the first fault delayed still arrive until that end. The first fault alone had the same exemption.
