@@ -84,14 +84,12 @@ impl Agent<'_> {
         }
     }
 
-    /// Returns whether `transaction` is a payment from this bank that its hub has not received. A hub dates each
-    /// payment that it sends, but may quote the booking day of an undated one that it has received.
+    /// Returns whether `transaction` is a payment from this bank. A hub dates each payment that it sends,
+    /// but may quote the booking day of an undated one that it has received from another bank.
     fn is_outgoing_payment(self, transaction: &Transaction) -> bool {
         let header = transaction.get_payment_header();
         header.is_some_and(|header| header.member == self.member)
-            && Transfer::from_transaction(transaction).is_some_and(|transfer| {
-                self.genesis.find_settling_member(transfer.payee) != Some(self.member)
-            })
+            && Transfer::from_transaction(transaction).is_some()
     }
 
     /// Returns whether the agents in `inquiry` show that it may be about the follow-up of another bank. Only this

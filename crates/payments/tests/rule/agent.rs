@@ -468,11 +468,11 @@ fn earlier_messages_keep_their_content_and_status_after_a_bic_has_moved() {
 }
 
 #[test]
-fn quoted_date_selects_an_undated_payment_only_at_the_creditor_bank() {
+fn quoted_date_selects_no_undated_payment_of_the_asking_bank() {
     let banks = Banks::new();
-    let transfer = Transfer {
+    let create_transfer = |payee| Transfer {
         payer: parse_account("alice"),
-        payee: parse_account("member-1.EUR"),
+        payee: parse_account(payee),
         currency: get_euro(),
         amount: 500,
     };
@@ -480,8 +480,9 @@ fn quoted_date_selects_an_undated_payment_only_at_the_creditor_bank() {
         reference: Some("T1".parse().unwrap()),
         ..PaymentDetails::default()
     };
-    let holder = execute_payment(&Payment::new(transfer, details, ""), Outcome::Settled, true);
-    let selects_holder = |bank_index, quotation: &str| {
+    let selects_holder = |payee, bank_index, quotation: &str| {
+        let payment = Payment::new(create_transfer(payee), details.clone(), "");
+        let holder = execute_payment(&payment, Outcome::Settled, true);
         let xml = format!(
             "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03\"><FIToFIPmtStsReq><GrpHdr><MsgId>M</MsgId>\
              <CreDtTm>2027-01-09T09:00:00Z</CreDtTm></GrpHdr><TxInf><OrgnlTxId>T1</OrgnlTxId>{quotation}</TxInf>\
@@ -498,9 +499,11 @@ fn quoted_date_selects_an_undated_payment_only_at_the_creditor_bank() {
             .is_ok()
     };
     let quotation = "<OrgnlTxRef><IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt></OrgnlTxRef>";
-    assert!(selects_holder(0, ""));
-    assert!(!selects_holder(0, quotation));
-    assert!(selects_holder(1, quotation));
+    assert!(selects_holder("member-1.EUR", 0, ""));
+    assert!(!selects_holder("member-1.EUR", 0, quotation));
+    assert!(selects_holder("member-1.EUR", 1, quotation));
+    assert!(selects_holder("member-0.EUR", 0, ""));
+    assert!(!selects_holder("member-0.EUR", 0, quotation));
 }
 
 #[test]
