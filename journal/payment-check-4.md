@@ -5,7 +5,7 @@
 No [earlier attempt](payment-check-3.md) had passed an hour without a finding, and none had covered a PKCS#11 token, a restore or a member that joins. A model that wrote no product code tested those, and all verdicts are model-labelled.
 It ran from 02:31 UTC on 2027-01-10, with four validators on loopback, on a shared machine whose load average was often above 100. Commits b2be7f38 and 703b64e0 were release builds, and the others used the `dev` profile.
 
-**No program paid twice. Directed cases found false statuses until 03:54, all in the gateway. The last fix was built at 04:13, so this entry, which ends at 04:28, has no full hour without a finding.**
+**No program paid twice. Directed cases found false statuses until 03:54, all in the gateway. The last fix was built at 04:13, and the test ended at 04:37, so no full hour has passed without one.**
 
 ## Findings
 
@@ -25,7 +25,7 @@ It ran from 02:31 UTC on 2027-01-10, with four validators on loopback, on a shar
 Each reproduction passed after its fix. Only finding 10 came from a campaign; the others came from reading the source for assumptions.
 
 Findings 1, 4, 5 and 6 have one cause: the gateway reported the holder of an id unless a field was known to differ. Each fix added the fields of the last report, and each restarted the hour.
-My first report should have listed every field that a message can quote, each as different, absent and unreadable. A request that quotes only a reused id stays ambiguous.
+My first report should have listed every field that a message can quote, each as different, absent and unreadable. A request that quotes too little of a reused id [can still get another payment's status](../docs/known-issues.md).
 
 ## The check
 
@@ -40,12 +40,12 @@ My first report should have listed every field that a message can quote, each as
 Each of the eight runs reported its fault. Yet the campaigns had passed with findings 1 to 6, since no hub asked about a conflicting payment, and no gateway saw a later day.
 `gateway` now asks, and fails on b2be7f38. The new `resending` fails on b2be7f38 and on 2fdc2da3. Neither sends the cases of findings 5 and 6.
 
-| Campaign | From b2be7f38 to 703b64e0, no violation | At 47e551f4, 04:13 to 04:27 |
+| Campaign | From b2be7f38 to 703b64e0, no violation | At 47e551f4, 04:13 to 04:37 |
 |---|---|---|
-| `campaign` | 15 runs: 38,588 rows, 4,950 lies, 318 node faults, 29 restores | Seeds 10133, 10135 and 10201: 10,492 rows, 1,087 valid reports, no violation |
-| `gateway` | 10 runs: 64,660 transactions, 364 killed gateways, 27 restores, 7 admitted members, 79,392 valid messages | Seed 10131 with `--token --stores --admit-member`: 8,168 transactions, 9,802 valid messages, finding 10 |
-| `instant` | 8 runs: 3,934 lies, 125 node faults, 24 restores | Seeds 10134 and 10202: 1,289 lies, no violation |
-| `resending` | 7 runs: 15,565 answers, 14 exchanges of BICs | Seed 10132: 2,898 valid answers, no violation |
+| `campaign` | 15 runs: 38,588 rows, 4,950 lies, 318 node faults, 29 restores | Seeds 10133, 10135, 10138 and 10201: 13,060 rows, 1,362 valid reports, no violation |
+| `gateway` | 10 runs: 64,660 transactions, 364 killed gateways, 27 restores, 7 admitted members, 79,392 valid messages | Seed 10203, and 10131 and 10136 with `--token --stores --admit-member`: 26,578 transactions, 32,368 valid messages, finding 10 in seed 10131 |
+| `instant` | 8 runs: 3,934 lies, 125 node faults, 24 restores | Seeds 10134, 10139 and 10202: 1,844 lies, no violation |
+| `resending` | 7 runs: 15,565 answers, 14 exchanges of BICs | Seeds 10132 and 10137: 5,682 valid answers, no violation |
 | `upgrade`, from each release | 11 networks: 20,227 reruns with 347,846 rows | 5 networks: 9,469 reruns with 175,444 rows, no violation |
 
 Two further runs of `campaign` ended without a verdict, because a copy of the checker lacked a file.
