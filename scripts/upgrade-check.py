@@ -211,7 +211,7 @@ def activate_protocol(network: Network) -> None:
         Path("directory.toml").write_text(directory)
         for member in ["bank-b", "bank-c"]:
             network.run_command("member approve directory.toml", member)
-    options = "--protocol-version 2" + " --protect-names" * (network.old_minor == 1)
+    options = "--protocol-version 3" + " --protect-names" * (network.old_minor == 1)
     for member in MEMBERS:
         key = network.run_command("member new-encryption-key", member).strip()
         options += f" --encryption-key {key}"
@@ -290,7 +290,7 @@ def check_upgrade(network: Network, new_program: Path, base_port: int) -> None:
     upgrade_nodes(network, new_program)
     rerun_commands("before the activation")
     refusal = network.try_command(f"{PAY} 5 --reference INV-2 --unpaid-before-upgrade", "bank-a")
-    assert "--protocol-version 2" in refusal.stdout + refusal.stderr, refusal
+    assert "--protocol-version 3" in refusal.stdout + refusal.stderr, refusal
     activate_protocol(network)
     rerun_commands("after the activation")
     migrate_archive(network)

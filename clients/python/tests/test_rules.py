@@ -15,7 +15,8 @@ VECTORS = json.loads((REPOSITORY / "test-vectors" / "rules.json").read_text())
 @pytest.mark.parametrize("vector", VECTORS["histories"], ids=lambda vector: vector["name"])
 def test_rules_follow_from_the_changes(vector: dict[str, Any]) -> None:
     genesis = Genesis.parse_toml(vector["toml"])
-    assert (genesis.protocol_version, genesis.id_window_days) == (2, vector["id_retention_days"])
+    assert genesis.protocol_version == vector["protocol_version"]
+    assert genesis.id_window_days == vector["id_retention_days"]
     horizons = [genesis.compute_id_horizon(date.fromisoformat(day)) for day in vector["days"]]
     assert list(map(str, horizons)) == vector["horizons"]
 

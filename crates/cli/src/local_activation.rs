@@ -35,24 +35,22 @@ pub fn find_last_business_date(network: &LocalNetwork) -> Option<Day> {
     Some(Day::from_timestamp_ms(timestamp_ms).add_days(1))
 }
 
-/// Approves each missing version as every member. Returns whether there was one.
+/// Approves the latest version as every member. Returns whether the network had an earlier one.
 pub async fn activate_latest_version(
     client: &Client,
     network: &LocalNetwork,
     last_business_date: Option<Day>,
 ) -> Result<bool> {
-    let get_version = || {
-        client
-            .get_group()
-            .get_genesis()
-            .get_rules()
-            .protocol_version
-    };
-    let is_outdated = get_version() < ProtocolVersion::LATEST;
-    while get_version() < ProtocolVersion::LATEST {
+    let version = ProtocolVersion::LATEST;
+    let is_outdated = client
+        .get_group()
+        .get_genesis()
+        .get_rules()
+        .protocol_version
+        < version;
+    if is_outdated {
         let keys =
             KeyDirectory(ClientConfig::read_file(&network.get_client_config_path())?.key_directory);
-        let version = get_version().select_ready_version(false);
         let activation = activate_version(client, &keys, version, last_business_date);
         activation.await.with_context(|| format!(
             "cannot activate protocol version {version}; use `vatrena change propose --protocol-version {version}`"
@@ -81,7 +79,7 @@ async fn activate_version(
         }
         .into(),
     ];
-    if version == ProtocolVersion::PAYMENT_IDS {
+    if !genesis.get_rules().has_payment_ids() {
         actions.extend(
             last_business_date.map(|date| VersionedAction::SetLastLegacyDate { date }.into()),
         );

@@ -26,7 +26,7 @@ pub struct ProtocolReport {
     pub release: String,
     /// The version in force.
     pub version: ProtocolVersion,
-    /// The next version that this node supports, or `version` if there is none.
+    /// The version that this node is ready for, or `version` if it supports no later one.
     pub ready_version: ProtocolVersion,
     /// The same for each validator, as the ledger has recorded it. Empty until execution has started.
     pub validators: Vec<ValidatorReadiness>,

@@ -145,7 +145,7 @@ pub enum VersionedAction {
         version: ProtocolVersion,
         min_ready_count: u16,
     },
-    /// Follows the activation of [`ProtocolVersion::PAYMENT_IDS`]. The members state that no earlier
+    /// Follows the activation that ends [`ProtocolVersion::INITIAL`]. The members state that no earlier
     /// payment has a business date after `date`, so the first horizon need not exclude those dates.
     SetLastLegacyDate { date: Day },
     /// `None` is unlimited.

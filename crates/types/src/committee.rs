@@ -78,7 +78,9 @@ impl Committee {
     ) -> Self {
         let activation = change.change.get_activation();
         Self {
-            protocol_version: activation.map_or(self.protocol_version, |(version, _)| version),
+            protocol_version: activation.map_or(self.protocol_version, |(version, _)| {
+                self.protocol_version.select_base_version(version)
+            }),
             origin: Some((change, self.clone())),
             recoveries: self.recoveries.clone(),
             #[cfg(feature = "simulation")]
@@ -150,8 +152,14 @@ impl Committee {
         }
     }
 
+    /// Returns the version whose rules apply in this epoch, which is never [`ProtocolVersion::TEST`].
     pub fn get_protocol_version(&self) -> ProtocolVersion {
         self.protocol_version
+    }
+
+    /// Returns whether the rules of [`ProtocolVersion::VERSION_3`] are in force in this epoch.
+    pub fn has_version_3(&self) -> bool {
+        self.protocol_version >= ProtocolVersion::VERSION_3
     }
 
     pub fn get_epoch(&self) -> u64 {

@@ -63,12 +63,13 @@ pub enum ChangeError {
         validator_count: usize,
     },
     #[error(
-        "an action of the change requires protocol version {required}; activate it with \
-         `vatrena change propose --protocol-version {required}`"
+        "an action of the change requires protocol version {required} or later; activate it with \
+         `vatrena change propose --protocol-version {}`",
+        ProtocolVersion::LATEST
     )]
     InactiveAction { required: ProtocolVersion },
     #[error(
-        "the last legacy date can only follow the activation of protocol version 2, in one change"
+        "the last legacy date can only follow the activation that ends protocol version 1, in one change"
     )]
     UnexpectedLegacyDate,
     #[error(

@@ -50,8 +50,8 @@ impl Rules {
     pub fn check_version(self, transaction: &Transaction) -> Result<(), TransactionError> {
         if self.protocol_version < transaction.get_required_protocol() {
             Err(TransactionError::InactiveVersion(
-                "payment ids, skipped sequences, blocks and limits need protocol version 2, which the members have not \
-                 activated yet (vatrena change propose --protocol-version 2)",
+                "payment ids, skipped sequences, blocks and limits need protocol version 2 or later, which the members \
+                 have not activated yet (vatrena change propose --protocol-version 3)",
             ))
         } else if self.has_payment_ids() && !transaction.is_version_6() && transaction.has_ids() {
             Err(TransactionError::InactiveVersion(

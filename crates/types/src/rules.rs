@@ -35,9 +35,11 @@ impl ProtocolVersion {
     pub const INITIAL: Self = Self(1);
     /// One transaction claims all ids of a payment.
     pub const PAYMENT_IDS: Self = Self(2);
+    /// The rules of release 0.7.0, which `docs/upgrades.md` lists. It can directly follow version 1.
+    pub const VERSION_3: Self = Self(3);
     /// The highest version that this release implements.
-    pub const LATEST: Self = Self::PAYMENT_IDS;
-    /// Stands for a future version in a rehearsal of an upgrade. It has the rules of [`Self::LATEST`],
+    pub const LATEST: Self = Self::VERSION_3;
+    /// Stands for a future version in a rehearsal of an upgrade. It has the rules of the version before it,
     /// except that it rejects a payment of [`Self::TEST_AMOUNT`] minor units. No version follows it.
     pub const TEST: Self = Self(u16::MAX);
     pub const TEST_AMOUNT: u64 = 65_535;
@@ -47,16 +49,25 @@ impl ProtocolVersion {
         self <= Self::LATEST || (self == Self::TEST && allows_test)
     }
 
-    /// Returns the version that a node of this release is ready for while this one is in force: the next
-    /// one that it supports, or else this one.
+    /// Returns the version that a node of this release is ready for while this one is in force: the latest
+    /// one, and after that the test version if it is allowed.
     #[must_use]
     pub fn select_ready_version(self, allows_test: bool) -> Self {
         if self < Self::LATEST {
-            Self(self.0 + 1)
+            Self::LATEST
         } else if allows_test {
             Self::TEST
         } else {
             self
+        }
+    }
+
+    /// Returns the version whose rules apply after `activated` has replaced this one.
+    #[must_use]
+    pub(crate) fn select_base_version(self, activated: Self) -> Self {
+        match activated {
+            Self::TEST => self.max(Self::PAYMENT_IDS),
+            _ => activated,
         }
     }
 }
@@ -77,12 +88,14 @@ impl fmt::Display for ProtocolVersion {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Rules {
     pub protocol_version: ProtocolVersion,
+    /// Under [`ProtocolVersion::TEST`], the version whose rules apply.
+    pub test_base_version: Option<ProtocolVersion>,
     /// From [`ProtocolVersion::PAYMENT_IDS`] on, the id window W. Before it, the genesis file's
     /// `id_retention_days`. `None` is unlimited.
     pub id_window_days: Option<u16>,
     /// The horizon at the start of the epoch.
     pub min_id_horizon: Day,
-    /// The first block under [`ProtocolVersion::PAYMENT_IDS`], if a change has activated that version.
+    /// The first block after [`ProtocolVersion::INITIAL`], if a change has ended that version.
     pub activation_height: Option<Height>,
     /// `None` is [`crate::DEFAULT_INSTANT_TIMEOUT_MS`].
     pub instant_timeout_ms: Option<u64>,
@@ -94,7 +107,8 @@ impl Rules {
         Self {
             protocol_version: match genesis.version {
                 ..=4 => ProtocolVersion::INITIAL,
-                5.. => ProtocolVersion::PAYMENT_IDS,
+                5 => ProtocolVersion::PAYMENT_IDS,
+                6.. => ProtocolVersion::VERSION_3,
             },
             id_window_days: genesis.parameters.id_retention_days.0,
             instant_timeout_ms: genesis.parameters.instant_timeout_ms,
@@ -106,6 +120,12 @@ impl Rules {
     #[inline]
     pub fn has_payment_ids(&self) -> bool {
         self.protocol_version >= ProtocolVersion::PAYMENT_IDS
+    }
+
+    /// Returns whether the rules of [`ProtocolVersion::VERSION_3`] are in force.
+    #[inline]
+    pub fn has_version_3(&self) -> bool {
+        self.test_base_version.unwrap_or(self.protocol_version) >= ProtocolVersion::VERSION_3
     }
 
     /// Returns the earliest business date that a block of this epoch on `day` accepts. It never
@@ -134,6 +154,8 @@ impl Rules {
                         });
                     }
                     next.protocol_version = version;
+                    next.test_base_version = (version == ProtocolVersion::TEST)
+                        .then(|| self.protocol_version.select_base_version(version));
                     if !self.has_payment_ids() {
                         // Version 1 remembers an id for this long.
                         next.id_window_days = self.id_window_days.map(|days| 2 * days + 2);

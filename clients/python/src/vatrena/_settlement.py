@@ -247,8 +247,8 @@ class SettlementCalls(SigningCalls):
                 raise NotSentError(str(error)) from error
             if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
                 raise NotSentError(
-                    "payment ids need protocol version 2, which the members activate with "
-                    "`vatrena change propose --protocol-version 2`"
+                    "payment ids need protocol version 2 or later, which the members activate with "
+                    "`vatrena change propose --protocol-version 3`"
                 )
 
     def _compute_status(

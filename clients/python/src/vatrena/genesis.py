@@ -16,7 +16,8 @@ from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize
 from .errors import FormatError, MissingKeyError
 from .recovery import RecoveryRecord, parse_records
 
-_VERSIONS = (1, 2, 3, 4, 5)
+# The protocol version in which each version of the genesis file starts.
+_FIRST_PROTOCOLS = {1: 1, 2: 1, 3: 1, 4: 1, 5: 2, 6: 3}
 PAYMENT_IDS_PROTOCOL = 2
 """The protocol version in which one transaction claims all ids of a payment."""
 _DEFAULT_INSTANT_TIMEOUT_MS = 7_000
@@ -148,8 +149,8 @@ class Genesis(_LeadingFields):
 
     @classmethod
     def _convert_table(cls, table: dict[str, Any]) -> Self:
-        if table["version"] not in _VERSIONS:
-            raise ValueError(f"version {table['version']} is not one of {_VERSIONS}")
+        if table["version"] not in _FIRST_PROTOCOLS:
+            raise ValueError(f"version {table['version']} is not one of {tuple(_FIRST_PROTOCOLS)}")
         parameters = dict(table["parameters"])
         commit_rule = parameters.pop("commit_rule", None)
         id_retention_days = parameters.pop("id_retention_days", None)
@@ -175,7 +176,7 @@ class Genesis(_LeadingFields):
             id_window_days=id_retention_days,
             initial_instant_timeout_ms=timeout_ms,
             instant_timeout_ms=timeout_ms or _DEFAULT_INSTANT_TIMEOUT_MS,
-            protocol_version=PAYMENT_IDS_PROTOCOL if table["version"] >= 5 else 1,
+            protocol_version=_FIRST_PROTOCOLS[table["version"]],
             initial_directory=Directory(profiles) if table["version"] > 1 else None,
             currencies=tuple(
                 Currency(**entry | {"issuer_key": bytes.fromhex(entry["issuer_key"])})

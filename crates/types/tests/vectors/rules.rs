@@ -70,6 +70,9 @@ fn committed_rule_vectors_are_current() {
         ("window adopted", 5, None, set_windows(&[Some(3)]), Some(3), [DAY - 1, DAY + 97]),
         ("window extended", 5, Some(3), set_windows(&[Some(30)]), Some(30), [DAY - 3, DAY + 70]),
         ("window dropped", 5, None, set_windows(&[Some(3), Some(30), None]), None, [DAY - 2, DAY - 2]),
+        ("new in version 3", 6, Some(7), vec![], Some(7), [DAY - 5, DAY + 93]),
+        ("from version 2 to 3", 5, Some(7), vec![(DAY, vec![create_activation(3)])], Some(7), [DAY - 5, DAY + 93]),
+        ("from version 1 to 3", 4, Some(7), vec![(DAY, vec![create_activation(3)])], Some(16), [DAY + 2, DAY + 84]),
     ];
     let histories = cases.map(|(name, version, retention_days, changes, window_days, horizons)| {
         let text = create_history(version, retention_days, changes).genesis.format_toml();
@@ -78,7 +81,7 @@ fn committed_rule_vectors_are_current() {
         assert!(rules.has_payment_ids(), "{name}");
         assert_eq!(rules.id_window_days, window_days, "{name}");
         assert_eq!(days.map(|day| rules.compute_id_horizon(day)), horizons, "{name}");
-        json!({ "name": name, "toml": text, "id_retention_days": window_days, "days": days, "horizons": horizons })
+        json!({ "name": name, "toml": text, "protocol_version": rules.protocol_version, "id_retention_days": window_days, "days": days, "horizons": horizons })
     });
     let mut network = create_history(5, None, Vec::new());
     network.apply_change(vec![create_activation(7)], Height(10), 0);
@@ -86,6 +89,31 @@ fn committed_rule_vectors_are_current() {
         "rules.json",
         &json!({ "histories": histories, "unsupported": network.genesis.format_toml() }),
     );
+}
+
+#[test]
+fn rules_of_version_3_apply_only_after_its_activation() {
+    let test = ProtocolVersion::TEST.0;
+    for (genesis_version, activations, expected) in [
+        (4, &[][..], false),
+        (4, &[2], false),
+        (4, &[3], true),
+        (4, &[2, 3], true),
+        (5, &[], false),
+        (5, &[3], true),
+        // A rehearsal under release 0.6.0 keeps its rules.
+        (5, &[test], false),
+        (6, &[], true),
+        (6, &[test], true),
+    ] {
+        let changes = (activations.iter()).map(|&version| (DAY, vec![create_activation(version)]));
+        let genesis = create_history(genesis_version, None, changes.collect()).genesis;
+        let actual = [
+            genesis.get_rules().has_version_3(),
+            genesis.build_committee().has_version_3(),
+        ];
+        assert_eq!(actual, [expected; 2], "{genesis_version} {activations:?}");
+    }
 }
 
 #[test]

@@ -52,13 +52,13 @@ pub struct Arguments {
     /// Set a protocol parameter, such as delta_ms=200, id_retention_days=30 or id_retention_days=unlimited
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_parameter)]
     set: Vec<ChangeAction>,
-    /// Activate a protocol version, once the validators run a release that has it
+    /// Activate this release's protocol version, once the validators run it; an earlier one selects it too
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u16>,
     /// How many validators must be ready for that version; at least a quorum [default: about seven eighths, such as 57 of 64]
     #[arg(long, value_name = "COUNT", requires = "protocol_version")]
     min_ready_count: Option<u16>,
-    /// With version 2: no member has sent a payment with a later business date than this [default: the day after the activation]
+    /// When leaving version 1: no member has sent a payment with a later business date than this [default: the day after the activation]
     #[arg(long, value_name = "YYYY-MM-DD", requires = "protocol_version")]
     last_legacy_date: Option<Day>,
     /// Set the volume that a member and its customers may add to the log
@@ -212,11 +212,17 @@ fn prepend_activation(change: &mut Change, genesis: &Genesis, arguments: &Argume
         "--protocol-version is {version}, but this release has only versions up to {}",
         ProtocolVersion::LATEST
     );
-    let next_version = current_version.select_ready_version(true);
+    let (requested_version, version) = (version, current_version.select_ready_version(true));
     ensure!(
-        version == next_version,
-        "activate protocol version {next_version} first"
+        requested_version <= version,
+        "activate protocol version {version} first"
     );
+    if requested_version < version {
+        print_diagnostic(format_args!(
+            "note: the change activates protocol version {version}, which includes version \
+             {requested_version}, since validators of this release are ready only for that one"
+        ));
+    }
     let mut membership = change.clone();
     membership
         .actions
