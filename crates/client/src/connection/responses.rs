@@ -1,15 +1,18 @@
 //! Verification of the responses on a `Submit` stream.
 
 use std::{
+    error::Error,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Status};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    Certificate, CommitProof, CommitReceipt, Outcome, SettlementReceipt, Transaction,
+    Certificate, CommitProof, CommitReceipt, Height, Outcome, SettlementReceipt, Transaction,
     TransactionError, decode, verify_signatures,
 };
 
@@ -260,27 +263,41 @@ impl ResponseHandler<'_> {
             return cache.verify_encoded(statement, attached);
         }
         let fetch = async {
-            sleep(CERTIFICATE_FETCH_DELAY).await;
-            self.context
-                .counters
-                .certificate_fetches
-                .fetch_add(1, Ordering::Relaxed);
-            let request = GetCertificateRequest {
-                kind: kind.into(),
-                height: u64::from(statement.get_height()),
-            };
-            let mut rpc_client = self.rpc_client.clone();
-            let call = timeout(
-                CERTIFICATE_FETCH_TIMEOUT,
-                Box::pin(rpc_client.get_certificate(request)),
-            );
-            let response = call.await.map_err(|_| NodeError::NoAnswer)??;
-            cache.verify_encoded(statement, &response.get_ref().certificate)
+            let call = self.fetch_certificate(kind, statement.get_height());
+            let encoded = timeout(CERTIFICATE_FETCH_TIMEOUT, Box::pin(call)).await;
+            cache.verify_encoded(statement, &encoded.map_err(|_| NodeError::NoAnswer)??)
         };
         tokio::select! {
             biased;
             certificate = cache.wait_for_certificate(statement) => Ok(certificate),
             result = fetch => result,
+        }
+    }
+
+    /// Repeats a call that the node cannot serve yet, since an error would fail every copy of the stream.
+    async fn fetch_certificate(
+        &self,
+        kind: CertificateKind,
+        height: Height,
+    ) -> Result<Bytes, Status> {
+        let request = GetCertificateRequest {
+            kind: kind.into(),
+            height: height.into(),
+        };
+        let (mut rpc_client, mut delay) = (self.rpc_client.clone(), CERTIFICATE_FETCH_DELAY);
+        loop {
+            sleep(delay).await;
+            (self.context.counters.certificate_fetches).fetch_add(1, Ordering::Relaxed);
+            match rpc_client.get_certificate(request).await {
+                // A status with a source is an error of the connection, and no answer of the node.
+                Err(status)
+                    if matches!(status.code(), Code::Unavailable | Code::ResourceExhausted)
+                        && status.source().is_none() =>
+                {
+                    delay *= 2;
+                }
+                result => return Ok(result?.into_inner().certificate),
+            }
         }
     }
 }

@@ -355,3 +355,21 @@ async fn overload_confirms_the_capacity_and_sends_none_of_the_rest() {
         "{confirmed_counts:?}"
     );
 }
+
+/// The head of a backlog that is half a timeout long is always just before its send deadline.
+#[tokio::test(start_paused = true)]
+async fn payment_that_is_released_before_its_send_deadline_is_not_withdrawn() {
+    let mock = start_network_of(1).await;
+    mock.set_behavior(0, Behavior::Down);
+    let client = mock.create_group().create_client(ClientOptions {
+        timeout: Duration::from_secs(4),
+        ..ClientOptions::default()
+    });
+    let mut submission = client.submit(mock.sign_payment(1));
+    let end_outage = async {
+        sleep(Duration::from_millis(1_200)).await;
+        mock.set_behavior(0, Behavior::DelayHandshakes(Duration::from_millis(900)));
+    };
+    let (result, ()) = tokio::join!(submission.wait_for_settlement(), end_outage);
+    result.unwrap();
+}

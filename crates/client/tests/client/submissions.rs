@@ -110,6 +110,16 @@ async fn fetches_a_certificate_that_no_connection_delivers() {
 }
 
 #[tokio::test]
+async fn refused_fetch_of_a_certificate_does_not_end_the_stream() {
+    let mock = MockNetwork::start(1, &[Behavior::RefuseFirstFetches]).await;
+    let client = mock.create_client();
+    let mut submission = client.submit(mock.sign_payment(1));
+    submission.wait_for_commit().await.unwrap();
+    assert_eq!(submission.get_history().copy_count, 1);
+    assert!(client.get_group().get_statistics().certificate_fetch_count >= 3);
+}
+
+#[tokio::test]
 async fn reports_locally_confirmed_refusals_as_invalid() {
     let mock = MockNetwork::start(3, &[Behavior::Refuse(RefusalCause::InvalidSignature)]).await;
     let client = mock.create_client();

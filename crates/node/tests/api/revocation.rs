@@ -165,6 +165,12 @@ async fn payments_commit_and_revocations_apply_while_the_quorum_lacks_result_cer
     })
     .await;
     commit_transaction(network.sign_payment("alice", 2, "bob", 1)).await;
+    // A stream omits a certificate that another stream of its group has got, and its client may fetch that.
+    let request = GetCertificateRequest {
+        kind: CertificateKind::Result.into(),
+        height: 1,
+    };
+    revoked_client.get_certificate(request).await.unwrap();
 
     let serial = credential.get_grant().serial;
     let operation = Operation::RevokeCredential { serial };
@@ -178,6 +184,7 @@ async fn payments_commit_and_revocations_apply_while_the_quorum_lacks_result_cer
         matches!(answer, Ok(Event::Refusal(_)) | Err(_)),
         "{answer:?}"
     );
+    revoked_client.get_certificate(request).await.unwrap_err();
 
     is_withholding.store(false, Relaxed);
     cluster.wait_for_validator(0).await;

@@ -42,6 +42,8 @@ pub enum Behavior {
     Honest,
     /// Closes every new connection.
     Down,
+    /// Begins the handshake of each new connection after this time.
+    DelayHandshakes(Duration),
     /// Accepts connections and answers nothing.
     Silent,
     Refuse(RefusalCause),
@@ -61,6 +63,8 @@ pub enum Behavior {
     /// States that it has applied recovery 1, and serves the chain from before that.
     ClaimRecovery,
     OmitCertificates,
+    /// Like [`Self::OmitCertificates`], and refuses the first two fetches.
+    RefuseFirstFetches,
     /// States member 1 as the holder of every account, which is member 0.
     NameWrongMember,
     ForgeCertificates,
@@ -201,7 +205,11 @@ async fn serve_connections(listener: TcpListener, validator: MockValidator) {
             acceptor.accept(stream),
             TowerToHyperService::new(LedgerServer::new(validator.clone())),
         );
+        let behavior = *validator.behavior.lock();
         connections.spawn(async move {
+            if let Behavior::DelayHandshakes(delay) = behavior {
+                tokio::time::sleep(delay).await;
+            }
             let stream = TokioIo::new(handshake.await.ok()?);
             http2::Builder::new(TokioExecutor::new())
                 .serve_connection(stream, service)

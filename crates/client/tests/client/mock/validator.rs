@@ -175,7 +175,7 @@ impl MockValidator {
                 .concat()
                 .into()
             }
-            Behavior::OmitCertificates => {
+            Behavior::OmitCertificates | Behavior::RefuseFirstFetches => {
                 commit.certificate.clear();
                 settlement
                     .iter_mut()
@@ -291,6 +291,13 @@ impl Ledger for MockValidator {
         &self,
         request: Request<GetCertificateRequest>,
     ) -> Result<Response<GetCertificateResponse>, Status> {
+        if self.get_behavior() == Behavior::RefuseFirstFetches {
+            match (self.pipeline.refused_read_count).fetch_add(1, Ordering::Relaxed) {
+                0 => return Err(Status::unavailable("the node is behind")),
+                1 => return Err(Status::resource_exhausted("reads are queued")),
+                _ => {}
+            }
+        }
         let block = self.ledger.lock().blocks[request.get_ref().height as usize - 1].clone();
         let certificate = match request.get_ref().kind() {
             CertificateKind::Commit => encode(&block.finalized.certificate.unwrap()),
