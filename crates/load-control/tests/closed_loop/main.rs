@@ -37,6 +37,14 @@ struct Scenario {
 impl Scenario {
     /// `apply_fault` runs at [`FAULT_TIME_S`].
     fn run_loop(&self, name: &str, apply_fault: impl Fn(&mut Pipeline, Duration)) -> LoadReport {
+        self.run_pipeline(name, apply_fault).0
+    }
+
+    fn run_pipeline(
+        &self,
+        name: &str,
+        apply_fault: impl Fn(&mut Pipeline, Duration),
+    ) -> (LoadReport, Pipeline) {
         let seed = std::env::var("SEED").map_or(0, |seed| seed.parse().expect("SEED is a u64"))
             + self.seed_offset;
         let mut pipeline = Pipeline::new(self.validator_count, CAPACITY as usize, seed);
@@ -65,7 +73,7 @@ impl Scenario {
         }
         let report = clients.build_report();
         println!("{name}, {} validators: {report}", self.validator_count);
-        report
+        (report, pipeline)
     }
 }
 
@@ -269,4 +277,38 @@ fn mass_crash_with_a_view_change_refuses_little() {
         });
     assert!(report.refusal_count <= 100);
     assert!(report.get_longest_wait_ms() <= 1_000);
+}
+
+/// Offers twice what the slowest needed validator executes for 40 s, and returns the longest settlement lag.
+fn check_slow_execution(has_equal_executors: bool) -> Duration {
+    const DURATION_S: usize = 40;
+    let execution_rate = 0.3 * CAPACITY;
+    let scenario = create_scenario(4, vec![0.6; DURATION_S]);
+    let (report, pipeline) = scenario.run_pipeline("slow execution", |pipeline, _| {
+        pipeline.execution_rate = execution_rate;
+        pipeline.has_equal_executors = has_equal_executors;
+    });
+    for start in (FAULT_TIME_S..DURATION_S).step_by(6) {
+        let goodput = (start..start + 6).map(|second| report.get_goodput(second));
+        let fraction = goodput.sum::<f64>() / 6.0 / execution_rate;
+        assert!(
+            fraction >= 0.85,
+            "{fraction} of the capacity from second {start}"
+        );
+    }
+    println!("longest settlement lag: {:?}", pipeline.max_settlement_lag);
+    pipeline.max_settlement_lag
+}
+
+#[test]
+fn admission_follows_the_slowest_executor_of_the_quorum() {
+    let lag = check_slow_execution(false);
+    // The lease at this Δ.
+    assert!(lag < Duration::from_secs(8), "{lag:?}");
+}
+
+#[test]
+fn validators_that_are_all_short_of_cpu_time_keep_their_executors_busy() {
+    let lag = check_slow_execution(true);
+    assert!(lag <= Duration::from_secs(2), "{lag:?}");
 }
