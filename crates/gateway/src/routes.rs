@@ -51,7 +51,8 @@ impl Gateway {
                 StatusCode::METHOD_NOT_ALLOWED,
                 "expected GET or POST",
             )),
-            (&Method::GET | &Method::HEAD, "/ready") => self
+            // `OPTIONS` is the default method of HAProxy's checks.
+            (&Method::GET | &Method::HEAD | &Method::OPTIONS, "/ready") => self
                 .check_readiness()
                 .map(|()| create_response(JSON_TYPE, "{\"ready\":true}\n")),
             (&Method::GET, "/metrics") => Ok(create_response(
@@ -108,7 +109,7 @@ impl Gateway {
         let result = timeout(BODY_TIMEOUT, read_request)
             .await
             .unwrap_or_else(|_| {
-                Err(HttpError::create_invalid(format_args!(
+                Err(HttpError::create_unavailable(format_args!(
                     "the body is incomplete after {BODY_TIMEOUT:?}"
                 )))
             });
@@ -132,12 +133,19 @@ impl Gateway {
             let Some(frame) = body.frame().await else {
                 return Ok((bytes, permit));
             };
-            if let Some(data) = frame.map_err(HttpError::create_invalid)?.data_ref() {
+            if let Some(data) = frame.map_err(HttpError::create_unavailable)?.data_ref() {
                 permit.merge(self.admission.admit_body(data.len())?);
                 bytes.extend_from_slice(data);
             }
         }
     }
+}
+
+/// Answers a request on a connection whose certificate is no longer valid.
+pub fn refuse_certificate(request: Request<Incoming>, error: &rustls::Error) -> HttpResponse {
+    discard_body(request.into_body());
+    let message = format_args!("{error}; connect again with a valid certificate");
+    create_error_response(HttpError::new(StatusCode::FORBIDDEN, message))
 }
 
 /// Many clients read no answer until they have sent the whole body, and would only see a reset.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +14,11 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
-use crate::routes::Audience;
+use crate::routes::{Audience, refuse_certificate};
+use crate::tls::{HubAcceptor, HubCertificate};
 use crate::{Gateway, GatewayConfig, tls};
 
 const LISTEN_BACKLOG: u32 = 4_096;
@@ -37,7 +38,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Listeners {
     hub: TcpListener,
-    acceptor: TlsAcceptor,
+    acceptor: HubAcceptor,
     operator: Option<TcpListener>,
 }
 
@@ -82,6 +83,7 @@ impl Listeners {
                     gateway.clone(),
                     stream,
                     Audience::Operator,
+                    None,
                     shutdown.watcher(),
                 )
             };
@@ -140,15 +142,17 @@ async fn accept_connections<F>(
 
 async fn serve_tls(
     gateway: Arc<Gateway>,
-    acceptor: TlsAcceptor,
+    acceptor: HubAcceptor,
     stream: TcpStream,
     watcher: Watcher,
 ) {
-    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream))
+    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream))
         .await
         .unwrap_or_else(|error| Err(error.into()))
     {
-        Ok(stream) => serve_http(gateway, stream, Audience::Hub, watcher).await,
+        Ok((stream, certificate)) => {
+            serve_http(gateway, stream, Audience::Hub, certificate, watcher).await
+        }
         Err(error) => {
             gateway.metrics.failed_handshakes.inc();
             tracing::debug!("a TLS handshake has failed: {error}");
@@ -156,16 +160,20 @@ async fn serve_tls(
     }
 }
 
+/// The gateway's stop waits until `_watcher` is dropped.
 async fn serve_http(
     gateway: Arc<Gateway>,
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     audience: Audience,
-    watcher: Watcher,
+    certificate: Option<HubCertificate>,
+    _watcher: Watcher,
 ) {
     let mut builder = Builder::new(TokioExecutor::new());
     // The wait for the first bytes, which select the version, has no timeout.
     if audience == Audience::Operator {
         builder = builder.http1_only();
+        // Some probes close their sending side after the request.
+        builder.http1().half_close(true);
     }
     builder
         .http1()
@@ -179,15 +187,37 @@ async fn serve_http(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    let certificate_refused = Notify::new();
     let service = service_fn(|request| {
         let gateway = gateway.clone();
-        async move { Ok::<_, Infallible>(gateway.handle_request(request, audience).await) }
+        let validity = (certificate.as_ref())
+            .map_or(Ok(()), HubCertificate::check_validity)
+            .inspect_err(|_| certificate_refused.notify_one());
+        async move {
+            Ok::<_, Infallible>(match validity {
+                Ok(()) => gateway.handle_request(request, audience).await,
+                Err(error) => refuse_certificate(request, &error),
+            })
+        }
     });
     gateway.metrics.connections.inc();
-    if let Err(error) = watcher
-        .watch(builder.serve_connection(TokioIo::new(stream), service))
-        .await
-    {
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let mut is_stopping = gateway.is_stopping.subscribe();
+    let wait_for_end = async {
+        tokio::select! {
+            _ = is_stopping.wait_for(|&is_stopping| is_stopping) => {}
+            // The hub presents a renewed certificate only on a new connection.
+            () = certificate_refused.notified() => {}
+        }
+    };
+    let result = tokio::select! {
+        result = connection.as_mut() => result,
+        () = wait_for_end => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    if let Err(error) = result {
         tracing::debug!("a connection has failed: {error}");
     }
     gateway.metrics.connections.dec();

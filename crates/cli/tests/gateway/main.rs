@@ -1,5 +1,6 @@
 //! Banks that exchange ISO 20022 messages through their gateways, on a network of real processes.
 
+mod connections;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod hub;
