@@ -8,6 +8,8 @@ So do the [defects that were only suspected](suspected-defects.md).
 [bugs/](bugs/README.md) has one record per bug, and an index by cause. [Limits of the fault model](limits-of-the-fault-model.md) and
 [limits of access control](access-limits-review.md) argue what cannot be fixed. [Some reproductions](replaced-cases.md) needed a replacement.
 
+[Where the time goes](where-the-time-goes.md) has the phases, the limits and the use of the cores on 64 hosts.
+
 ## Ordering
 
 - [The commit rule](commit-rule.md)
@@ -85,6 +87,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Client failover](client-failover.md)
 - [Failover when an attack begins](failover-under-attack.md)
 - [One overload signal](overload-signal.md), which supersedes the entries on admission control and client failover
+- [Admission by the rate of settlements](admission-by-settlement.md)
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)
 - [What a lookup and a proven balance cost](reads.md)
