@@ -161,6 +161,11 @@ impl Freshness {
         }
     }
 
+    /// Returns whether the node has been current at any time since it started.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.applied_height.load(Acquire) > 0
+    }
+
     /// Records that the revocations up to the executed `height` are in force.
     pub(crate) fn record_executed(&self, height: Height) {
         self.executed_height.store(height.0, Release);

@@ -41,6 +41,9 @@ pub struct ApiReport {
     pub lacks_disk_space: bool,
     /// Why the node now refuses reads, if it does.
     pub read_refusal: Option<String>,
+    /// Whether no quorum has confirmed the node's state since it started.
+    #[serde(default)]
+    pub is_catching_up: bool,
     /// By member, the connected credential that expires first, if any expires.
     #[serde(default)]
     pub credential_expiries: BTreeMap<String, CredentialExpiry>,
@@ -69,6 +72,7 @@ impl Default for ApiMetrics {
             report: Mutex::new(ApiReport {
                 submission_refusal: refusal.clone(),
                 read_refusal: refusal,
+                is_catching_up: true,
                 ..ApiReport::default()
             }),
         }

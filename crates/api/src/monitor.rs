@@ -81,6 +81,7 @@ fn publish_report(api: &ApiState) -> bool {
         report.log_stream_count = log_stream_count;
         report.submission_refusal = submission_refusal;
         report.lacks_disk_space = lacks_disk_space;
+        report.is_catching_up = !api.freshness.has_caught_up();
         report.read_refusal = read_refusal.map(|status| status.message().to_owned());
     });
     is_serving

@@ -226,6 +226,8 @@ pub struct ConsensusStatus {
     /// Has no role in the first view of a term.
     pub leader: ValidatorIndex,
     pub is_view_active: bool,
+    /// Whether it signs nothing about blocks because its input was interrupted (S4).
+    pub is_recovering: bool,
     pub lock: Option<BlockRef>,
     pub finalized_height: Height,
     /// The peers that have finished start-up and were heard within 3Δ.

@@ -64,7 +64,10 @@ pub fn check_planned_stop(report: &StatusReport) -> Result<()> {
     let members = report.members.iter().enumerate();
     let faulty_count = members
         .filter(|&(index, member)| {
-            report.is_own_index(index) || member.state != MemberState::Timely
+            // The state ignores a brief fault of a link between peers, but a refused check is simply repeated.
+            report.is_own_index(index)
+                || member.state != MemberState::Timely
+                || report.iter_unlinked_indexes(index).next().is_some()
         })
         .count();
     ensure!(

@@ -30,6 +30,8 @@ pub struct LaneStatus {
 #[derive(Debug, Clone, Default)]
 pub struct BulkLinkStatus {
     pub is_connected: bool,
+    /// Whether the connection is open, but its probes have stopped returning.
+    pub is_silent: bool,
     pub clock_offset_ms: Option<i64>,
     pub last_error: Option<String>,
 }
@@ -106,11 +108,11 @@ pub struct Status {
     pub is_log_incomplete: AtomicBool,
     /// Whether a sync in the data directory has been open for the progress timeout.
     pub is_store_blocked: AtomicBool,
-    /// See [`StatusReport::is_lagging`](crate::operator::StatusReport::is_lagging).
+    /// The opposite of [`StatusReport::can_certify_results`](crate::operator::StatusReport::can_certify_results).
     pub is_lagging: AtomicBool,
     /// Whether the API refuses payments for lack of disk space.
     pub lacks_disk_space: AtomicBool,
-    /// The voters to which a control or bulk connection is missing. The control thread never waits for this lock.
+    /// The voters to which a connection is missing, late or silent. The control thread never waits for this lock.
     pub unlinked_indexes: Mutex<Vec<u8>>,
     // Scan threads.
     pub store: Mutex<Option<vatrena_storage::TierReport>>,

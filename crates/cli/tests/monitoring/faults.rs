@@ -80,6 +80,8 @@ impl Drop for HungThread {
 #[derive(Default)]
 pub struct LinkFaults {
     pub delay_ms: AtomicU64,
+    /// The only peer to which `delay_ms` applies.
+    pub delayed_peer: Mutex<Option<usize>>,
     /// From this time the delay grows steadily, as on a link that is slower than its traffic.
     pub queue_start_time: Mutex<Option<Instant>>,
     pub is_cut: AtomicBool,
@@ -141,6 +143,7 @@ impl Drop for FaultyValidator {
 
 struct FaultyLink {
     faults: Arc<LinkFaults>,
+    peer: Option<usize>,
     /// Written bytes, with the time at which they enter the socket.
     delayed: VecDeque<(Instant, Bytes)>,
 }
@@ -149,14 +152,19 @@ impl FaultyLink {
     fn new(faults: Arc<LinkFaults>) -> Self {
         Self {
             faults,
+            peer: None,
             delayed: VecDeque::new(),
         }
     }
 }
 
 impl LinkLayer for FaultyLink {
-    fn open_link(&mut self, _: Instant, _: Plane, _: usize) -> Option<Box<dyn Link>> {
-        (!self.faults.is_cut.load(Relaxed)).then(|| Box::new(Self::new(self.faults.clone())) as _)
+    fn open_link(&mut self, _: Instant, _: Plane, peer: usize) -> Option<Box<dyn Link>> {
+        let link = Self {
+            peer: Some(peer),
+            ..Self::new(self.faults.clone())
+        };
+        (!self.faults.is_cut.load(Relaxed)).then(|| Box::new(link) as _)
     }
 }
 
@@ -168,8 +176,11 @@ impl Link for FaultyLink {
         buffers: &[IoSlice<'_>],
     ) -> io::Result<usize> {
         let queue_start_time = self.faults.queue_start_time.lock().unwrap().unwrap_or(now);
-        let delay = Duration::from_millis(self.faults.delay_ms.load(Relaxed))
-            + (now - queue_start_time) / QUEUE_GROWTH_DIVISOR;
+        let delayed_peer = *self.faults.delayed_peer.lock().unwrap();
+        let is_delayed = delayed_peer.is_none() || delayed_peer == self.peer;
+        let delay =
+            Duration::from_millis(u64::from(is_delayed) * self.faults.delay_ms.load(Relaxed))
+                + (now - queue_start_time) / QUEUE_GROWTH_DIVISOR;
         if self.faults.is_cut.load(Relaxed) {
             return Err(ErrorKind::ConnectionReset.into());
         } else if delay.is_zero() && self.delayed.is_empty() {

@@ -1,8 +1,12 @@
 //! The count of validators that may still fail must be safe to act on.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use vatrena_node::operator::{FindingCode as Code, MemberState};
 use vatrena_node::planned_stop::check_planned_stop;
 
+use crate::faults::FaultyValidator;
 use crate::harness::cluster::Cluster;
 use crate::harness::{Signal, reserve_ports};
 use crate::network::{DELTA_MS, get_node_name};
@@ -98,4 +102,61 @@ fn only_validator_with_disk_space_may_not_fail() {
     cluster.wait_for_report("validator-1", "a safe stop", |report| {
         report.api.lacks_disk_space && check_planned_stop(report).is_ok()
     });
+}
+
+/// Starts a healthy network whose validator 1 has links with faults.
+fn start_with_faulty_links() -> (Cluster, FaultyValidator) {
+    let mut cluster = Cluster::create_monitored(VALIDATOR_COUNT as u16, DELTA_MS);
+    let faulty = FaultyValidator::start_node(&cluster, 1);
+    for index in [0, 2, 3, 4] {
+        cluster.start_node(&get_node_name(index));
+    }
+    cluster.wait_until_healthy();
+    (cluster, faulty)
+}
+
+#[test]
+fn late_link_between_two_other_validators_lowers_the_spare_count() {
+    let (cluster, faulty) = start_with_faulty_links();
+    *faulty.control.delayed_peer.lock().unwrap() = Some(2);
+    faulty.control.delay_ms.store(4 * DELTA_MS, Relaxed);
+    cluster.wait_for_report("validator-0", "the late link", |report| {
+        let finding = report.get_finding(Code::PeerLinkDown);
+        finding.is_some_and(|finding| finding.parties.iter().any(|party| party.name == "member-2"))
+            && report.tolerance.as_ref().unwrap().spare_count < 2
+    });
+}
+
+#[test]
+fn bulk_link_that_drops_everything_is_counted_before_it_is_closed() {
+    let (cluster, faulty) = start_with_faulty_links();
+    faulty.bulk.delay_ms.store(3_600_000, Relaxed);
+    cluster.wait_for_report("validator-0", "the silent link", |report| {
+        let member = &report.members[1];
+        member.is_bulk_connected && member.is_bulk_silent && member.state == MemberState::Unknown
+    });
+}
+
+#[test]
+fn validators_that_recover_from_a_stall_are_not_spare() {
+    let cluster = Cluster::start_healthy(VALIDATOR_COUNT as u16);
+    let send_signal = |indexes: &[usize], signal| {
+        for &index in indexes {
+            cluster.processes[&get_node_name(index)].send_signal(signal);
+        }
+    };
+    send_signal(&[1, 2, 3], Signal::STOP);
+    cluster.wait_for_finding("validator-0", Code::NoQuorum, &[1, 2, 3]);
+    // The recovery is short if the pause has closed no connection.
+    std::thread::sleep(Duration::from_secs(2));
+    send_signal(&[1, 2], Signal::CONT);
+    // Their recovery waits for validator 3, also after their stall is no longer recent.
+    let report = cluster.wait_for_finding("validator-0", Code::Abstaining, &[1, 2]);
+    assert!(check_planned_stop(&report).is_err());
+    let report = cluster.wait_for_report("validator-0", "the end of the recent stall", |report| {
+        report.members[1..3]
+            .iter()
+            .all(|member| member.state == MemberState::Abstaining)
+    });
+    assert_eq!(report.tolerance.unwrap().spare_count, 0);
 }

@@ -491,6 +491,9 @@ impl Driver {
         }
         let links = (0..self.mesh.get_peer_count()).map(|peer| BulkLinkStatus {
             is_connected: self.mesh.is_connected(peer),
+            is_silent: self.mesh.get_round_trip(peer).is_some_and(|round_trip| {
+                (self.mesh).is_probe_overdue(peer, Instant::now(), 2 * round_trip)
+            }),
             clock_offset_ms: self.mesh.get_clock_offset_ms(peer),
             last_error: self.mesh.get_statistics(peer).last_error,
         });

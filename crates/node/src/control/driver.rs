@@ -78,6 +78,7 @@ struct Host {
     boundary_finalized_at: Option<Instant>,
     /// The monitoring message that the next iteration sends to the peers.
     pending_fault_message: Option<Vec<u8>>,
+    has_reported_faults: bool,
     finality: LatencyStatistics,
     wal_sync: LatencyStatistics,
 }
@@ -154,6 +155,7 @@ impl Driver {
             startup_wait: None,
             boundary_finalized_at: None,
             pending_fault_message: None,
+            has_reported_faults: false,
             finality: LatencyStatistics::default(),
             wal_sync: LatencyStatistics::default(),
         };
@@ -253,14 +255,18 @@ impl Driver {
         let wal_wait_ms = wal_wait.as_millis() as u64;
         let storage_faults = StorageFaults {
             is_wal_blocked: is_wal_blocked(wal_wait_ms, timing.delta_ms, timing.block_interval_ms),
+            is_recovering: status.is_recovering,
             is_lagging: host.context.status.is_lagging.load(Ordering::Relaxed),
             lacks_disk_space: host.context.status.lacks_disk_space.load(Ordering::Relaxed),
             is_store_blocked: (host.context.status.is_store_blocked).load(Ordering::Relaxed),
             is_log_incomplete: (host.context.status.is_log_incomplete).load(Ordering::Relaxed),
         };
-        let unlinked_indexes = host.context.status.unlinked_indexes.try_lock();
-        host.pending_fault_message =
-            unlinked_indexes.and_then(|indexes| storage_faults.encode_message(&indexes));
+        if let Some(unlinked_indexes) = host.context.status.unlinked_indexes.try_lock() {
+            let message = storage_faults.encode_message(&unlinked_indexes);
+            // One empty report ends the last one, which the peers would otherwise apply for seconds.
+            let had_faults = std::mem::replace(&mut host.has_reported_faults, message.is_some());
+            host.pending_fault_message = message.or_else(|| had_faults.then(|| vec![0]));
+        }
         host.context.status.view.set(status.view);
         let (links, bytes_sent, bytes_received) =
             host.links.build_reports(&status, host.last_reading.1);

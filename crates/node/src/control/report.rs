@@ -55,7 +55,7 @@ pub(crate) fn is_wal_blocked(wait_ms: u64, delta_ms: u64, block_interval_ms: u64
     wait_ms > compute_progress_timeout_ms(delta_ms, block_interval_ms)
 }
 
-/// The faults of a validator's storage. Its messages stay timely, so only it can tell its peers of them.
+/// The faults that a validator finds in itself. Its messages stay timely, so only it can tell its peers of them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageFaults {
     /// A sync has been open for the progress timeout, so the validator casts no commit vote.
@@ -65,12 +65,15 @@ pub struct StorageFaults {
     /// A write or sync of blocks, batches or results has been open for the progress timeout.
     #[serde(default)]
     pub is_store_blocked: bool,
-    /// The validator is behind in storing or executing the finalized blocks, so it signs no current results.
+    /// The validator is behind in storing, executing or indexing the finalized blocks, so it signs no current results.
     #[serde(default)]
     pub is_lagging: bool,
     /// The validator refuses payments for lack of disk space. It still votes, and stores the batches of others.
     #[serde(default)]
     pub lacks_disk_space: bool,
+    /// The validator may have missed messages in a stall, and votes again only once its peers have answered.
+    #[serde(default)]
+    pub is_recovering: bool,
 }
 
 impl StorageFaults {
@@ -85,7 +88,8 @@ impl StorageFaults {
             | u8::from(self.is_log_incomplete) << 1
             | u8::from(self.is_store_blocked) << 2
             | u8::from(self.is_lagging) << 3
-            | u8::from(self.lacks_disk_space) << 4;
+            | u8::from(self.lacks_disk_space) << 4
+            | u8::from(self.is_recovering) << 5;
         (flags != 0 || !unlinked_indexes.is_empty()).then(|| [&[flags], unlinked_indexes].concat())
     }
 
@@ -98,6 +102,7 @@ impl StorageFaults {
             is_store_blocked: flags & 4 != 0,
             is_lagging: flags & 8 != 0,
             lacks_disk_space: flags & 16 != 0,
+            is_recovering: flags & 32 != 0,
         }
     }
 }
@@ -133,7 +138,7 @@ pub struct ControlLinkReport {
     /// What the validator has recently reported about itself.
     #[serde(default)]
     pub storage_faults: StorageFaults,
-    /// The validators to which it reports a missing control or bulk connection, as indexes among the voters.
+    /// The validators to which it reports a missing, late or silent connection, as indexes among the voters.
     #[serde(default)]
     pub unlinked_indexes: Vec<u8>,
 }

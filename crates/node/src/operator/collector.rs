@@ -354,7 +354,7 @@ impl StatusCollector {
             .apply_trends(&mut report, Instant::now());
         status
             .is_lagging
-            .store(report.is_lagging(), Ordering::Relaxed);
+            .store(!report.can_certify_results(), Ordering::Relaxed);
         status
             .lacks_disk_space
             .store(report.api.lacks_disk_space, Ordering::Relaxed);
@@ -383,6 +383,7 @@ impl StatusCollector {
                 .clone()
                 .filter(|_| !bulk_link.is_connected),
             is_bulk_connected: lane.is_connected.load(Ordering::Relaxed),
+            is_bulk_silent: bulk_link.is_silent,
             bulk_round_trip_us: Some(lane.round_trip_us.get()).filter(|&value| value > 0),
             lane_held_height: lane.held_height.get(),
             lane_finalized_height: finalized_height,

@@ -131,13 +131,15 @@ declare_enumeration! {
         /// In the start-up with which every validator begins an epoch.
         Starting,
         /// This node cannot tell: it is a follower, or is about to reconnect. If nearly all peers are
-        /// late, it applies to them and to this node. It also applies to both ends of a broken link between peers.
+        /// late, it applies to them and to this node. It also applies to both ends of a broken or late link between peers,
+        /// and to a peer whose bulk connection is silent.
         #[default]
         Unknown,
-        /// By its own report, it is behind in storing or executing the finalized blocks.
+        /// By its own report, it is behind in storing, executing or indexing the finalized blocks.
         Lagging,
         /// Connected on the control port only.
         BulkDown,
+        /// It does not vote yet after a restart or a stall.
         Abstaining,
         /// By its own report, one of its syncs is blocked or its log is incomplete.
         StorageFault,

@@ -10,7 +10,7 @@ use vatrena_types::{Digest, Height, PublicKey, ValidatorIndex};
 use super::finding::{Finding, FindingCode, MemberState, Party, Verdict};
 use crate::control::report::compute_progress_timeout_ms;
 use crate::{
-    control::{ControlLinkReport, ControlReport, Phase},
+    control::{ControlLinkReport, ControlReport, Phase, StorageFaults},
     latency::{LatencySecond, LatencyStatistics},
     stages::Stage,
 };
@@ -19,6 +19,8 @@ use crate::{
 pub const STATUS_VERSION: u32 = 2;
 /// How far back a field or a finding about recent events looks.
 pub const RECENT_SECONDS: u64 = 10;
+/// A link is late if most messages of the present second and of this many earlier ones have missed Δ.
+const LATE_LINK_SECONDS: u64 = 1;
 
 /// One node's own view of the network. Nothing in it is proven.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -159,13 +161,34 @@ impl StatusReport {
         links.filter(|(index, _)| !self.is_own_index(*index))
     }
 
-    /// Returns whether this validator has both connections to the other one at `index`.
+    /// Returns whether this validator has both connections to the other one at `index`, and neither is
+    /// silent or usually late.
     pub fn is_linked(&self, index: usize) -> bool {
         let link = self
             .control
             .as_ref()
             .and_then(|control| control.links.get(index));
-        link.is_some_and(|link| link.is_connected && self.members[index].is_bulk_connected)
+        let now_s = self.unix_time_ms / 1_000;
+        link.is_some_and(|link| {
+            let member = &self.members[index];
+            let seconds = now_s.saturating_sub(LATE_LINK_SECONDS)..=now_s;
+            let delays = link.sender_delay.summarize_seconds(seconds);
+            link.is_connected
+                && 2 * delays.breach_count <= delays.count
+                && member.is_bulk_connected
+                && !member.is_bulk_silent
+        })
+    }
+
+    /// Returns the validators to which the one at `index` reports a faulty link, if this node is linked to
+    /// both ends or is one of them. Otherwise it has seen the fault itself.
+    pub fn iter_unlinked_indexes(&self, index: usize) -> impl Iterator<Item = usize> {
+        let link = (self.control.as_ref()).filter(|_| self.is_linked(index));
+        let others = link
+            .into_iter()
+            .flat_map(move |control| &control.links[index].unlinked_indexes);
+        (others.map(|&other| usize::from(other)))
+            .filter(|&other| self.is_linked(other) || self.is_own_index(other))
     }
 
     pub fn get_leader_name(&self) -> Option<&str> {
@@ -215,6 +238,22 @@ impl StatusReport {
             .timestamp_ms
             .saturating_sub(self.executed.timestamp_ms);
         wait_ms > timeout_ms || (wait_ms > 0 && lag_ms > timeout_ms && !self.is_entering_epoch)
+    }
+
+    /// Returns whether this node could help to certify a new payment's result now.
+    pub fn can_certify_results(&self) -> bool {
+        // A node whose index has a gap executes an id only after a quorum of others has certified it.
+        let is_restoring = self.api.is_catching_up || self.index.missing_block_count > 0;
+        !self.is_lagging() && (!is_restoring || self.is_entering_epoch)
+    }
+
+    /// Returns what the validator at `index`, which may be this one, reports about itself.
+    pub fn get_faults(&self, index: usize) -> StorageFaults {
+        match &self.control {
+            Some(control) if self.is_own_index(index) => control.storage_faults,
+            Some(control) => control.links[index].storage_faults,
+            None => StorageFaults::default(),
+        }
     }
 
     /// Returns whether the validator at `index` reports that it has no disk space for payments.
@@ -373,10 +412,13 @@ pub struct MemberReport {
     pub last_error: Option<String>,
     /// How long the oldest batch of its lane here has waited to be ordered.
     pub ordering_wait_ms: u64,
-    /// How long it has reported a missing connection to a validator that this node reaches.
+    /// How long it has reported a faulty link to a validator that this node reaches.
     #[serde(default)]
     pub link_outage_ms: u64,
     pub is_bulk_connected: bool,
+    /// Whether the bulk connection is open, but has delivered nothing for longer than its delay explains.
+    #[serde(default)]
+    pub is_bulk_silent: bool,
     pub bulk_round_trip_us: Option<u64>,
     pub lane_held_height: u64,
     pub lane_finalized_height: u64,

@@ -154,12 +154,9 @@ impl Trends {
         let day_count = self.ids.estimate_days(&report.index, is_catching_up, now);
         report.days_until_ids_fill_disk = day_count.filter(|_| report.id_window_days.is_none());
         self.count_events(report, now);
-        let outages = Vec::from_iter(report.iter_control_links().map(|(index, link)| {
-            let mut others = link.unlinked_indexes.iter();
-            (
-                index,
-                u64::from(others.any(|&other| report.is_linked(other.into()))),
-            )
+        let outages = Vec::from_iter(report.iter_control_links().map(|(index, _)| {
+            let has_outage = report.iter_unlinked_indexes(index).next().is_some();
+            (index, u64::from(has_outage))
         }));
         for (index, outage_flag) in outages {
             let duration_ms = self.members[index]

@@ -82,7 +82,11 @@ impl Diagnosis<'_> {
         let percent = control
             .bulk_egress_percent
             .min(control.bulk_ingress_percent);
-        let absent = self.select_without_bulk_link();
+        let absent = [
+            self.select_without_bulk_link(),
+            self.select_silent_bulk_links(),
+        ]
+        .concat();
         let finding = Finding::new_degraded(
             Code::BulkAbsent,
             "These validators are connected on the control port, but not on the bulk port.",

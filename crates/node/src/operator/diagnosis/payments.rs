@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The findings that can explain a lack of finality, most decisive first.
-const FINALITY_CAUSES: [Code; 12] = [
+const FINALITY_CAUSES: [Code; 13] = [
     Code::ControlHung,
     Code::NoQuorum,
     Code::DataLost,
@@ -21,6 +21,7 @@ const FINALITY_CAUSES: [Code; 12] = [
     Code::ClockOffset,
     Code::OwnDeltaBreach,
     Code::ValidatorStorage,
+    Code::Abstaining,
     Code::ToleranceExceeded,
     Code::SlowDisk,
 ];
@@ -103,7 +104,7 @@ impl Diagnosis<'_> {
                 skewed_count + down_count > spare_count
                     || leader_offset_ms.as_ref().is_some_and(is_skewed)
             }
-            Code::SlowBulk => cause.parties.len() + down_count > spare_count,
+            Code::SlowBulk | Code::Abstaining => cause.parties.len() + down_count > spare_count,
             Code::BulkAbsent | Code::ValidatorLag | Code::ValidatorStorage => {
                 use MemberState::{BulkDown, Lagging, StorageFault};
                 let states = report.members.iter().map(|member| member.state);

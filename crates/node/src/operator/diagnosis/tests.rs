@@ -6,6 +6,7 @@ use super::*;
 use crate::{
     control::{ControlLinkReport, ControlReport, Phase, StorageFaults, report::is_wal_blocked},
     operator::{EvidenceReport, MemberState},
+    planned_stop::check_planned_stop,
 };
 
 /// Returns the measurements of healthy validator 0.
@@ -448,5 +449,58 @@ fn spare_count_leaves_one_validator_with_disk_space() {
         let is_stop_safe = crate::planned_stop::check_planned_stop(&report).is_ok();
         assert_eq!(is_stop_safe, expected_spare_count > 0);
         assert_eq!(report.tolerance.unwrap().spare_count, expected_spare_count);
+    }
+}
+
+#[test]
+fn validator_that_cannot_vote_or_certify_now_is_not_spare() {
+    let own_faults: [fn(&mut StatusReport); 3] = [
+        |report| report.api.is_catching_up = true,
+        |report| report.index.missing_block_count = 1,
+        |report| {
+            report
+                .control
+                .as_mut()
+                .unwrap()
+                .storage_faults
+                .is_recovering = true
+        },
+    ];
+    for (index, add_fault) in own_faults.into_iter().enumerate() {
+        let (mut own_report, mut peer_report) = (create_report(4), create_report(4));
+        add_fault(&mut own_report);
+        let faults = StorageFaults {
+            is_lagging: !own_report.can_certify_results(),
+            ..own_report.get_faults(0)
+        };
+        let message = faults
+            .encode_message(&[])
+            .expect("the validator reports a fault");
+        peer_report.control.as_mut().unwrap().links[1].storage_faults =
+            StorageFaults::decode_flags(&message);
+        for report in [&mut own_report, &mut peer_report] {
+            diagnose_status(report);
+            assert_eq!(
+                report.tolerance.as_ref().unwrap().spare_count,
+                0,
+                "fault {index}"
+            );
+        }
+        assert!(check_planned_stop(&peer_report).is_err(), "fault {index}");
+    }
+}
+
+#[test]
+fn stop_is_refused_beside_a_silent_bulk_link_or_a_link_that_a_peer_has_just_reported() {
+    let faults: [fn(&mut StatusReport); 3] = [
+        |report| report.members[1].is_bulk_silent = true,
+        |report| report.control.as_mut().unwrap().links[1].unlinked_indexes = vec![2],
+        |report| report.control.as_mut().unwrap().links[1].unlinked_indexes = vec![0],
+    ];
+    for (index, add_fault) in faults.into_iter().enumerate() {
+        let mut report = create_report(4);
+        add_fault(&mut report);
+        diagnose_status(&mut report);
+        assert!(check_planned_stop(&report).is_err(), "fault {index}");
     }
 }

@@ -69,21 +69,23 @@ impl Diagnosis<'_> {
     }
 }
 
-/// Counts the validators whose only fault is a blocked sync, a lag or a bulk link, which affects liveness but not safety.
+/// Counts the validators whose only fault is a blocked sync, a lag, a bulk link or a recovery, which affects liveness but not safety.
 fn count_only_blocked(report: &StatusReport) -> usize {
     let Some(control) = &report.control else {
         return 0;
     };
     let is_only_blocked = |index: usize| {
         let link = &control.links[index];
-        let (faults, is_voting) = match report.is_own_index(index) {
-            true => (control.storage_faults, control.phase != Phase::Abstaining),
-            false => (link.storage_faults, link.is_live && !link.is_abstaining),
+        let (state, faults) = (report.members[index].state, report.get_faults(index));
+        let is_voting = match report.is_own_index(index) {
+            true => control.phase != Phase::Abstaining,
+            false => link.is_live && !link.is_abstaining,
         };
-        matches!(
-            report.members[index].state,
+        let is_blocked = matches!(
+            state,
             MemberState::StorageFault | MemberState::Lagging | MemberState::BulkDown
-        ) && is_voting
+        );
+        ((is_blocked && is_voting) || (state == MemberState::Abstaining && faults.is_recovering))
             && !faults.is_log_incomplete
     };
     (0..report.members.len())

@@ -73,17 +73,20 @@ impl Diagnosis<'_> {
                 true => MemberState::Starting,
                 false => MemberState::Abstaining,
             };
+            let is_recovering = self.report.get_faults(index).is_recovering;
             let is_silent = link.silence_ms > max_silence_ms;
             self.report.members[index].state = match link.is_connected {
                 _ if self.report.is_own_index(index) => match self.report.get_phase() {
                     Some(Phase::Starting) if has_startup_wait => MemberState::NotVoting,
                     Some(Phase::Starting) => starting_state,
                     Some(Phase::Abstaining) => abstaining_state,
+                    _ if is_recovering => MemberState::Abstaining,
                     _ => MemberState::Timely,
                 },
                 false if is_silent && !is_reconnecting => MemberState::Down,
                 true if !link.is_live && !is_silent && !has_stalled => starting_state,
                 true if link.is_live && link.is_abstaining => abstaining_state,
+                true if link.is_live && is_recovering => MemberState::Abstaining,
                 true if link.is_live => MemberState::Timely,
                 _ => MemberState::Unknown,
             };
@@ -91,9 +94,12 @@ impl Diagnosis<'_> {
 
         self.check_absences();
 
-        let abstainers = self.select_members(|_, member| match member.state {
+        let abstainers = self.select_members(|index, member| match member.state {
             MemberState::NotVoting => {
                 Some((1, "starting, or ignored for invalid messages".to_owned()))
+            }
+            MemberState::Abstaining if self.report.get_faults(index).is_recovering => {
+                Some((0, "waiting for its peers after a stall".to_owned()))
             }
             MemberState::Abstaining => Some((0, "abstaining after a restart".to_owned())),
             _ => None,
@@ -144,49 +150,50 @@ impl Diagnosis<'_> {
     /// A validator that votes in time is still no part of a quorum that stores and settles payments, unless
     /// it has a bulk link and is current. The finding `bulk_absent` describes the links.
     fn check_data_path(&mut self) {
-        if self.report.is_lagging() {
+        if !self.report.can_certify_results() {
             self.raise_own_state(MemberState::Lagging);
         }
+        self.raise_states(&self.select_silent_bulk_links(), MemberState::Unknown);
         if !self.report.is_entering_epoch {
             self.raise_states(&self.select_without_bulk_link(), MemberState::BulkDown);
         }
         let lagging = self.select_peers(|index, _| {
-            self.get_link(index)
-                .storage_faults
-                .is_lagging
-                .then(Default::default)
+            let link = self.get_link(index);
+            (link.is_live && link.storage_faults.is_lagging).then(Default::default)
         });
         self.raise_states(&lagging, MemberState::Lagging);
         let finding = Finding::new_degraded(
             Code::ValidatorLag,
-            "These validators vote, but report that they have yet to catch up, so they settle no new payment.",
+            "These validators vote, but report that they have yet to catch up or to rebuild an index, so they settle no new payment.",
             "Stop no other validator until they have caught up. If this lasts, ask these members to check their links and bulk_mbit_s.",
         );
         self.add_about(lagging, finding);
 
         let timeout_ms = self.report.get_progress_timeout_ms();
         let unlinked = self.select_peers(|index, member| {
-            let others = self
-                .get_link(index)
-                .unlinked_indexes
-                .iter()
-                .map(|&other| usize::from(other));
-            let others = others.filter(|&other| self.report.is_linked(other));
+            let others = self.report.iter_unlinked_indexes(index);
             let names = Vec::from_iter(others.map(|other| &*self.report.members[other].name));
             (member.link_outage_ms > timeout_ms).then(|| {
                 (
                     names.len() as u64,
-                    format!("no connection to {}", names.join(", ")),
+                    format!("no timely connection to {}", names.join(", ")),
                 )
             })
         });
         self.raise_states(&unlinked, MemberState::Unknown);
         let finding = Finding::new_degraded(
             Code::PeerLinkDown,
-            "These validators report a missing connection to others that this node reaches.",
-            "Stop no other validator until this has ended. Ask these members to check their addresses and firewalls.",
+            "These validators report a missing, late or silent connection to others that this node reaches.",
+            "Stop no other validator until this has ended. Ask these members to check their addresses, firewalls and links.",
         );
         self.add_about(unlinked, finding);
+    }
+
+    pub(super) fn select_silent_bulk_links(&self) -> Vec<Party> {
+        self.select_peers(|index, member| {
+            (member.is_bulk_silent && self.get_link(index).is_live && self.report.own_stall_ms == 0)
+                .then(|| (0, "the connection is open, but silent".to_owned()))
+        })
     }
 
     pub(super) fn select_without_bulk_link(&self) -> Vec<Party> {

@@ -240,8 +240,8 @@ function renderMembers(report) {
   const { getKey } = MEMBER_COLUMNS[columnIndex];
   const compareKeys = (left, right) =>
     typeof left === "string" ? left.localeCompare(right, "en", { numeric: true }) : (left ?? -1) - (right ?? -1);
-  // Faulty validators in one state are listed slowest first. The others keep their order between refreshes.
-  const getFaultUs = (member) => (member.state === "timely" ? 0 : member.worst_delay_us);
+  // Faulty validators in one state are listed slowest first. The others, and those that are down, keep their order between refreshes.
+  const getFaultUs = (member) => (["timely", "down"].includes(member.state) ? 0 : member.worst_delay_us);
   const members = report.members.toSorted(
     (left, right) => (isDescending ? -1 : 1) * compareKeys(getKey(left), getKey(right)) || getFaultUs(right) - getFaultUs(left),
   );
