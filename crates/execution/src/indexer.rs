@@ -18,9 +18,11 @@ use super::{ExecutionContext, Shared, claims::BlockClaims};
 const MAINTENANCE_STEP_COUNT: usize = 32;
 
 pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> Result<()> {
+    update_format(context, shared);
     let flusher_shared = shared.clone();
     context.spawn_thread("index-flush", move |context| {
         while !context.is_stopping() {
+            update_format(context, &flusher_shared);
             let report = flusher_shared.index.get_report();
             *context.metrics.index.lock() = report;
             flusher_shared
@@ -59,6 +61,12 @@ pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> R
         }
         Ok(())
     })
+}
+
+fn update_format(context: &ExecutionContext, shared: &Shared) {
+    if context.get_genesis().get_rules().has_version_3() {
+        shared.index.enable_salts();
+    }
 }
 
 /// Writes one run for the oldest blocks of `gap`, and returns whether any block was available.

@@ -12,7 +12,7 @@ use std::io;
 use memmap2::MmapMut;
 
 use super::Key;
-use super::paged_file::{PAGE_BYTES, Page, Section, SectionWriter};
+use super::paged_file::{PAGE_BYTES, Page, Salt, Section, SectionWriter};
 use crate::disk::DiskFile;
 
 pub const LAYER_COUNT: usize = 5;
@@ -41,10 +41,11 @@ pub fn count_layer_pages(id_count: u64) -> u64 {
     id_count.div_ceil(KEYS_PER_WORD * WORDS_PER_PAGE)
 }
 
-pub fn get_layer_section(layer_index: usize, page_count: u64) -> Section {
+pub fn get_layer_section(layer_index: usize, page_count: u64, salt: Salt) -> Section {
     Section {
         offset: Section::compute_size(page_count).saturating_mul(layer_index as u64),
         page_count,
+        salt,
     }
 }
 
@@ -120,10 +121,10 @@ pub struct FilterWriter {
 }
 
 impl FilterWriter {
-    pub fn new(page_count: u64) -> Self {
+    pub fn new(page_count: u64, salt: Salt) -> Self {
         let create_layer = |layer_index| {
-            let offset = get_layer_section(layer_index, page_count).offset;
-            ([0; PAGE_BYTES], SectionWriter::new(offset))
+            let offset = get_layer_section(layer_index, page_count, salt).offset;
+            ([0; PAGE_BYTES], SectionWriter::new(offset, salt))
         };
         Self {
             page_count,

@@ -15,7 +15,6 @@ use vatrena_types::Day;
 use super::entry::RepetitionFilter;
 use super::run::{Run, RunCursor};
 use super::{Entry, IndexError, Key, RunHeader, RunWriter, SequenceIndex, remove_file};
-use crate::disk::DiskPath;
 use crate::files::measure_merge_limit;
 
 /// Runs per merge of one tier.
@@ -44,7 +43,7 @@ pub(super) struct Merge {
 
 impl Merge {
     pub fn start(
-        directory: &DiskPath,
+        index: &SequenceIndex,
         inputs: &[Arc<Run>],
         temporary_runs: &[Arc<Run>],
         first_kept_day: Day,
@@ -80,7 +79,7 @@ impl Merge {
                 order.push(Reverse((entry.key, index)));
             }
         }
-        let writer = RunWriter::create(directory, header)?;
+        let writer = index.create_writer(header)?;
         Ok(Self {
             input_count: inputs.len(),
             filter: RepetitionFilter::default(),
@@ -221,12 +220,7 @@ impl SequenceIndex {
             measure_merge_limit(&self.directory).map_err(IndexError::wrap_io(&self.directory))?;
         for group in idle_runs.chunk_by(are_adjacent) {
             if let Some(indexes) = select_inputs(group, first_kept_day, max_bytes) {
-                merges.push(Merge::start(
-                    &self.directory,
-                    &group[indexes],
-                    &[],
-                    first_kept_day,
-                )?);
+                merges.push(Merge::start(self, &group[indexes], &[], first_kept_day)?);
             }
         }
         merges.sort_by_key(|merge| {

@@ -118,6 +118,7 @@ struct Contents {
     /// Merges drop the entries that expired before this day.
     first_kept_day: Day,
     is_run_requested: bool,
+    uses_salts: bool,
 }
 
 impl Contents {
@@ -230,6 +231,7 @@ impl SequenceIndex {
                 runs,
                 first_kept_day: Day::MIN,
                 is_run_requested: false,
+                uses_salts: false,
             }),
             table_frozen: Condvar::new(),
             merges: Mutex::default(),
@@ -367,7 +369,7 @@ impl SequenceIndex {
             id_count: entries.iter().filter(|entry| entry.key.is_id()).count() as u64,
             first_complete_day: Day::MIN,
         };
-        let mut writer = RunWriter::create(&self.directory, header)?;
+        let mut writer = self.create_writer(header)?;
         entries
             .into_iter()
             .try_for_each(|entry| writer.push_entry(entry))?;
@@ -378,6 +380,21 @@ impl SequenceIndex {
         }
         self.contents.lock().insert_run(Arc::new(run));
         Ok(())
+    }
+
+    /// Has all further runs written with a salt. Release 0.6.0 would rebuild such a run from the log, so call
+    /// this once no node can return to that release.
+    pub fn enable_salts(&self) {
+        self.contents.lock().uses_salts = true;
+    }
+
+    fn create_writer(&self, header: RunHeader) -> Result<RunWriter, IndexError> {
+        let uses_salts = self.contents.lock().uses_salts;
+        let salt = match uses_salts {
+            true => (self.directory.get_disk().generate_random() as u32).max(1),
+            false => paged_file::NO_SALT,
+        };
+        RunWriter::create_with_salt(&self.directory, header, salt)
     }
 
     fn open_run(&self, path: DiskPath) -> Result<Run, IndexError> {

@@ -1,8 +1,8 @@
 //! A file of checksummed pages with parity, in which one damaged page per group is repaired in place.
 //!
 //! The file is a sequence of [`Section`]s, and a section is a sequence of groups. A group is the XOR of
-//! its data pages, followed by those pages. A data page starts with a checksum of its other bytes and
-//! of its offset.
+//! its data pages, followed by those pages. A data page starts with a checksum of its other bytes, of
+//! its offset and of its section's salt.
 
 use std::io;
 use std::ops::Range;
@@ -25,12 +25,18 @@ const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 
 pub type Page = [u8; PAGE_BYTES];
 
+/// A random value per file. After a lost write, a page has the content of a deleted file, often at the same offset.
+pub type Salt = u32;
+/// The salt of the files of format version 3, and of the page that states a file's version.
+pub const NO_SALT: Salt = 0;
+
 /// Returns the checksum of `page` at the file offset `offset`: a bijection of its CRC-32C.
 ///
 /// A CRC is affine, so the XOR of an odd number of pages has a valid one. That XOR is what a group whose
 /// parity page reads as zeros would be repaired to, hence the mixing that is not linear.
-fn compute_checksum(page: &Page, offset: u64) -> [u8; CHECKSUM_BYTES] {
-    let mut checksum = crc32_iscsi(&page[CHECKSUM_BYTES..]) ^ (offset / PAGE_BYTES as u64) as u32;
+fn compute_checksum(page: &Page, offset: u64, salt: Salt) -> [u8; CHECKSUM_BYTES] {
+    let mut checksum =
+        crc32_iscsi(&page[CHECKSUM_BYTES..]) ^ (offset / PAGE_BYTES as u64) as u32 ^ salt;
     // The finalizer of MurmurHash3.
     checksum = (checksum ^ checksum >> 16).wrapping_mul(0x85eb_ca6b);
     checksum = (checksum ^ checksum >> 13).wrapping_mul(0xc2b2_ae35);
@@ -38,14 +44,14 @@ fn compute_checksum(page: &Page, offset: u64) -> [u8; CHECKSUM_BYTES] {
 }
 
 /// Returns the index of the first damaged one of the consecutive data `pages` that start at `offset`.
-fn find_damaged_page(pages: &[Page], offset: u64) -> Option<usize> {
+fn find_damaged_page(pages: &[Page], offset: u64, salt: Salt) -> Option<usize> {
     (pages.iter().zip((offset..).step_by(PAGE_BYTES)))
-        .position(|(page, offset)| page[..CHECKSUM_BYTES] != compute_checksum(page, offset))
+        .position(|(page, offset)| page[..CHECKSUM_BYTES] != compute_checksum(page, offset, salt))
 }
 
 /// Returns the index in `group`, which starts at `offset`, of its first damaged data page.
-fn find_damage_in_group(group: &[Page], offset: u64) -> Option<usize> {
-    find_damaged_page(&group[1..], offset + PAGE_BYTES as u64).map(|index| index + 1)
+fn find_damage_in_group(group: &[Page], offset: u64, salt: Salt) -> Option<usize> {
+    find_damaged_page(&group[1..], offset + PAGE_BYTES as u64, salt).map(|index| index + 1)
 }
 
 fn compute_parity(pages: &[Page]) -> Page {
@@ -56,12 +62,22 @@ fn compute_parity(pages: &[Page]) -> Page {
     parity
 }
 
+/// Returns whether the parity of `group` disagrees with its data pages as it would if one were of another
+/// file: in the checksum and in the rest. A flipped bit or a parity page of zeros does not.
+fn may_have_foreign_page(group: &[Page]) -> bool {
+    let is_zero = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+    let difference = compute_parity(group);
+    let (checksum, contents) = difference.split_at(CHECKSUM_BYTES);
+    ![&group[0][..], checksum, contents].into_iter().any(is_zero)
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Section {
     /// In bytes from the start of the file.
     pub offset: u64,
     /// Without the parity pages.
     pub page_count: u64,
+    pub salt: Salt,
 }
 
 impl Section {
@@ -155,7 +171,7 @@ impl PagedFile {
                 self.file
                     .read_exact_at(part.as_flattened_mut(), offset)
                     .is_ok()
-                    && find_damaged_page(part, offset).is_none()
+                    && find_damaged_page(part, offset, section.salt).is_none()
             };
             if !read_part(part) {
                 let _guard = self.repair_lock.lock();
@@ -186,7 +202,7 @@ impl PagedFile {
             };
             let is_intact = bytes.is_some_and(|bytes| {
                 let (group, _) = bytes.as_chunks();
-                find_damage_in_group(group, offset).is_none()
+                find_damage_in_group(group, offset, section.salt).is_none()
                     && group[0] == compute_parity(&group[1..])
             });
             // `reader` opens the path, whose file a merge may have deleted or replaced.
@@ -216,10 +232,15 @@ impl PagedFile {
             // An unreadable page fails its checksum below.
             _ = self.file.read_exact_at(page, page_offset);
         }
-        let damaged_index = find_damage_in_group(&group, offset).unwrap_or(0);
+        let damaged_index = match find_damage_in_group(&group, offset, section.salt) {
+            None if section.salt == NO_SALT && may_have_foreign_page(&group) => {
+                return Err(self.report_corruption());
+            }
+            index => index.unwrap_or(0),
+        };
         group[damaged_index].fill(0);
         group[damaged_index] = compute_parity(&group);
-        if find_damage_in_group(&group, offset).is_some() {
+        if find_damage_in_group(&group, offset, section.salt).is_some() {
             return Err(self.report_corruption());
         }
         (self.file.write_all_at(group.as_flattened(), offset))
@@ -244,11 +265,12 @@ pub struct SectionWriter {
 }
 
 impl SectionWriter {
-    pub fn new(offset: u64) -> Self {
+    pub fn new(offset: u64, salt: Salt) -> Self {
         Self {
             section: Section {
                 offset,
                 page_count: 0,
+                salt,
             },
             buffer: Vec::new(),
             buffer_offset: offset,
@@ -269,7 +291,7 @@ impl SectionWriter {
             self.buffer.push([0; PAGE_BYTES]);
         }
         let offset = self.section.get_page_offset(self.section.page_count);
-        let checksum = compute_checksum(&page, offset);
+        let checksum = compute_checksum(&page, offset, self.section.salt);
         page[..CHECKSUM_BYTES].copy_from_slice(&checksum);
         self.buffer.push(page);
         self.section.page_count += 1;

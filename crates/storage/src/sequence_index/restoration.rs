@@ -9,8 +9,7 @@ use std::sync::Arc;
 use vatrena_types::{Day, Height};
 
 use super::{
-    Entry, IndexError, Merge, Run, RunHeader, RunWriter, SequenceIndex, TABLE_ENTRY_COUNT,
-    merge::contains_run,
+    Entry, IndexError, Merge, Run, RunHeader, SequenceIndex, TABLE_ENTRY_COUNT, merge::contains_run,
 };
 
 /// The restoration of one run.
@@ -70,7 +69,7 @@ impl SequenceIndex {
             return Ok(Some(restoration));
         }
         let merge = Merge::start(
-            &self.directory,
+            self,
             &[restoration.run],
             &restoration.temporary_runs,
             Day::MIN,
@@ -91,7 +90,7 @@ impl SequenceIndex {
             id_count: 0,
             first_complete_day: Day::MIN,
         };
-        let mut writer = RunWriter::create(&self.directory, header)?;
+        let mut writer = self.create_writer(header)?;
         restoration.entries.sort_unstable();
         restoration
             .entries

@@ -1,8 +1,8 @@
 //! An immutable file that holds the index entries of a range of heights, sorted by key.
 //!
 //! Its [sections](super::paged_file) are the layers of the [filter], the entries, the
-//! Borsh [`Metadata`], and one page with the format version, the metadata's length, and whether the run has
-//! all sequences. Versions up to 0.4.0 left that byte at zero.
+//! Borsh [`Metadata`], and one page with the format version, the metadata's length, whether the run has
+//! all sequences, and the salt of the other sections. Versions up to 0.4.0 left the byte before the salt at zero.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -15,14 +15,16 @@ use vatrena_types::{Day, Height};
 use super::filter::{self, LAYER_COUNT, SEGMENT_PAGE_COUNT};
 use super::page::decode_page;
 use super::paged_file::{
-    CHECKSUM_BYTES, GROUP_PAGE_COUNT, PAGE_BYTES, Page, PagedFile, Repairs, Section,
+    CHECKSUM_BYTES, GROUP_PAGE_COUNT, NO_SALT, PAGE_BYTES, Page, PagedFile, Repairs, Salt, Section,
 };
 use super::read_pool::ReadPool;
 use super::{Entry, IndexError, Key};
 use crate::disk::DiskPath;
 
 pub const RUN_EXTENSION: &str = "run";
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
+/// The same format, with [`NO_SALT`].
+pub const UNSALTED_FORMAT_VERSION: u16 = 3;
 pub const METADATA_BYTES_PER_PAGE: usize = PAGE_BYTES - CHECKSUM_BYTES;
 /// A search bisects after this many reads, since a member can choose ids whose keys are not uniform.
 const MAX_INTERPOLATED_READS: usize = 3;
@@ -52,9 +54,10 @@ pub struct Metadata {
 }
 
 impl Metadata {
-    fn get_entry_section(&self) -> Section {
+    fn get_entry_section(&self, salt: Salt) -> Section {
         Section {
-            offset: filter::get_layer_section(LAYER_COUNT, self.layer_page_count).offset,
+            offset: filter::get_layer_section(LAYER_COUNT, self.layer_page_count, salt).offset,
+            salt,
             page_count: self.entry_page_count,
         }
     }
@@ -73,33 +76,39 @@ impl Run {
     /// Reads the metadata, and nothing of the filter.
     pub fn open(path: DiskPath, repairs: Arc<Mutex<Repairs>>) -> Result<Self, IndexError> {
         let file = PagedFile::open(path, repairs)?;
-        let read_section_before = |end_offset: u64, page_count| {
+        let read_section_before = |end_offset: u64, page_count, salt| {
             let offset = end_offset.checked_sub(Section::compute_size(page_count));
             let offset = offset.ok_or_else(|| file.report_corruption())?;
-            let section = Section { offset, page_count };
+            let section = Section {
+                offset,
+                page_count,
+                salt,
+            };
             let mut pages = vec![[0; PAGE_BYTES]; page_count as usize];
             file.read_pages(section, 0, &mut pages)?;
             let contents: Vec<_> = pages.iter().map(|page| &page[CHECKSUM_BYTES..]).collect();
             Ok((section, contents.concat()))
         };
-        let (trailer_section, trailer) = read_section_before(file.read_size()?, 1)?;
-        let Ok((FORMAT_VERSION, length, has_all_sequences)) =
-            <(u16, u32, bool)>::deserialize(&mut &trailer[..])
+        let (trailer_section, trailer) = read_section_before(file.read_size()?, 1, NO_SALT)?;
+        let Ok((UNSALTED_FORMAT_VERSION | FORMAT_VERSION, length, has_all_sequences, salt)) =
+            <(u16, u32, bool, Salt)>::deserialize(&mut &trailer[..])
         else {
             return Err(file.report_corruption());
         };
         let page_count = u64::from(length).div_ceil(METADATA_BYTES_PER_PAGE as u64);
-        let (metadata_section, encoded) = read_section_before(trailer_section.offset, page_count)?;
+        let (metadata_section, encoded) =
+            read_section_before(trailer_section.offset, page_count, salt)?;
         let metadata = borsh::from_slice::<Metadata>(&encoded[..length as usize])
             .ok()
             .filter(|metadata| {
-                metadata.get_entry_section().get_end_offset() == metadata_section.offset
+                metadata.get_entry_section(salt).get_end_offset() == metadata_section.offset
             })
             .ok_or_else(|| file.report_corruption())?;
-        let layers = (0..LAYER_COUNT)
-            .map(|layer_index| filter::get_layer_section(layer_index, metadata.layer_page_count));
+        let layers = (0..LAYER_COUNT).map(|layer_index| {
+            filter::get_layer_section(layer_index, metadata.layer_page_count, salt)
+        });
         let other_sections = [
-            metadata.get_entry_section(),
+            metadata.get_entry_section(salt),
             metadata_section,
             trailer_section,
         ];
@@ -228,7 +237,7 @@ impl Run {
 
     fn read_page(&self, page_index: u64) -> Result<Vec<Entry>, IndexError> {
         let mut pages = [[0; PAGE_BYTES]];
-        (self.file).read_pages(self.metadata.get_entry_section(), page_index, &mut pages)?;
+        (self.file).read_pages(self.sections[LAYER_COUNT], page_index, &mut pages)?;
         decode_page(&pages[0]).ok_or_else(|| self.file.report_corruption())
     }
 
@@ -304,7 +313,7 @@ impl RunCursor {
     }
 
     fn decode_next_page(&mut self) -> Result<(), IndexError> {
-        let (file, section) = (&self.run.file, self.run.metadata.get_entry_section());
+        let (file, section) = (&self.run.file, self.run.sections[LAYER_COUNT]);
         if self.pages.len() == 0 {
             let page_count = GROUP_PAGE_COUNT.min(section.page_count - self.next_page_index);
             let mut pages = vec![[0; PAGE_BYTES]; page_count as usize];

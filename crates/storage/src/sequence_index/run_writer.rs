@@ -7,8 +7,11 @@ use vatrena_types::{Day, Height};
 
 use super::filter::{self, FilterWriter, LAYER_COUNT};
 use super::page::PageEncoder;
-use super::paged_file::{CHECKSUM_BYTES, PAGE_BYTES, SectionWriter};
-use super::run::{DayCount, FORMAT_VERSION, METADATA_BYTES_PER_PAGE, Metadata, RUN_EXTENSION};
+use super::paged_file::{CHECKSUM_BYTES, NO_SALT, PAGE_BYTES, Salt, SectionWriter};
+use super::run::{
+    DayCount, FORMAT_VERSION, METADATA_BYTES_PER_PAGE, Metadata, RUN_EXTENSION,
+    UNSALTED_FORMAT_VERSION,
+};
 use super::{Entry, IndexError, Key};
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 
@@ -41,20 +44,30 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
+    /// Starts a run without a salt.
     pub fn create(directory: impl Into<DiskPath>, header: RunHeader) -> Result<Self, IndexError> {
+        Self::create_with_salt(&directory.into(), header, NO_SALT)
+    }
+
+    pub(super) fn create_with_salt(
+        directory: &DiskPath,
+        header: RunHeader,
+        salt: Salt,
+    ) -> Result<Self, IndexError> {
         let (first_height, last_height) = header.heights.into_inner();
         let name = format!("{first_height:020}-{last_height:020}.{TEMPORARY_EXTENSION}");
-        let temporary_path = directory.into().join(name);
+        let temporary_path = directory.join(name);
         let layer_page_count = filter::count_layer_pages(header.id_count);
         Ok(Self {
             file: temporary_path
                 .open_file(OpenMode::Truncate)
                 .map_err(IndexError::wrap_io(&temporary_path))?,
             temporary_path,
-            filter: FilterWriter::new(layer_page_count),
+            filter: FilterWriter::new(layer_page_count, salt),
             encoder: PageEncoder::new(),
             pages: SectionWriter::new(
-                filter::get_layer_section(LAYER_COUNT, layer_page_count).offset,
+                filter::get_layer_section(LAYER_COUNT, layer_page_count, salt).offset,
+                salt,
             ),
             metadata: Metadata {
                 first_height,
@@ -152,14 +165,20 @@ impl RunWriter {
             })
             .collect();
         let metadata = borsh::to_vec(&self.metadata)?;
+        let salt = self.pages.get_section().salt;
         let trailer = borsh::to_vec(&(
-            FORMAT_VERSION,
+            if salt == NO_SALT {
+                UNSALTED_FORMAT_VERSION
+            } else {
+                FORMAT_VERSION
+            },
             metadata.len() as u32,
             self.has_all_sequences,
+            salt,
         ))?;
         let mut offset = self.pages.get_section().get_end_offset();
-        for contents in [metadata, trailer] {
-            let mut writer = SectionWriter::new(offset);
+        for (contents, salt) in [(metadata, salt), (trailer, NO_SALT)] {
+            let mut writer = SectionWriter::new(offset, salt);
             for part in contents.chunks(METADATA_BYTES_PER_PAGE) {
                 let mut page = [0; PAGE_BYTES];
                 page[CHECKSUM_BYTES..][..part.len()].copy_from_slice(part);

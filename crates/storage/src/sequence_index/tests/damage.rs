@@ -126,3 +126,41 @@ fn two_lost_pages_or_a_misplaced_one_never_hide_an_id() {
         }
     }
 }
+
+/// After a lost write, a page has what a deleted run had at that offset.
+#[test]
+fn a_page_of_another_run_never_hides_an_id() {
+    for uses_salts in [true, false] {
+        let write_ids = |directory: &Path, first_id: u32| {
+            let index = open_index(directory, Height(2));
+            if uses_salts {
+                index.enable_salts();
+            }
+            let entries = create_id_entries(Height(1), first_id..first_id + ID_COUNT);
+            index.add_run(Height(1)..=Height(1), entries).unwrap();
+            let path = list_paths(directory).remove(0);
+            (path.clone(), fs::read(path).unwrap())
+        };
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (path, original) = write_ids(directories[0].path(), 0);
+        let (_, other) = write_ids(directories[1].path(), ID_COUNT);
+        for offset in (0..original.len().min(other.len())).step_by(PAGE_BYTES) {
+            let mut damaged = original.clone();
+            damaged[offset..][..PAGE_BYTES].copy_from_slice(&other[offset..][..PAGE_BYTES]);
+            fs::write(&path, damaged).unwrap();
+            let index = open_index(directories[0].path(), Height(2));
+            finish_maintenance(&index);
+            // Without a salt, only the scan can tell.
+            if uses_salts {
+                assert_ne!(are_ids_used(&index), Some(false), "offset {offset}");
+            }
+            scan_index(&index);
+            let contents = fs::read(&path).ok();
+            assert_eq!(contents.is_none(), index.find_gap().is_some());
+            assert!(
+                contents.is_none_or(|contents| contents == original),
+                "offset {offset}, uses_salts {uses_salts}"
+            );
+        }
+    }
+}
