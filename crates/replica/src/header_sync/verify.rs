@@ -62,9 +62,10 @@ pub fn verify_response(
                 .and_then(&get_stored)
                 .map(|child| child.header.parent),
         };
-        if expected_hash.is_some_and(|expected| expected != hash)
-            || committee.has_abandoned_block(&block.header.get_ref())
-        {
+        // A view tells only whether a certificate is outdated. An epoch's first block has view 0, and a child proves it.
+        let has_outdated_certificate =
+            block.certificate.is_some() && committee.has_abandoned_block(&block.header.get_ref());
+        if expected_hash.map_or(has_outdated_certificate, |expected| expected != hash) {
             return Err(ResponseError::WrongHeader(height));
         }
         if let Some(stored) =

@@ -316,7 +316,8 @@ fn is_valid_offer(
     // The height of the statement selects the committee, so it must be that of the header.
     certificate.statement == create_state_header(header, certificate.statement.accounts_root)
         // A snapshot from before a recovery may be of an abandoned chain, also below the agreed block.
-        && !committee.precedes_recovery(&header.get_ref())
+        // The first block of every epoch has view 0.
+        && (!committee.precedes_recovery(&header.get_ref()) || *header == vatrena_types::BlockHeader::create_genesis(committee))
         && certificate.verify_quorum(committee).is_ok()
 }
 

@@ -1,7 +1,11 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use vatrena_types::{CertificateError, FinalizedBlock, Height, encode, testing::TestNetwork};
+use vatrena_types::{
+    BlockFields, BlockHeader, CertificateError, CommitVote, Digest, FinalizedBlock, Height,
+    RecoveryPoint, encode,
+    testing::{TestNetwork, extend_block},
+};
 
 use super::{create_chain, forge_block};
 use crate::header_sync::{
@@ -164,4 +168,49 @@ proptest! {
             prop_assert!(proven.iter().all(|block| chain.contains(block)));
         }
     }
+}
+
+#[test]
+fn first_block_of_an_epoch_after_a_recovery_is_not_abandoned() {
+    let mut network = TestNetwork::new(4);
+    let abandoned = create_chain(&network, 2, |_| true);
+    network.genesis.set_recovery(RecoveryPoint {
+        id: Digest::ZERO,
+        number: 1,
+        agreed: abandoned[0].header.clone(),
+    });
+    network.committee = network.genesis.build_committee().into();
+    let create_block = |header| FinalizedBlock {
+        header,
+        certificate: None,
+    };
+    let first = create_block(BlockHeader::new(BlockFields {
+        view: 0,
+        height: Height(6),
+        ..BlockFields::clone(&abandoned[1].header)
+    }));
+    let header = BlockHeader::new(BlockFields {
+        view: network.committee.get_start_view(),
+        ..BlockFields::clone(&extend_block(&first.header, &[]))
+    });
+    let child = FinalizedBlock {
+        certificate: Some(Arc::new(
+            network.certify_statement(CommitVote(header.get_ref())),
+        )),
+        header,
+    };
+    let blocks = [first, child];
+    assert_eq!(list_proven(&network, &blocks[..1], &[]), Ok(Vec::new()));
+    assert_eq!(
+        list_proven(&network, &blocks, &[]),
+        Ok(vec![Height(7), Height(6)])
+    );
+    assert_eq!(
+        list_proven(&network, &blocks[..1], &blocks[1..]),
+        Ok(vec![Height(6)])
+    );
+    assert_eq!(
+        list_proven(&network, &abandoned[1..], &[]),
+        Err(ResponseError::WrongHeader(Height(2)))
+    );
 }

@@ -400,3 +400,41 @@ fn abandoned_snapshot_is_not_downloaded_after_a_recovery() {
         "the node downloads an abandoned snapshot"
     );
 }
+
+#[test]
+fn snapshot_of_the_first_block_of_an_epoch_is_downloaded_after_a_recovery() {
+    use vatrena_types::{ChangeAction, Height, RecoveryPoint};
+
+    let State {
+        mut network,
+        offers: [earlier, _],
+        ..
+    } = State::new();
+    let action = ChangeAction::ProtectNames {
+        substituted_names: Vec::new(),
+    };
+    network.apply_change(vec![action], Height(5), 1_000);
+    network.genesis.set_recovery(RecoveryPoint {
+        id: Digest::ZERO,
+        number: 1,
+        agreed: earlier.header,
+    });
+    let header = BlockHeader::create_genesis(&network.committee);
+    let statement = create_state_header(&header, earlier.certificate.statement.accounts_root);
+    let offer = Offer {
+        certificate: network.certify_statement(statement),
+        header,
+    };
+    let mut download = Download::new(
+        network.genesis.build_committee().into(),
+        &list_sources(1),
+        1,
+    );
+    download.handle_input(Duration::ZERO, &PeerEvent::Connected(PeerIndex(0)));
+    download.handle_timers(Duration::ZERO);
+    let payload = Message::Offers(encode(&vec![offer]).into()).encode();
+    download.handle_input(STEP, &PeerEvent::Message(PeerIndex(0), payload));
+    download.handle_timers(STALL_TIMEOUT);
+    let mut actions = std::iter::from_fn(|| download.poll_action());
+    assert!(actions.any(|action| matches!(action, DownloadAction::Started(_))));
+}
