@@ -10,7 +10,7 @@ pub(super) struct LogRecovery {
 }
 
 impl LogRecovery {
-    /// Returns whether the node lacks a snapshot, or a body that it may have attested before the loss.
+    /// Returns whether the node lacks a snapshot, evicted blocks, or a body that it may have attested before the loss.
     pub fn is_log_incomplete(
         &mut self,
         report: &StatusReport,
@@ -31,6 +31,8 @@ impl LogRecovery {
         });
         report.transfer.is_some()
             || report.missing_heights.is_some()
+            || (report.store.as_ref())
+                .is_some_and(|store| store.evicted_height > 0 && store.damage.is_some())
             || (has_lost_data && !has_attested_bodies)
     }
 }
@@ -46,6 +48,21 @@ mod tests {
         let mut report = create_report(4);
         (report.unix_time_ms, report.assembled.timestamp_ms) = (100_000, 5_000);
         report
+    }
+
+    #[test]
+    fn lost_store_counts_until_the_evicted_blocks_are_written_again() {
+        let (mut report, mut recovery) = (create_report(4), LogRecovery::default());
+        for (evicted_height, is_damaged, expected) in
+            [(0, true, false), (9, true, true), (9, false, false)]
+        {
+            report.store = Some(vatrena_storage::TierReport {
+                evicted_height: vatrena_types::Height(evicted_height),
+                damage: is_damaged.then(|| "the object is missing".to_owned()),
+                ..Default::default()
+            });
+            assert_eq!(recovery.is_log_incomplete(&report, false, TTL_MS), expected);
+        }
     }
 
     #[test]
