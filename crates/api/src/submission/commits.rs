@@ -59,7 +59,9 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
                 admission_controller = AdmissionController::new(&membership.timing);
             }
             if previous.role.get_voting_key() != membership.role.get_voting_key() {
-                requeue_transactions(api, &membership.committee);
+                let is_voter =
+                    own_lane.is_some_and(|lane| membership.genesis.is_active_member(lane));
+                release_invalid_batches(api, &membership.committee, is_voter);
             }
         }
         if let Some(lane) = own_lane {
@@ -76,13 +78,18 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
 }
 
 /// Has the transactions of the invalidated batches sealed with the new voting key, or refused without one.
-fn requeue_transactions(api: &ApiState, committee: &Committee) {
+/// Unless `is_voter`, a resumption can make those batches valid again, so their outcome is unknown.
+fn release_invalid_batches(api: &ApiState, committee: &Committee, is_voter: bool) {
+    let mut deliveries = Deliveries::new(&api.shards);
     for OwnBatch { batch, tickets } in api.sealed_batches.take_invalid_batches(committee) {
         for (transaction, ticket) in batch.get_transactions().iter().zip(tickets) {
-            api.ingress_queue
-                .requeue_transaction(transaction.clone(), ticket);
+            match is_voter {
+                true => (api.ingress_queue).requeue_transaction(transaction.clone(), ticket),
+                false => deliveries.add_interruption(ticket),
+            }
         }
     }
+    deliveries.flush_answers();
 }
 
 /// Answers the own batches in the blocks above `answered_height`, and returns the new such height.

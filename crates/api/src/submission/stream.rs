@@ -182,7 +182,8 @@ impl Stream for SubmitStream {
                 ))));
             }
             // The transactions that were admitted before a revocation still get their answers.
-            let validity = self.session.principal.check_validity();
+            let validity = (self.session.principal.check_validity())
+                .and_then(|()| self.session.check_interruption());
             if validity.is_err() {
                 self.requests = None;
             }

@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod planned_stops;
+mod suspensions;
 mod upgrades;
 
 use std::collections::BTreeMap;
