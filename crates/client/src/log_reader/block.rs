@@ -2,7 +2,7 @@
 
 use vatrena_types::{
     Batch, BlockHeader, Height, Outcome, Resolution, ResultHeader, SettlementReceipt, Transaction,
-    decode, hash_batch_results, hash_result, merkle,
+    decode, find_invalid_signatures, hash_batch_results, hash_result, merkle,
 };
 
 use super::source::Delivery;
@@ -16,7 +16,7 @@ use crate::{
 #[derive(Debug, Clone)]
 pub struct VerifiedBlock {
     pub header: BlockHeader,
-    /// In execution order.
+    /// In execution order. A Byzantine validator's batch can have forged transactions; see [`Self::iter_transactions`].
     pub batches: Vec<Batch>,
     /// One per transaction, in execution order.
     pub outcomes: Vec<Outcome>,
@@ -29,15 +29,28 @@ pub struct VerifiedBlock {
 }
 
 impl VerifiedBlock {
-    /// Iterates over the transactions in execution order.
+    /// Iterates over the transactions in execution order. Without the outcomes, which mark a forged one as
+    /// `wrong_key`, it verifies the signatures and omits the forged ones.
     pub fn iter_transactions(&self) -> impl Iterator<Item = &Transaction> {
+        let transactions = self.iter_ordered_transactions();
+        let unverified = transactions.clone().filter(|_| self.outcomes.is_empty());
+        let checks = Vec::from_iter(unverified.map(Transaction::get_signature_check));
+        let forged_indexes = find_invalid_signatures(&checks);
+        let is_signed = move |index| forged_indexes.binary_search(&index).is_err();
+        (transactions.enumerate())
+            .filter_map(move |(index, transaction)| is_signed(index).then_some(transaction))
+    }
+
+    fn iter_ordered_transactions(&self) -> impl Iterator<Item = &Transaction> + Clone {
         self.batches.iter().flat_map(Batch::get_transactions)
     }
 
     /// Iterates over the transactions whose outcomes the block holds, in execution order.
     pub fn iter_results(&self) -> impl Iterator<Item = (&Transaction, Outcome)> {
         let settlements = self.settlements.iter();
-        let results = self.iter_transactions().zip(self.outcomes.iter().copied());
+        let results = self
+            .iter_ordered_transactions()
+            .zip(self.outcomes.iter().copied());
         results.chain(settlements.map(|receipt| (&receipt.transaction, receipt.proof.outcome)))
     }
 }
@@ -162,4 +175,39 @@ fn verify_outcomes(
         .result_certificates
         .verify_encoded(&statement, &message.certificate)?;
     Ok(outcomes)
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::{
+        Digest,
+        testing::{TestNetwork, derive_key},
+    };
+
+    use super::*;
+
+    #[test]
+    fn forged_transaction_is_returned_only_with_its_outcome() {
+        let network = TestNetwork::new(1);
+        let valid = network.sign_payment("alice", 1, "bob", 1);
+        let forged = Transaction::sign_body(*valid.get_body(), &[], &derive_key("bob")).unwrap();
+        let contents = vec![forged.clone(), valid.clone()];
+        let mut block = VerifiedBlock {
+            header: BlockHeader::create_genesis(&network.committee),
+            batches: vec![Batch::seal_transactions(
+                &network.signers[0],
+                1,
+                Digest::ZERO,
+                contents,
+            )],
+            outcomes: Vec::new(),
+            resolutions: Vec::new(),
+            settlements: Vec::new(),
+            validator_index: 0,
+        };
+        assert_eq!(Vec::from_iter(block.iter_transactions()), [&valid]);
+        block.outcomes = vec![Outcome::WrongKey, Outcome::Settled];
+        let expected = [(&forged, Outcome::WrongKey), (&valid, Outcome::Settled)];
+        assert_eq!(Vec::from_iter(block.iter_results()), expected);
+    }
 }
