@@ -19,6 +19,8 @@ def test_rules_follow_from_the_changes(vector: dict[str, Any]) -> None:
     assert genesis.id_window_days == vector["id_retention_days"]
     horizons = [genesis.compute_id_horizon(date.fromisoformat(day)) for day in vector["days"]]
     assert list(map(str, horizons)) == vector["horizons"]
+    horizons = [genesis.compute_claim_horizon(date.fromisoformat(day)) for day in vector["days"]]
+    assert list(map(str, horizons)) == vector["claim_horizons"]
 
 
 def test_outdated_client_names_the_version_that_it_lacks() -> None:

@@ -14,7 +14,7 @@ from vatrena._similarity import may_be_paid_by
 from vatrena.certificate import ResultCertificate, ResultHeader
 from vatrena.merkle import MerklePath
 from vatrena.outcome import SettlementProof
-from vatrena.status import Answer, compute_past_status, compute_status
+from vatrena.status import Answer, compute_claim_date, compute_past_status, compute_status
 
 VECTORS = json.loads((REPOSITORY / "test-vectors/payment-status.json").read_text())
 STATUS_NAMES = {Outcome.SETTLED: "settled", Outcome.VOIDED: "voided", Outcome.ID_USED: "duplicate"}
@@ -67,3 +67,11 @@ def test_a_settlement_account_may_stand_for_a_customers_account() -> None:
     assert may_be_paid_by(create_payment("alice", "bob", 7), between_agents)
     assert not may_be_paid_by(create_payment("alice", "bob", 8), between_agents)
     assert not may_be_paid_by(create_payment("bank-a.EUR", "bank-c.EUR", 7), between_agents)
+
+
+def test_claim_of_an_earlier_release_lasts_two_retention_periods() -> None:
+    vectors = (vector for case in VECTORS["cases"] for vector in case["receipts"])
+    receipts = (create_receipt(vector | {"timestamp_ms": 0}) for vector in vectors)
+    receipt = next(receipt for receipt in receipts if receipt.transaction.has_legacy_ids)
+    first_day = receipt.transaction.business_date or EPOCH
+    assert compute_claim_date(receipt, 3) == first_day + timedelta(days=8)

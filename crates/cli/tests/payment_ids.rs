@@ -2,6 +2,7 @@
 
 mod harness;
 
+use harness::changes::{prepare_change, submit_change};
 use harness::{Devnet, Signal};
 
 const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
@@ -256,4 +257,55 @@ fn every_attempt_claims_all_its_ids_with_only_the_scope_submit() {
         }
     }
     assert_eq!(devnet.read_balance("bob"), "1000001.00");
+}
+
+#[test]
+fn an_unchanged_resending_renews_its_ids_once_a_day() {
+    let mut devnet = Devnet::start_with_retention(1, 3);
+    let payment = format!("pay --from alice --to bob --amount 10 --uetr {UETR} --business-date");
+    let unchanged = format!("{payment} {}", devnet.get_today());
+    devnet.run_command(&unchanged).assert_exit(0);
+    devnet.advance_days(3);
+    for _ in 0..3 {
+        (devnet.run_command(&unchanged).assert_exit(0)).assert_contains("first attempt");
+    }
+    let log = devnet.run_command("log --transactions").assert_exit(0);
+    assert_eq!(log.stdout.matches("  duplicate").count(), 1);
+
+    // The ids of the last sending are in force through this day.
+    devnet.advance_days(3);
+    devnet.run_command(&unchanged).assert_exit(0);
+    (devnet.run_command(&format!("{payment} {}", devnet.get_today()))).assert_exit(4);
+    assert_eq!(devnet.read_balance("bob"), "1000010.00");
+}
+
+#[test]
+fn lookup_states_an_absence_only_for_the_days_that_the_network_remembers() {
+    let mut devnet = Devnet::start_with_retention(1, 1);
+    let first_day = devnet.get_today();
+    let payment = "pay --from alice --to bob --amount 10 --reference INV-1 --business-date";
+    (devnet.run_command(&format!("{payment} {first_day}"))).assert_exit(0);
+    devnet.advance_days(3);
+    for window in ["30", "unlimited"] {
+        let (directory, members) = (devnet.get_directory(), [("member-0", "client.toml".into())]);
+        let options = format!("--set id_retention_days={window}");
+        submit_change(directory, &prepare_change(directory, &options, &members));
+        (devnet.run_command("lookup --payer alice --reference INV-1"))
+            .assert_exit(4)
+            .assert_contains(&format!("since {}", first_day.add_days(2)));
+    }
+}
+
+#[test]
+fn a_uuid_of_another_version_is_one_id_in_each_common_encoding() {
+    const UUID: &str = "018f6b2e-7c3a-7d4e-9a1b-2c3d4e5f6a7b";
+    let devnet = Devnet::start(1);
+    let payment = "pay --from alice --to bob --amount 10 --reference";
+    (devnet.run_command(&format!("{payment} {UUID}"))).assert_exit(0);
+    for text in [UUID.to_uppercase(), UUID.replace('-', "")] {
+        (devnet.run_command(&format!("lookup --payer alice --reference {text}"))).assert_exit(0);
+        let exit_code = devnet.run_command(&format!("{payment} {text}")).exit_code;
+        assert!(matches!(exit_code, Some(0 | 4)), "exit code {exit_code:?}");
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000010.00");
 }

@@ -30,7 +30,7 @@ impl BlockClaims {
     }
 
     pub fn get_horizon(&self) -> Day {
-        self.rules.compute_horizon(self.timestamp_ms)
+        self.rules.compute_claim_horizon(self.timestamp_ms)
     }
 
     /// Returns the search for the earlier claims on the ids of `transactions`.
@@ -44,10 +44,14 @@ impl BlockClaims {
             if let Some(original) = transaction.get_original() {
                 digests.extend(original.list_probed_digests());
             }
+            if self.rules.has_version_3() {
+                let encodings = transaction.list_encoding_digests().into_iter();
+                digests.extend(encodings.map(|(_, digest)| digest));
+            }
             if self.rules.activation_height.is_some() {
                 digests.extend(
                     transaction
-                        .list_legacy_digests()
+                        .list_legacy_digests(self.rules.has_version_3())
                         .into_iter()
                         .map(|(_, digest)| digest),
                 );

@@ -70,6 +70,9 @@ struct Executor {
     sampler: Sampler,
     /// The ids that the block has consumed, and those of its transactions that the index has.
     used_ids: UsedIds,
+    /// Whether certified outcomes have replaced a search. `used_ids` then lacks its result, so they replace
+    /// the block's later searches too.
+    has_skipped_search: bool,
     transaction_count: u32,
 }
 
@@ -100,6 +103,7 @@ pub fn start_thread(
         postings: BlockPostings::default(),
         sampler: Sampler::start_thread(context, shared)?,
         used_ids: UsedIds::default(),
+        has_skipped_search: false,
         transaction_count: 0,
     };
     context.spawn_responsive_thread("executor", move |context| {
@@ -156,7 +160,9 @@ impl Executor {
             return Ok(false);
         };
         while !self.context.is_stopping() {
-            if let Some(entries) = self.shared.index.finish_search(&mut search)? {
+            if !self.has_skipped_search
+                && let Some(entries) = self.shared.index.finish_search(&mut search)?
+            {
                 BlockClaims::from_header(&self.context.get_genesis(), &chunk.block)
                     .load_entries(&mut self.used_ids, entries);
                 return Ok(true);
@@ -171,6 +177,7 @@ impl Executor {
                     outcomes.get(first_ordinal..first_ordinal + sizes.sum::<usize>())
             {
                 chunk.id_check = Some(IdCheck::Certified(outcomes.to_vec()));
+                self.has_skipped_search = true;
                 return Ok(true);
             }
             request_records_if_needed(&self.shared);
@@ -268,6 +275,7 @@ impl Executor {
         (self.shared.index).insert_block(block.height, &output.index_entries);
         (self.shared.feed_index).insert_block(block.height, std::mem::take(&mut self.postings));
         self.used_ids.clear_ids();
+        self.has_skipped_search = false;
         let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
         self.total_transaction_count += transaction_count;
         self.context

@@ -3,7 +3,7 @@
 use vatrena_storage::sequence_index::Key;
 use vatrena_types::{Claim, Day, PaymentAnswer, SettlementReceipt, Transaction};
 
-use crate::{LookupError, Settlements};
+use crate::{LookupError, Settlements, claims::BlockClaims};
 
 impl Settlements {
     /// Returns the receipt of the newest executed transaction with `claim` in force, or else that of the
@@ -101,13 +101,14 @@ impl Settlements {
         if self.shared.index.find_gap().is_some() {
             return Err(LookupError::Unavailable("sequence index"));
         }
-        let horizon = self
-            .membership
-            .get_value()
-            .genesis
-            .find_horizon(header.height, header.timestamp_ms);
+        let genesis = &self.membership.get_value().genesis;
+        let claims = BlockClaims::new(genesis, header.height, header.timestamp_ms);
+        let horizon = claims.get_horizon();
         let mut holders = Vec::new();
-        for (field, digest) in receipt.transaction.iter_probed_digests() {
+        for (field, digest) in receipt
+            .transaction
+            .iter_probed_digests(claims.rules.has_version_3())
+        {
             if !used_ids.contains_field(field) {
                 continue;
             }

@@ -18,8 +18,9 @@ use crate::{
     signatures::{PendingCheck, SignatureChecker},
 };
 
-/// A chunk ends with the batch that reaches this size, so it holds less than 3 MiB of batches.
-const CHUNK_BYTES: usize = 2 << 20;
+/// A chunk ends with the batch that reaches this size, so it holds less than 3 MiB of batches. The outcomes
+/// of protocol version 2 depend on it; see [`vatrena_ledger::UsedIds`].
+pub const CHUNK_BYTES: usize = 2 << 20;
 /// Half a second at the full rate, so that one thread without a core does not hold up the others.
 const MAX_QUEUED_CHUNKS: usize = 32;
 /// A search mostly waits for its slowest read, so those of several chunks overlap.

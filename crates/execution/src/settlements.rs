@@ -168,11 +168,12 @@ impl Settlements {
         transactions: impl IntoIterator<Item = &'a Transaction>,
         timestamp_ms: u64,
     ) -> UsedIds {
-        let claims = BlockClaims::new(
+        let mut claims = BlockClaims::new(
             &self.membership.get_value().genesis,
             Height::MAX,
             timestamp_ms,
         );
+        claims.rules = claims.rules.anticipate_version_3();
         let entries = self
             .shared
             .index
@@ -244,6 +245,8 @@ impl Settlements {
         let (payer, sequence) = match *claim {
             Claim::Sequence { payer, sequence } => (payer, sequence),
             _ => {
+                let horizon =
+                    (self.membership.get_value().genesis).find_lookup_horizon(claim, horizon);
                 return self
                     .list_indexed_positions(claim.iter_digests().map(Key::from_id), horizon);
             }

@@ -246,7 +246,9 @@ impl Ledger {
         };
         let used_fields = match certified_outcome {
             Some(outcome) => outcome.get_used_ids(),
-            None if transaction.is_version_6() => used_ids.find_used_fields(transaction),
+            None if transaction.is_version_6() => {
+                used_ids.find_used_fields(transaction, &self.rules)
+            }
             None => IdMask::default(),
         };
         self.consume_claims(payer, transaction, timestamp_ms, used_ids);

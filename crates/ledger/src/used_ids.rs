@@ -1,6 +1,6 @@
 //! The claims on payment ids that execution needs.
 
-use vatrena_types::{Day, IdDigest, IdMask, Transaction};
+use vatrena_types::{Day, IdDigest, IdMask, Rules, Transaction};
 
 /// What is known about all claims on one id that are in force.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -17,7 +17,8 @@ pub struct IdClaim {
 #[derive(Debug, Clone, Default)]
 pub struct UsedIds {
     claims: foldhash::HashMap<IdDigest, IdClaim>,
-    /// Without such a claim, execution need not compute the legacy digests.
+    /// Without such a claim, execution skips the legacy digests. Under protocol version 2, that changes the
+    /// outcome of a UETR that version 6 claims as text, so every replay must load the same claims together.
     has_legacy_claim: bool,
 }
 
@@ -51,9 +52,19 @@ impl UsedIds {
         self.claims.get(&digest).copied()
     }
 
+    /// Returns whether executing `transaction` in a block with `timestamp_ms` would make one of its ids last longer.
+    pub fn is_renewal(&self, transaction: &Transaction, timestamp_ms: u64) -> bool {
+        let date = transaction.compute_claim_date(timestamp_ms);
+        let lasts_until_date = |&digest| {
+            self.get_claim(digest)
+                .is_some_and(|claim| claim.date >= date)
+        };
+        !transaction.get_id_digests().iter().all(lasts_until_date)
+    }
+
     /// Returns the fields of `transaction` whose ids are used.
     #[inline]
-    pub fn find_used_fields(&self, transaction: &Transaction) -> IdMask {
+    pub fn find_used_fields(&self, transaction: &Transaction, rules: &Rules) -> IdMask {
         let mut mask = IdMask::default();
         let mut probe_digest = |(field, digest)| {
             if let Some(claim) = self.get_claim(digest) {
@@ -61,9 +72,12 @@ impl UsedIds {
             }
         };
         transaction.iter_id_fields().for_each(&mut probe_digest);
+        if rules.has_version_3() {
+            (transaction.list_encoding_digests().into_iter()).for_each(&mut probe_digest);
+        }
         if self.has_legacy_claim {
             transaction
-                .list_legacy_digests()
+                .list_legacy_digests(rules.has_version_3())
                 .into_iter()
                 .for_each(probe_digest);
         }

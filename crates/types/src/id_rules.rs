@@ -2,9 +2,9 @@
 //!
 //! A claim is in force while its date is at least the *horizon*, and no business date before the horizon
 //! is accepted. A claim's date is at least its business date, so while a payment can be sent again, its ids
-//! are used.
+//! are used. A [renewal](crate::ClaimRenewal) keeps earlier claims in force too.
 
-use crate::{Day, Genesis, Height, Rules, Transaction, TransactionError};
+use crate::{Claim, Day, FollowUp, Genesis, Height, Rules, Transaction, TransactionError};
 
 /// A payer's calendar can be this far ahead of UTC.
 pub(crate) const MAX_FUTURE_DAYS: u16 = 1;
@@ -25,7 +25,16 @@ pub enum BusinessDateError {
 }
 
 impl Rules {
-    /// Returns the earliest date of a claim that is in force in a block with `timestamp_ms`.
+    /// Returns the earliest date of a claim that is in force in a block with `timestamp_ms`. It never decreases
+    /// along the log.
+    #[inline]
+    pub fn compute_claim_horizon(self, timestamp_ms: u64) -> Day {
+        let horizon = self.compute_horizon(timestamp_ms);
+        let renewal = (self.claim_renewal).filter(|renewal| horizon <= renewal.renewal_date);
+        renewal.map_or(horizon, |renewal| renewal.first_date)
+    }
+
+    /// Returns the horizon of a block with `timestamp_ms`, before which no claim is made.
     #[inline]
     pub fn compute_horizon(self, timestamp_ms: u64) -> Day {
         let today = Day::from_timestamp_ms(timestamp_ms);
@@ -123,14 +132,37 @@ impl Genesis {
             .expect("epoch 0 has no change");
         epoch
             .get_rules()
-            .compute_horizon(earliest_block_ms)
+            .compute_claim_horizon(earliest_block_ms)
             .min(horizon)
     }
 
-    /// Returns the horizon of the block that has `height` and `timestamp_ms`.
+    /// Returns the earliest date of an index entry that answers a lookup of `claim` at `horizon`. A resolution
+    /// lasts as long as an answer can have its reservation as a holder.
+    pub fn find_lookup_horizon(&self, claim: &Claim, horizon: Day) -> Day {
+        match claim {
+            Claim::FollowUp {
+                kind: FollowUp::Resolution,
+                ..
+            } => self.find_holder_horizon(horizon),
+            _ => horizon,
+        }
+    }
+
+    /// Returns the first day whose ids the network still has at `timestamp_ms`, or `None` if it has forgotten none.
+    pub fn find_first_remembered_day(&self, timestamp_ms: u64) -> Option<Day> {
+        let rules = self.get_rules();
+        let first_day = match rules.has_payment_ids() {
+            true => rules.compute_claim_horizon(timestamp_ms),
+            false => rules.compute_id_horizon(Day::from_timestamp_ms(timestamp_ms)),
+        };
+        let has_window = |epoch: &Self| epoch.get_rules().id_window_days.is_some();
+        (first_day > Day::MIN && self.iter_epochs().any(has_window)).then_some(first_day)
+    }
+
+    /// Returns the [claim horizon](Rules::compute_claim_horizon) of the block that has `height` and `timestamp_ms`.
     pub fn find_horizon(&self, height: Height, timestamp_ms: u64) -> Day {
         self.find_epoch(height)
             .get_rules()
-            .compute_horizon(timestamp_ms)
+            .compute_claim_horizon(timestamp_ms)
     }
 }

@@ -38,18 +38,28 @@ impl Uetr {
         )
     }
 
-    /// Returns the digests of the UUID as a text with and without hyphens, in lower and in upper case.
-    pub(crate) fn list_text_digests(&self, member: ValidatorIndex) -> [IdDigest; 4] {
+    /// Applies `convert` to the UUID as a text with and without hyphens, in lower and in upper case.
+    fn map_encodings<T>(&self, convert: impl Fn(&str) -> T) -> [T; 4] {
         let (uuid, buffer) = (
             uuid::Uuid::from_bytes(self.0),
             &mut uuid::Uuid::encode_buffer(),
         );
         [
-            IdDigest::hash_text(member, uuid.hyphenated().encode_lower(buffer)),
-            IdDigest::hash_text(member, uuid.hyphenated().encode_upper(buffer)),
-            IdDigest::hash_text(member, uuid.simple().encode_lower(buffer)),
-            IdDigest::hash_text(member, uuid.simple().encode_upper(buffer)),
+            convert(uuid.hyphenated().encode_lower(buffer)),
+            convert(uuid.hyphenated().encode_upper(buffer)),
+            convert(uuid.simple().encode_lower(buffer)),
+            convert(uuid.simple().encode_upper(buffer)),
         ]
+    }
+
+    /// Lists the common references under which a transaction may have claimed the UUID as text.
+    pub fn list_references(&self) -> [Reference; 4] {
+        self.map_encodings(|text| Reference(text.to_owned()))
+    }
+
+    /// Lists the digests of [`Self::list_references`].
+    pub(crate) fn list_text_digests(&self, member: ValidatorIndex) -> [IdDigest; 4] {
+        self.map_encodings(|text| IdDigest::hash_text(member, text))
     }
 
     pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {
@@ -73,9 +83,14 @@ define_validated_text!(
 impl Reference {
     pub const MAX_BYTES: usize = 140;
 
-    /// Returns the UUID of version 4 that the text encodes: 32 hexadecimal digits in any letter case, with
-    /// all four hyphens or none, and optionally in braces or after `urn:uuid:`. This is a ledger rule.
+    /// Returns the result of [`Self::parse_uuid`] if it has version 4. This is a ledger rule.
     pub fn parse_uetr(&self) -> Option<Uetr> {
+        self.parse_uuid().filter(|uetr| uetr.is_standard())
+    }
+
+    /// Returns the UUID of any version that the text encodes: 32 hexadecimal digits in any letter case, with
+    /// all four hyphens or none, and optionally in braces or after `urn:uuid:`. This is a ledger rule.
+    pub fn parse_uuid(&self) -> Option<Uetr> {
         let text = self.as_str();
         let in_braces = text
             .strip_prefix('{')
@@ -87,8 +102,7 @@ impl Reference {
         ) {
             return None;
         }
-        let uetr = Uetr(uuid::Uuid::try_parse(digits).ok()?.into_bytes());
-        uetr.is_standard().then_some(uetr)
+        Some(Uetr(uuid::Uuid::try_parse(digits).ok()?.into_bytes()))
     }
 
     pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {

@@ -58,6 +58,8 @@ pub(crate) struct ClaimedIds {
     count: u8,
     /// For each [`IdField`], the index of its digest.
     digest_indexes: [Option<u8>; 3],
+    /// Whether a field has a UUID of another version than 4.
+    has_nonstandard_uuid: bool,
 }
 
 impl ClaimedIds {
@@ -67,6 +69,7 @@ impl ClaimedIds {
             digests: [IdDigest(0); 3],
             count: 0,
             digest_indexes: [None; 3],
+            has_nonstandard_uuid: header.uetr.is_some_and(|uetr| !uetr.is_standard()),
         };
         if let Some(uetr) = header.uetr {
             ids.insert_digest(
@@ -77,8 +80,9 @@ impl ClaimedIds {
             );
         }
         for (field, text) in iter_text_ids(header) {
-            let uetr = if is_legacy { None } else { text.parse_uetr() };
-            let digest = match uetr {
+            let uuid = if is_legacy { None } else { text.parse_uuid() };
+            ids.has_nonstandard_uuid |= uuid.is_some_and(|uuid| !uuid.is_standard());
+            let digest = match uuid.filter(|uuid| uuid.is_standard()) {
                 Some(uetr) => uetr.compute_digest(header.member),
                 None => text.compute_digest(header.member),
             };
@@ -111,6 +115,18 @@ fn iter_text_ids(header: &PaymentHeader) -> impl Iterator<Item = (IdField, &Refe
         .filter_map(|(field, text)| Some((field, text.as_ref()?)))
 }
 
+fn list_encoding_digests(header: &PaymentHeader) -> Vec<(IdField, IdDigest)> {
+    let texts = iter_text_ids(header).filter_map(|(field, text)| Some((field, text.parse_uuid()?)));
+    let uuids = (header.uetr.map(|uetr| (IdField::Uetr, uetr)).into_iter()).chain(texts);
+    let mut digests = Vec::new();
+    for (field, uuid) in uuids.filter(|(_, uuid)| !uuid.is_standard()) {
+        let encodings = uuid.list_text_digests(header.member).into_iter();
+        let encodings = encodings.chain([uuid.compute_digest(header.member)]);
+        digests.extend(encodings.map(|digest| (field, header.namespace.derive_digest(digest))));
+    }
+    digests
+}
+
 impl Transaction {
     /// Returns the distinct digests of the ids. If there is none, the transaction claims its sequence.
     #[inline]
@@ -138,8 +154,9 @@ impl Transaction {
     }
 
     /// Lists the fields with a UUID, each with the digests under which a version below 6 may have claimed
-    /// that as text: the field's own text and, since no horizon protects an undated payment, its common encodings.
-    pub fn list_legacy_digests(&self) -> Vec<(IdField, IdDigest)> {
+    /// that as text: the field's own text and its common encodings. Unless `has_version_3`, a dated payment
+    /// omits the encodings.
+    pub fn list_legacy_digests(&self, has_version_3: bool) -> Vec<(IdField, IdDigest)> {
         let mut digests = Vec::new();
         let Some(header) = self
             .get_payment_header()
@@ -152,7 +169,7 @@ impl Transaction {
         let uetr = header.uetr.map(|uetr| (IdField::Uetr, uetr, None));
         for (field, uuid, text) in uetr.into_iter().chain(texts) {
             digests.extend(text.map(|text| (field, text.compute_digest(header.member))));
-            if header.business_date.is_none() {
+            if has_version_3 || header.business_date.is_none() {
                 digests.extend(
                     uuid.list_text_digests(header.member)
                         .map(|digest| (field, digest)),
@@ -162,15 +179,36 @@ impl Transaction {
         digests
     }
 
+    /// Lists the fields with a UUID of another version than 4, each with the digests of that as a UETR and in its
+    /// common encodings. Its claim depends on its encoding, so protocol version 3 probes all of these.
+    #[inline]
+    pub fn list_encoding_digests(&self) -> Vec<(IdField, IdDigest)> {
+        let has_uuid = (self.get_claimed_ids()).is_some_and(|ids| ids.has_nonstandard_uuid);
+        match has_uuid && self.is_version_6() {
+            true => (self.get_payment_header()).map_or_else(Vec::new, list_encoding_digests),
+            false => Vec::new(),
+        }
+    }
+
     /// Iterates over every digest whose claim makes the id of a field used.
     #[inline]
-    pub fn iter_probed_digests(&self) -> impl Iterator<Item = (IdField, IdDigest)> {
-        self.iter_id_fields().chain(self.list_legacy_digests())
+    pub fn iter_probed_digests(
+        &self,
+        has_version_3: bool,
+    ) -> impl Iterator<Item = (IdField, IdDigest)> {
+        self.iter_id_fields()
+            .chain(self.list_legacy_digests(has_version_3))
+            .chain(
+                has_version_3
+                    .then(|| self.list_encoding_digests())
+                    .into_iter()
+                    .flatten(),
+            )
     }
 
     /// Returns whether `other`, of any version, claims the id in this transaction's `field`.
     pub fn shares_id(&self, field: IdField, other: &Self) -> bool {
-        self.iter_probed_digests().any(|(own_field, digest)| {
+        self.iter_probed_digests(true).any(|(own_field, digest)| {
             own_field == field && other.get_id_digests().contains(&digest)
         })
     }

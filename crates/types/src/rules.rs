@@ -95,10 +95,19 @@ pub struct Rules {
     pub id_window_days: Option<u16>,
     /// The horizon at the start of the epoch.
     pub min_id_horizon: Day,
+    /// The last renewal of all claims, which changes make from [`ProtocolVersion::VERSION_3`] on.
+    pub claim_renewal: Option<ClaimRenewal>,
     /// The first block after [`ProtocolVersion::INITIAL`], if a change has ended that version.
     pub activation_height: Option<Height>,
     /// `None` is [`crate::DEFAULT_INSTANT_TIMEOUT_MS`].
     pub instant_timeout_ms: Option<u64>,
+}
+
+/// Every claim with a date from `first_date` on counts as dated `renewal_date` at least.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ClaimRenewal {
+    pub first_date: Day,
+    pub renewal_date: Day,
 }
 
 impl Rules {
@@ -126,6 +135,16 @@ impl Rules {
     #[inline]
     pub fn has_version_3(&self) -> bool {
         self.test_base_version.unwrap_or(self.protocol_version) >= ProtocolVersion::VERSION_3
+    }
+
+    /// Returns these rules with those of [`ProtocolVersion::VERSION_3`], unless the version is 1. Admission
+    /// uses them to keep out what version 2 would execute wrongly.
+    #[must_use]
+    pub fn anticipate_version_3(mut self) -> Self {
+        if self.has_payment_ids() && !self.has_version_3() {
+            (self.protocol_version, self.test_base_version) = (ProtocolVersion::VERSION_3, None);
+        }
+        self
     }
 
     /// Returns the earliest business date that a block of this epoch on `day` accepts. It never
@@ -210,6 +229,14 @@ impl Rules {
         } else if self.has_payment_ids() {
             self.min_id_horizon = compute_first_horizon(day, change.get_last_legacy_date());
             self.activation_height = Some(boundary.height + 1);
+        }
+        // Without an id window, no resending has renewed its claims, so its day is unknown.
+        let had_window = previous.has_payment_ids() && previous.id_window_days.is_some();
+        if self.has_version_3() && !had_window {
+            self.claim_renewal = Some(ClaimRenewal {
+                first_date: previous.compute_claim_horizon(boundary.timestamp_ms),
+                renewal_date: day.max(self.min_id_horizon),
+            });
         }
     }
 }

@@ -204,7 +204,7 @@ def find_claim(
             holders = (holder for holder in answer.holders if holder.transaction.has_claim(claim))
             answer = next((Answer(own) for own in holders if _is_in_force(pool, own)), answer)
         if submitted is None and not _is_in_force(pool, answer.own):
-            horizon = pool.compute_id_horizon()
+            horizon = pool.compute_claim_horizon()
             raise VerificationError(f"the receipt's claim on {claim} has expired before {horizon}")
         if not answer.count_missing_holders():
             return answer
@@ -262,7 +262,8 @@ def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> Sett
 
 
 def _is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:
-    return compute_claim_date(receipt, pool.genesis.id_retention_days) >= pool.compute_id_horizon()
+    claim_date = compute_claim_date(receipt, pool.genesis.id_retention_days)
+    return claim_date >= pool.compute_claim_horizon()
 
 
 def _verify_answer(
@@ -277,7 +278,7 @@ def _verify_answer(
     # A lookup without `submitted` may return any transaction, also one with ids in an older format.
     if holders or (submitted and own.transaction is not submitted):
         epoch, day = pool.genesis.find_epoch(header.height), convert_to_day(header.timestamp_ms)
-        answer.check_relations(submitted or own.transaction, epoch.compute_id_horizon(day))
+        answer.check_relations(submitted or own.transaction, epoch.compute_claim_horizon(day))
     return answer
 
 

@@ -299,3 +299,6 @@ class ValidatorPool:
 
     def compute_id_horizon(self) -> date:
         return self.genesis.compute_id_horizon(convert_to_day(self.get_log_time_ms()))
+
+    def compute_claim_horizon(self) -> date:
+        return self.genesis.compute_claim_horizon(convert_to_day(self.get_log_time_ms()))

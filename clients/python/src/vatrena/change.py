@@ -26,6 +26,7 @@ from .errors import UnsupportedProtocolError, VerificationError
 from .genesis import PAYMENT_IDS_PROTOCOL, Currency, Genesis, Validator
 
 _T = TypeVar("_T")
+_RENEWAL_PROTOCOL = 3
 _LATEST_PROTOCOL = 3
 # Stands for a future version in a rehearsal of an upgrade. It changes no rule of a client.
 _TEST_PROTOCOL = 65_535
@@ -288,9 +289,23 @@ def _apply_rules(successor: Genesis, previous: Genesis, certified: CertifiedChan
         horizon = day + _MAX_ACTIVATION_DELAY
         if legacy_days:
             horizon = min(horizon, max(day, _FIRST_DAY + timedelta(days=max(legacy_days) + 1)))
-    return replace(
+    successor = replace(
         successor, protocol_version=version, id_window_days=window_days, min_id_horizon=horizon
     )
+    had_window = had_payment_ids and previous.id_window_days is not None
+    if had_window or _find_base_protocol(successor) < _RENEWAL_PROTOCOL:
+        return successor
+    # Version 1 dates a claim on its last day.
+    is_dated_by_last_day = not had_payment_ids and previous.id_window_days is not None
+    first_date = day if is_dated_by_last_day else previous.compute_claim_horizon(day)
+    return replace(successor, claim_renewal=(first_date, max(day, horizon)))
+
+
+def _find_base_protocol(genesis: Genesis) -> int:
+    """Return the version whose rules apply, which for the test version is the one before it."""
+    while genesis.protocol_version == _TEST_PROTOCOL and genesis.previous:
+        genesis = genesis.previous
+    return genesis.protocol_version
 
 
 def _derive_substitute(boundary_hash: bytes, name: str) -> str:

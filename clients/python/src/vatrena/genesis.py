@@ -117,6 +117,8 @@ class Genesis(_LeadingFields):
     """The id window of this epoch; see `compute_id_horizon`. `None` is unlimited."""
     min_id_horizon: date = date(1970, 1, 1)
     """The horizon at the start of the epoch."""
+    claim_renewal: tuple[date, date] | None = None
+    """Every claim with a date from the first on counts as dated on the second at least."""
     initial_instant_timeout_ms: int | None = None
     """The file's `instant_timeout_ms`."""
     instant_timeout_ms: int = _DEFAULT_INSTANT_TIMEOUT_MS
@@ -226,6 +228,12 @@ class Genesis(_LeadingFields):
         if self.id_window_days is None:
             return self.min_id_horizon
         return max(self.min_id_horizon, day - timedelta(days=self.id_window_days))
+
+    def compute_claim_horizon(self, day: date) -> date:
+        """Return the earliest date of a claim that is in force in this epoch on `day`."""
+        horizon = self.compute_id_horizon(day)
+        first_date, renewal_date = self.claim_renewal or (horizon, horizon)
+        return first_date if horizon <= renewal_date else horizon
 
     def compute_first_follow_up_date(self, height: int, day: date) -> date:
         """Return the earliest claim date of a return or recall of a payment in this block."""

@@ -97,7 +97,7 @@ def compute_claim_date(receipt: SettlementReceipt, legacy_retention_days: int | 
         return max(transaction.business_date or date.max, block_day)
     if legacy_retention_days is None:
         return date.max
-    retention = timedelta(days=legacy_retention_days + 1)
+    retention = timedelta(days=2 * legacy_retention_days + 2)
     return max(transaction.business_date or block_day, block_day) + retention
 
 

@@ -41,8 +41,14 @@ enum Forecast {
     OverDefaultLimit,
     /// See [`Ledger::is_unprotected_credit`].
     UnprotectedCredit,
+    /// Its UUID is used in another encoding or field, and protocol version 2 would pay it again.
+    UnprotectedUuid,
     /// It has a used id and no own receipt. It counts as a copy, or as a failure if those are scarce.
     Duplicate {
+        payer: Role,
+    },
+    /// A duplicate that makes its ids last longer, which only its execution can do. It counts as a copy.
+    Renewal {
         payer: Role,
     },
     Authorized {
@@ -58,7 +64,7 @@ impl Forecast {
             Self::Authorized {
                 is_failure_expected: false,
                 ..
-            }
+            } | Self::Renewal { .. }
         )
     }
 }
@@ -140,7 +146,10 @@ impl Screener {
                         if !self.admit_exemption(principal, transaction, forecast, now) =>
                     {
                         if refusal.cause() == RefusalCause::ExpectedRejection
-                            && forecast != Forecast::UnprotectedCredit
+                            && !matches!(
+                                forecast,
+                                Forecast::UnprotectedCredit | Forecast::UnprotectedUuid
+                            )
                         {
                             api.context.metrics.count_failure_quota_refusal();
                         }
@@ -209,15 +218,30 @@ fn find_exhaustion(
             "the payer's member exceeds the default max_accounts of {DEFAULT_MAX_ACCOUNTS} or its sequence ranges; the network needs a directory (vatrena member approve)"
         )));
     }
-    if forecast == Forecast::UnprotectedCredit {
-        let mut refusal = refuse_over_quota(
-            "the credited account has the name of a settlement account, but another member holds it (vatrena change propose --protect-names)".to_owned(),
-        );
+    let missing_protection = match forecast {
+        Forecast::UnprotectedCredit => Some(
+            "the credited account has the name of a settlement account, but another member holds it (vatrena change propose --protect-names)",
+        ),
+        Forecast::UnprotectedUuid => Some(
+            "the payment's UUID is already used in another encoding or field, and protocol version 2 would pay it again (vatrena lookup; vatrena change propose --protocol-version 3)",
+        ),
+        _ => None,
+    };
+    if let Some(message) = missing_protection {
+        let mut refusal = refuse_over_quota(message.to_owned());
         refusal.set_cause(RefusalCause::ExpectedRejection);
         return Some(refusal);
     }
+    if matches!(forecast, Forecast::Renewal { .. })
+        && (principal.get_charged_member())
+            .is_some_and(|member| !api.volume_quotas.has_copy_reserve(now, member))
+    {
+        return Some(refuse_over_quota(
+            "the member exceeds its share of member_quota_mib_s for resendings that renew their ids".to_owned(),
+        ));
+    }
     let usable_bytes = api.disk_shortage.get_usable_bytes();
-    if let Forecast::Authorized { payer, .. } = forecast
+    if let Forecast::Authorized { payer, .. } | Forecast::Renewal { payer } = forecast
         && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
     {
         return Some(refuse_over_quota(match exhaustion {
@@ -264,10 +288,26 @@ fn forecast_outcome(
     used_ids: &UsedIds,
 ) -> Forecast {
     let authorization = ledger.authorize_transaction(transaction, now_ms, used_ids);
+    let rules = ledger.get_rules();
     let is_repetition = match authorization {
         Err(Outcome::SequenceUsed | Outcome::IdUsed) => true,
         Err(Outcome::UnknownPayer | Outcome::WrongMember) => false,
-        _ => transaction.is_version_6() && !used_ids.find_used_fields(transaction).is_empty(),
+        _ => {
+            transaction.is_version_6() && !used_ids.find_used_fields(transaction, &rules).is_empty()
+        }
+    };
+    if let Ok(index) = authorization
+        && is_repetition
+        && rules.id_window_days.is_some()
+        && used_ids.is_renewal(transaction, now_ms)
+    {
+        let payer = ledger.get_accounts()[index as usize].role;
+        return Forecast::Renewal { payer };
+    }
+    let has_unprotected_uuid = || {
+        !rules.has_version_3()
+            && transaction.is_version_6()
+            && !(used_ids.find_used_fields(transaction, &rules.anticipate_version_3())).is_empty()
     };
     // A forgery takes the same path whether or not its claim is consumed.
     if is_repetition
@@ -283,6 +323,7 @@ fn forecast_outcome(
         Ok(index) if is_repetition => Forecast::Duplicate {
             payer: ledger.get_accounts()[index as usize].role,
         },
+        Ok(_) if has_unprotected_uuid() => Forecast::UnprotectedUuid,
         Ok(index) if ledger.exceeds_default_limits(index, transaction) => {
             Forecast::OverDefaultLimit
         }
@@ -318,13 +359,60 @@ fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Tran
 
 #[cfg(test)]
 mod tests {
-    use vatrena_ledger::MAX_REVOKED_CREDENTIALS;
+    use std::sync::Arc;
+
+    use vatrena_ledger::{IdClaim, MAX_REVOKED_CREDENTIALS};
     use vatrena_types::{
-        ValidatorIndex,
-        testing::{TestNetwork, parse_account},
+        Day, Height, PaymentDetails, PaymentId, ProtocolVersion, Uetr, ValidatorIndex,
+        VersionedAction,
+        testing::{TestNetwork, derive_key, get_euro, parse_account},
     };
 
     use super::*;
+    use crate::{access::principals::Principals, state::session::Session};
+
+    #[test]
+    fn dated_payment_with_the_uuid_of_an_earlier_reference_is_never_new() {
+        let (uetr, member) = (Uetr::from_random_bytes([7; 16]), ValidatorIndex(0));
+        let mut used_ids = UsedIds::default();
+        let reference = PaymentId::Reference(uetr.to_string().parse().unwrap());
+        let claim = IdClaim {
+            date: Day::MAX,
+            is_legacy: true,
+        };
+        used_ids.add_claim(reference.compute_digest(member), claim);
+        for (version, expected) in [
+            (ProtocolVersion::PAYMENT_IDS, Forecast::UnprotectedUuid),
+            (ProtocolVersion::VERSION_3, Forecast::Replay),
+        ] {
+            let mut network = TestNetwork::new(1);
+            let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
+            let opening = Operation::OpenAccount {
+                account: parse_account("alice"),
+                currency: get_euro(),
+                key: derive_key("alice").get_public_key(),
+            };
+            let opening = network.sign_operation("member-0", 0, opening);
+            ledger.execute_transaction(&opening, 1, &mut UsedIds::default());
+            let activation = VersionedAction::SetProtocolVersion {
+                version,
+                min_ready_count: 1,
+            };
+            network.apply_change(vec![activation.into()], Height(1), 1);
+            ledger.set_network(&network.genesis);
+            let details = PaymentDetails {
+                uetr: Some(uetr),
+                business_date: Some(Day(2)),
+                ..PaymentDetails::default()
+            };
+            let payment = network.sign_detailed_payment("alice", "bob", 1, &details);
+            let principal = Principals::new(network.genesis.into()).create_anonymous();
+            let session = Session::new(0, principal, Arc::default(), Arc::default());
+            let ticket = Ticket::new(session.into(), 0, 1);
+            let forecast = forecast_outcome(&ledger, &ticket, &payment, 2, &used_ids);
+            assert_eq!(forecast, expected);
+        }
+    }
 
     #[test]
     fn exempt_administration_stores_less_than_2_mib_a_day() {

@@ -154,8 +154,9 @@ fn describe_absence(
     claims: &[Claim],
     is_partial: bool,
 ) -> StatusOutput {
-    let period = match session.genesis.get_rules().id_window_days {
-        Some(day_count) => format!("in the last {day_count} days"),
+    let now_ms = session.get_reader().get_ledger_time_ms();
+    let period = match session.genesis.find_first_remembered_day(now_ms) {
+        Some(day) => format!("since {day} (earlier ids are forgotten)"),
         None => "so far".to_owned(),
     };
     let omits_members = claims.len() < session.genesis.validators.len()
@@ -194,6 +195,16 @@ async fn search_claims(
     if receipt.is_none() {
         receipt = find_receipt(session, &claims, &mut is_partial).await?;
     }
+    // A UUID in a reference is claimed as text unless it has version 4, and before 0.6.0 even then.
+    let has_legacy_claims = session.genesis.get_rules().activation_height.is_some();
+    let uuid = (arguments.uetr.or_else(|| normal?.parse_uuid()))
+        .filter(|uuid| has_legacy_claims || !uuid.is_standard());
+    for text in uuid.iter().flat_map(Uetr::list_references) {
+        if receipt.is_none() {
+            let claims = list_claims(session, arguments, Some(&text)).await?;
+            receipt = find_receipt(session, &claims, &mut is_partial).await?;
+        }
+    }
     Ok((claims, receipt, is_partial))
 }
 
@@ -207,7 +218,7 @@ async fn list_claims(
         return Ok(vec![Claim::Sequence { payer, sequence }]);
     }
     let reference = reference.cloned().map(PaymentId::Reference);
-    let id = (arguments.uetr.map(PaymentId::Uetr).or(reference)).context("an id is required")?;
+    let id = (reference.or(arguments.uetr.map(PaymentId::Uetr))).context("an id is required")?;
     let members = match (arguments.member, arguments.payer) {
         (Some(name), _) => vec![session.find_member(name).await?],
         (_, Some(payer)) => match session.read_account(payer).await?.account.role {
@@ -215,7 +226,7 @@ async fn list_claims(
             _ => bail!("{payer} is not a customer account"),
         },
         // Another member's payment can have the same reference, and be readable as a credit.
-        _ if matches!(id, PaymentId::Reference(_)) => list_own_members(session),
+        _ if arguments.uetr.is_none() => list_own_members(session),
         _ => ValidatorIndex::iter_below(session.genesis.validators.len()).collect(),
     };
     let create_claim = |member| Claim::Payment {

@@ -35,21 +35,30 @@ impl IdStore {
         })
     }
 
-    pub fn execute_batch(
-        &mut self,
-        ledger: &mut Ledger,
-        block: &BlockHeader,
-        checked: &CheckedBatch,
-    ) -> Result<Vec<Outcome>> {
-        let (transactions, claims) = (
-            checked.get_batch().get_transactions(),
-            BlockClaims::from_header(&self.genesis, block),
-        );
+    /// Loads the earlier claims on the ids of `chunk`. Call it before its first batch executes.
+    pub fn load_claims(&mut self, block: &BlockHeader, chunk: &[CheckedBatch]) -> Result<()> {
+        let claims = BlockClaims::from_header(&self.genesis, block);
+        let transactions =
+            (chunk.iter()).flat_map(|checked| checked.get_batch().get_transactions());
         let entries = self
             .index
             .finish_search(&mut claims.create_search(transactions))?;
         let entries = entries.context("the temporary index of payment ids is corrupt")?;
         claims.load_entries(&mut self.used_ids, entries);
+        self.index.release_expired_entries(claims.get_horizon());
+        Ok(())
+    }
+
+    pub fn execute_batch(
+        &mut self,
+        ledger: &mut Ledger,
+        block: &BlockHeader,
+        checked: &CheckedBatch,
+    ) -> Vec<Outcome> {
+        let (transactions, claims) = (
+            checked.get_batch().get_transactions(),
+            BlockClaims::from_header(&self.genesis, block),
+        );
         let executions =
             checked.execute_transactions(ledger, &[], block.timestamp_ms, &mut self.used_ids);
         for (transaction, execution) in transactions.iter().zip(&executions) {
@@ -59,11 +68,10 @@ impl IdStore {
                     .extend(claims.iter_entries(transaction, payer, execution.outcome, 0));
             }
         }
-        self.index.release_expired_entries(claims.get_horizon());
-        Ok(executions
+        executions
             .iter()
             .map(|execution| execution.outcome)
-            .collect())
+            .collect()
     }
 
     pub fn finish_block(

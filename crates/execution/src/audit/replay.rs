@@ -11,13 +11,16 @@ use vatrena_types::{
 };
 
 use super::{AuditSummary, id_store::IdStore, source::Step};
-use crate::{boundary::check_boundary, signatures::CheckedBatch};
+use crate::{boundary::check_boundary, reader::CHUNK_BYTES, signatures::CheckedBatch};
 
 pub struct Replay {
     ledger: Ledger,
     tree: StateTree,
     id_store: IdStore,
     block: BlockHeader,
+    /// The batches that have not executed yet, and their size. They form the same chunks as in a node.
+    chunk: Vec<CheckedBatch>,
+    chunk_bytes: usize,
     /// The id and the parent's id of each batch of `block` so far.
     batch_ids: Vec<(BatchId, BatchId)>,
     batch_results: Vec<BatchResults>,
@@ -43,6 +46,8 @@ impl Replay {
             },
             ledger,
             block,
+            chunk: Vec::new(),
+            chunk_bytes: 0,
             batch_ids: Vec::new(),
             batch_results: Vec::new(),
         })
@@ -55,7 +60,7 @@ impl Replay {
     pub fn apply_step(&mut self, step: Step<CheckedBatch>) -> Result<()> {
         match step {
             Step::Header(block) => self.start_block(block),
-            Step::Batch(batch) => self.execute_batch(&batch),
+            Step::Batch(batch) => self.add_batch(batch),
             Step::EndOfBody(record) => self.finish_block(record),
         }
     }
@@ -96,13 +101,30 @@ impl Replay {
         Ok(())
     }
 
-    fn execute_batch(&mut self, checked: &CheckedBatch) -> Result<()> {
+    fn add_batch(&mut self, checked: CheckedBatch) -> Result<()> {
+        self.chunk_bytes += checked.get_batch().get_bytes().len();
+        self.chunk.push(checked);
+        match self.chunk_bytes >= CHUNK_BYTES {
+            true => self.execute_chunk(),
+            false => Ok(()),
+        }
+    }
+
+    fn execute_chunk(&mut self) -> Result<()> {
+        let chunk = std::mem::take(&mut self.chunk);
+        self.chunk_bytes = 0;
+        self.id_store.load_claims(&self.block, &chunk)?;
+        chunk.iter().for_each(|checked| self.execute_batch(checked));
+        Ok(())
+    }
+
+    fn execute_batch(&mut self, checked: &CheckedBatch) {
         let batch = checked.get_batch();
         self.ledger
             .begin_block(self.block.height, self.block.timestamp_ms);
         let outcomes = self
             .id_store
-            .execute_batch(&mut self.ledger, &self.block, checked)?;
+            .execute_batch(&mut self.ledger, &self.block, checked);
         self.summary.forged_count += checked.get_forged_count() as u64;
         self.summary.batch_count += 1;
         self.summary.size_bytes += batch.get_bytes().len() as u64;
@@ -115,10 +137,10 @@ impl Replay {
             .push((batch.get_id(), batch.get_header().get_parent_id()));
         self.batch_results
             .push(BatchResults::new(batch, outcomes, false));
-        Ok(())
     }
 
     fn finish_block(&mut self, record: Option<ResultRecord>) -> Result<()> {
+        self.execute_chunk()?;
         self.check_batch_chains()?;
         // An empty block has not begun yet.
         self.ledger
@@ -180,5 +202,87 @@ impl Replay {
     fn compute_state_root(&mut self) -> Digest {
         self.tree.update_accounts(&self.ledger.take_changes());
         self.tree.get_root()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::{
+        Batch, IdRetention, PaymentDetails, ProtocolVersion, Transaction, VersionedAction,
+        testing::{derive_key, extend_block, sign_legacy_payment},
+    };
+
+    use super::*;
+    use crate::{signatures::check_batches, tests::cluster::create_network};
+
+    const UUID_VERSION_1: &str = "8a562c67-ca16-18ba-b074-65581be6f011";
+
+    /// Audits a payment whose UETR was a reference earlier, and then, in the next batch of its block, one
+    /// with `next_reference`. Returns whether the first has settled.
+    fn settles_beside(version: ProtocolVersion, next_reference: &str) -> bool {
+        let (mut network, accounts_file) = create_network(1, 2, IdRetention(None));
+        let ledger = Ledger::create_genesis(&network.genesis, Some(&accounts_file)).unwrap();
+        let (signer, committee) = (network.signers[0].clone(), network.committee.clone());
+        let min_ready_count = 1;
+        let activation = VersionedAction::SetProtocolVersion {
+            version,
+            min_ready_count,
+        };
+        network.apply_change(vec![activation.into()], Height(1), 1);
+        let mut replay = Replay::new(&network.genesis, &committee, ledger, Height(3)).unwrap();
+        let sign_payment = |is_legacy, uetr: &str, reference: &str| {
+            let body = *network.sign_payment("alice", 0, "bob", 1).get_body();
+            let details = PaymentDetails {
+                uetr: uetr.parse().ok(),
+                reference: reference.parse().ok(),
+                ..PaymentDetails::default()
+            };
+            match is_legacy {
+                true => sign_legacy_payment(body, &details, &[], &derive_key("alice")),
+                false => network.sign_detailed_payment("alice", "bob", 1, &details),
+            }
+        };
+        let blocks: [&[Transaction]; 3] = [
+            &[sign_payment(true, "", "old")],
+            &[sign_payment(false, "", UUID_VERSION_1)],
+            &[
+                sign_payment(false, UUID_VERSION_1, ""),
+                sign_payment(false, "", next_reference),
+            ],
+        ];
+        let mut tip = replay.block.lanes[0].get_tip_id(signer.get_index());
+        for transactions in blocks {
+            let batches = Vec::from_iter(transactions.iter().map(|transaction| {
+                let contents = vec![transaction.clone()];
+                let batch = Batch::seal_transactions(&signer, tip.height + 1, tip.digest, contents);
+                tip = batch.get_id();
+                batch.into()
+            }));
+            let (header, certificate) = (extend_block(&replay.block, &[tip]), None);
+            let steps = [Step::Header(FinalizedBlock {
+                header,
+                certificate,
+            })]
+            .into_iter();
+            let batches = check_batches(batches, &network.committee).into_iter();
+            for step in (steps.chain(batches.map(Step::Batch))).chain([Step::EndOfBody(None)]) {
+                replay.apply_step(step).unwrap();
+            }
+            replay.ledger.set_network(&network.genesis);
+        }
+        replay.summary.settled_count == 3 + u64::from(next_reference != "old")
+    }
+
+    #[test]
+    fn audit_of_version_2_loads_ids_in_the_chunks_of_the_executor() {
+        assert!(settles_beside(ProtocolVersion::PAYMENT_IDS, "new"));
+        assert!(!settles_beside(ProtocolVersion::PAYMENT_IDS, "old"));
+    }
+
+    #[test]
+    fn outcome_under_version_3_does_not_depend_on_unrelated_transactions() {
+        for next_reference in ["new", "old"] {
+            assert!(!settles_beside(ProtocolVersion::VERSION_3, next_reference));
+        }
     }
 }

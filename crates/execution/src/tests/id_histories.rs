@@ -35,12 +35,16 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_version_3: bool) -> Self {
         let (mut generator, mut reference) =
             (StdRng::seed_from_u64(seed), ReferenceLedger::default());
         reference.is_active = generator.random();
         reference.day_count = draw_day_count(&mut generator);
-        let version = if reference.is_active { 5 } else { 4 };
+        reference.has_version_3 = has_version_3;
+        let version = match reference.is_active {
+            true => 5 + u32::from(has_version_3),
+            false => 4,
+        };
         let (network, accounts_file) = create_network(1, version, IdRetention(reference.day_count));
         let ledger = Ledger::create_genesis(&network.genesis, Some(&accounts_file)).unwrap();
         let directory = tempfile::tempdir().unwrap();
@@ -203,6 +207,9 @@ impl History {
         let reference = &mut self.reference;
         let mut actions = Vec::new();
         if std::mem::replace(&mut reference.is_active, true) {
+            if reference.day_count.is_none() {
+                reference.renew_claims(reference.horizon);
+            }
             reference.day_count = draw_day_count(&mut self.generator);
             actions.push(
                 VersionedAction::SetIdWindow {
@@ -215,7 +222,7 @@ impl History {
             reference.horizon = reference.today + 2;
             actions.push(
                 VersionedAction::SetProtocolVersion {
-                    version: ProtocolVersion::PAYMENT_IDS,
+                    version: ProtocolVersion(2 + u16::from(reference.has_version_3)),
                     min_ready_count: 1,
                 }
                 .into(),
@@ -229,6 +236,7 @@ impl History {
                     .into(),
                 );
             }
+            reference.renew_claims(reference.today);
         }
         self.network
             .apply_change(actions, self.height, self.timestamp_ms);
@@ -264,8 +272,8 @@ fn draw_day_count(generator: &mut StdRng) -> Option<u16> {
 fn every_outcome_agrees_with_the_reference() {
     let history_count = std::env::var("ID_HISTORY_COUNT").map_or(300, |text| text.parse().unwrap());
     let mut codes = HashSet::new();
-    for seed in 0..history_count {
-        let mut history = History::new(seed);
+    for (seed, has_version_3) in (0..history_count).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut history = History::new(seed, has_version_3);
         for _ in 0..BLOCK_COUNT {
             history.start_block();
             let orders = Vec::from_iter(
@@ -276,7 +284,7 @@ fn every_outcome_agrees_with_the_reference() {
                 let expected = history.reference.execute_order(&order);
                 assert_eq!(
                     outcome, expected,
-                    "seed {seed}, height {}: {order:?}",
+                    "seed {seed}, version 3: {has_version_3}, height {}: {order:?}",
                     history.height
                 );
                 if outcome == Outcome::Settled {

@@ -40,6 +40,8 @@ struct Claim {
 #[derive(Default)]
 pub struct ReferenceLedger {
     pub is_active: bool,
+    /// Whether the rules of protocol version 3 apply while it is active.
+    pub has_version_3: bool,
     /// The retention before the activation, and the window after it.
     pub day_count: Option<u16>,
     pub horizon: u16,
@@ -52,6 +54,16 @@ impl ReferenceLedger {
         self.today = today;
         if let Some(window_days) = self.day_count.filter(|_| self.is_active) {
             self.horizon = self.horizon.max(today - window_days);
+        }
+    }
+
+    /// Call it after a change that has begun an id window. `first_date` is the earliest that was in force.
+    pub fn renew_claims(&mut self, first_date: u16) {
+        let renewal_date = self.today.max(self.horizon);
+        for claim in &mut self.claims {
+            if self.has_version_3 && claim.date >= first_date {
+                claim.date = claim.date.max(renewal_date);
+            }
         }
     }
 
@@ -77,7 +89,9 @@ impl ReferenceLedger {
         for (index, id) in order.list_ids() {
             for claim in &self.claims {
                 let is_encoding = id == "the UETR" && [UUID, COMPACT_UUID].contains(&claim.id);
-                let is_probed = order.date.is_none() || index > 0 && claim.id == order.ids[index];
+                let is_probed = self.has_version_3
+                    || order.date.is_none()
+                    || index > 0 && claim.id == order.ids[index];
                 if claim.date >= self.horizon && (claim.id == id || is_encoding && is_probed) {
                     mask |= 1 << index | u8::from(claim.is_legacy) << 3;
                 }

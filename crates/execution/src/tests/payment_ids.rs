@@ -4,7 +4,9 @@ use std::fs;
 
 use vatrena_storage::{LogCursor, LogGap};
 use vatrena_types::{
-    Claim, Day, Height, Outcome, PaymentDetails, PaymentId, Transaction, ValidatorIndex,
+    Assertion, Claim, Day, FollowUp, Height, Operation, Outcome, PaymentDetails, PaymentId,
+    Predicate, Transaction, ValidatorIndex,
+    testing::{derive_key, get_euro, parse_account},
 };
 
 use super::{
@@ -330,10 +332,52 @@ fn a_duplicate_keeps_its_holder_while_its_date_is_accepted() {
     let mut cluster = Cluster::with_payment_ids(1, Some(2));
     cluster.snapshot_interval_blocks = 1;
     let [holder, duplicate] = [11, 14].map(|date| sign_dated(&cluster, ["X", ""], date));
+    check_holder_is_kept(&mut cluster, &holder, &duplicate);
+}
+
+#[test]
+fn a_resolution_is_kept_as_long_as_its_holder() {
+    let mut cluster = Cluster::with_payment_ids(1, Some(2));
+    cluster.snapshot_interval_blocks = 1;
+    let [holder, duplicate] = [11, 14].map(|date| {
+        let payment = sign_dated(&cluster, ["X", ""], date);
+        let mut body = *payment.get_body();
+        body.operation = Operation::Reserve {
+            payee: parse_account("bob"),
+            currency: get_euro(),
+            amount: 1,
+            accepted_at_ms: None,
+        };
+        let details = payment.get_details();
+        Transaction::sign_with_details(body, details, &[], &derive_key("alice")).unwrap()
+    });
+    check_holder_is_kept(&mut cluster, &holder, &duplicate);
+    let claim = Claim::FollowUp {
+        kind: FollowUp::Resolution,
+        transaction_id: holder.get_id(),
+    };
+    let settlements = &cluster.get_node(0).settlements;
+    let resolution = settlements.find_settlement(&claim).unwrap();
+    let outcome = resolution.map(|receipt| receipt.proof.outcome);
+    assert_eq!(outcome, Some(Outcome::TimedOut));
+    let absence = Assertion {
+        height: cluster.get_height(),
+        timestamp_ms: cluster.blocks.last().unwrap().0.header.timestamp_ms,
+        predicate: Predicate::ClaimUnused {
+            nonce: [1; 16],
+            claim,
+            business_date: Day::MIN,
+        },
+    };
+    assert!(!settlements.check_assertion(&absence).unwrap());
+}
+
+/// `holder` is dated on day 11, and `duplicate` on day 14.
+fn check_holder_is_kept(cluster: &mut Cluster, holder: &Transaction, duplicate: &Transaction) {
     // Day 13 is the last of the holder's claim, and day 16 the last that accepts the duplicate's date.
     let blocks = [
-        (11, Some(&holder)),
-        (13, Some(&duplicate)),
+        (11, Some(holder)),
+        (13, Some(duplicate)),
         (16, None),
         (16, None),
     ];
@@ -358,7 +402,7 @@ fn a_duplicate_keeps_its_holder_while_its_date_is_accepted() {
         .unwrap()
     {}
     let own = settlements
-        .find_first_settlement(&duplicate, |_| true)
+        .find_first_settlement(duplicate, |_| true)
         .unwrap()
         .unwrap();
     let holders = settlements.list_holders(&own).unwrap();

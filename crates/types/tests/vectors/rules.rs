@@ -73,6 +73,8 @@ fn committed_rule_vectors_are_current() {
         ("new in version 3", 6, Some(7), vec![], Some(7), [DAY - 5, DAY + 93]),
         ("from version 2 to 3", 5, Some(7), vec![(DAY, vec![create_activation(3)])], Some(7), [DAY - 5, DAY + 93]),
         ("from version 1 to 3", 4, Some(7), vec![(DAY, vec![create_activation(3)])], Some(16), [DAY + 2, DAY + 84]),
+        ("window adopted in version 3", 6, None, set_windows(&[Some(3)]), Some(3), [DAY - 1, DAY + 97]),
+        ("window shortened after its adoption", 6, None, set_windows(&[Some(3), Some(1)]), Some(1), [DAY + 1, DAY + 99]),
     ];
     let histories = cases.map(|(name, version, retention_days, changes, window_days, horizons)| {
         let text = create_history(version, retention_days, changes).genesis.format_toml();
@@ -81,7 +83,14 @@ fn committed_rule_vectors_are_current() {
         assert!(rules.has_payment_ids(), "{name}");
         assert_eq!(rules.id_window_days, window_days, "{name}");
         assert_eq!(days.map(|day| rules.compute_id_horizon(day)), horizons, "{name}");
-        json!({ "name": name, "toml": text, "protocol_version": rules.protocol_version, "id_retention_days": window_days, "days": days, "horizons": horizons })
+        let claim_horizons = days.map(|day| rules.compute_claim_horizon(day.get_start_ms()));
+        let first_date = match name {
+            "from version 1 to 3" => Day(DAY),
+            "window adopted in version 3" => Day::MIN,
+            _ => horizons[0],
+        };
+        assert_eq!(claim_horizons, [first_date, horizons[1]], "{name}");
+        json!({ "name": name, "toml": text, "protocol_version": rules.protocol_version, "id_retention_days": window_days, "days": days, "horizons": horizons, "claim_horizons": claim_horizons })
     });
     let mut network = create_history(5, None, Vec::new());
     network.apply_change(vec![create_activation(7)], Height(10), 0);

@@ -1,0 +1,35 @@
+# Keeping an id for a whole window after its last sending
+
+**Problem.** The manual promises that an id lasts W days after its last sending. Two cases paid twice inside that time. A node answered an unchanged
+resending from the log, so the ledger never saw it. And the activation of version 2 moved the horizon two days ahead, which ended claims early.
+
+## Resendings
+
+| Option | Verdict |
+|---|---|
+| Promise only W days after the first sending | A weaker promise |
+| Keep every claim for 2W + 1 days, since its date is accepted for W | No message is needed, and no node can omit it. But it is a new rule, so version 2 stays unfixed; an id can no longer be reused after W days, as the manual allows; and execution searches twice as many ids |
+| Order every resending | Each retry is stored, and a rerun doubles the log |
+| **Order a resending if it makes an id last longer** | Chosen. It stores at most one duplicate of a payment a day, and needs no new rule |
+
+A renewal counts toward the quota of duplicates. Beyond that quota it is refused as overload, so a large rerun slows down. Other duplicates then count as
+expected failures, which would have ended a rerun with `not_sent`.
+
+A network without a window orders no renewal, so the default network stores no rerun.
+
+**What remains.** The client gets the first receipt either way, so it cannot tell whether a node has ordered the renewal. A Byzantine validator, or one of
+0.6.0, can omit it. The id then lasts W days after the previous sending. To close that, an answer would need the renewal's receipt, which clients of 0.6.0
+reject as a false holder.
+
+## The start of a window
+
+Before a window exists, no resending is recorded. So in version 3, a change that adopts a window or ends version 1 renews every claim in force. The index
+is not rewritten: the rules keep the earlier horizon for claims until the horizon for dates has passed the day of the change.
+
+- The first idea was to expire claims by the minimum of the horizon and the block's day. It fixes only the activation. It is also unsafe for a network that
+  activates version 3 within two days of version 2: its horizon would move back, over entries that some nodes have already dropped.
+- Going from version 2 to 3 with a window renews nothing. It would cover the resendings that 0.6.0 answered, but would reject the ids of a sender that
+  reuses them after W days.
+- The fix needs the activation itself to be under version 3. So validators declare only the latest version, and a network under version 1 skips version 2.
+
+**Cost.** After a window is adopted, the index keeps the earlier ids for 2W + 1 days instead of W + 1.
