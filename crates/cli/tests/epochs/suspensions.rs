@@ -64,15 +64,19 @@ async fn payment_that_is_refused_at_a_suspension_is_not_ordered_after_the_resump
     };
     let mut refused_sequences = BTreeSet::new();
     // The second stream's settlement shows that the lane's earlier batches are ordered.
-    for (first_sequence, change) in [(1, Some("--suspend member-2")), (1 << 32, None)] {
+    for (first_sequence, is_suspended) in [(1, true), (1 << 32, false)] {
         let is_stopping = Arc::<AtomicBool>::default();
         let (answers, task) = start_stream(&cluster, first_sequence, is_stopping.clone());
         wait_until("a payment settles", || answers.borrow().settled_count > 0);
-        change.map(apply_change);
+        if is_suspended {
+            apply_change("--suspend member-2");
+        }
         is_stopping.store(true, Relaxed);
         task.await.unwrap();
         refused_sequences.extend(&answers.borrow().refused_sequences);
-        change.map(|_| apply_change("--resume member-2"));
+        if is_suspended {
+            apply_change("--resume member-2");
+        }
     }
     let log = (cluster.run_command("log --transactions --json")).assert_exit(0);
     let mut ordered_sequences = BTreeSet::new();
