@@ -33,6 +33,11 @@ pub enum NameError {
         "invalid reference {}: expected 1 to 140 bytes without control or invisible characters", quote_input(.0)
     )]
     Reference(String),
+    #[error(
+        "invalid reference \"{}\": it has an invisible character; if a release before 0.7.0 may have sent it, look it up in this spelling before you remove that",
+        .0.escape_default()
+    )]
+    InvisibleCharacter(String),
     #[error("{} is not in its normal form, expected {}", quote_input(.actual), quote_input(.expected))]
     Spelling { actual: String, expected: String },
     #[error("invalid routing id {}: expected a BIC, or 1 to 35 ASCII letters and digits", quote_input(.0))]

@@ -3,6 +3,7 @@
 //!
 //! Decoding stays exact, since stored transactions predate these checks.
 
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use iban::{BaseIban, Iban};
@@ -11,9 +12,29 @@ use unicode_normalization::UnicodeNormalization;
 use crate::directory::has_iban_shape;
 use crate::{AccountId, NameError, Operation, Reference, RoutingId, Transaction, Uetr};
 
-/// Formatting characters without a glyph, which copying from a document or a web page adds.
-const INVISIBLE_CHARACTERS: [char; 7] = [
-    '\u{ad}', '\u{200b}', '\u{200c}', '\u{200d}', '\u{200e}', '\u{200f}', '\u{feff}',
+/// The characters without a glyph, which copying from a document or a web page adds: Unicode's
+/// `Default_Ignorable_Code_Point`, the other format controls and the blank symbols. `test-vectors/ids.json` pins them.
+const INVISIBLE_CHARACTERS: [RangeInclusive<char>; 20] = [
+    '\u{ad}'..='\u{ad}',
+    '\u{34f}'..='\u{34f}',
+    '\u{61c}'..='\u{61c}',
+    '\u{115f}'..='\u{1160}',
+    '\u{17b4}'..='\u{17b5}',
+    '\u{180b}'..='\u{180f}',
+    '\u{200b}'..='\u{200f}',
+    '\u{202a}'..='\u{202e}',
+    '\u{2060}'..='\u{206f}',
+    '\u{2800}'..='\u{2800}',
+    '\u{3164}'..='\u{3164}',
+    '\u{fe00}'..='\u{fe0f}',
+    '\u{feff}'..='\u{feff}',
+    '\u{ffa0}'..='\u{ffa0}',
+    '\u{fff0}'..='\u{fffc}',
+    '\u{13430}'..='\u{13440}',
+    '\u{1bca0}'..='\u{1bca3}',
+    '\u{1d159}'..='\u{1d159}',
+    '\u{1d173}'..='\u{1d17a}',
+    '\u{e0000}'..='\u{e0fff}',
 ];
 
 /// Drops outer whitespace, and applies NFC.
@@ -114,15 +135,24 @@ impl AccountId {
 impl Reference {
     /// Parses a reference in its normal form. Letter case is significant.
     pub fn parse_input(text: &str) -> Result<Self, NameError> {
-        let text = normalize_input(text);
+        let reference = Self::parse_lookup_input(text)?;
         let is_invisible = |character: char| {
-            character.is_whitespace() && character != ' '
-                || INVISIBLE_CHARACTERS.contains(&character)
+            !character.is_ascii()
+                && (character.is_whitespace()
+                    || INVISIBLE_CHARACTERS
+                        .iter()
+                        .any(|range| range.contains(&character)))
         };
-        match text.contains(is_invisible) {
-            true => Err(NameError::Reference(text)),
-            false => text.parse(),
+        match reference.as_str().contains(is_invisible) {
+            true => Err(NameError::InvisibleCharacter(reference.as_str().to_owned())),
+            false => Ok(reference),
         }
+    }
+
+    /// Like [`Self::parse_input`], for the id of an existing payment. An earlier release may have paid one that
+    /// has an invisible character.
+    pub fn parse_lookup_input(text: &str) -> Result<Self, NameError> {
+        normalize_input(text).parse()
     }
 }
 

@@ -3,8 +3,8 @@
 use proptest::prelude::*;
 use vatrena_types::{
     AmountError, Batch, Digest, Genesis, GenesisError, LegacyCommitRule, MAX_TRANSACTION_BYTES,
-    PaymentDetails, SignedBatchHeader, Transaction, TransactionError, encode, format_amount,
-    parse_amount,
+    PaymentDetails, Reference, SignedBatchHeader, Transaction, TransactionError, encode,
+    format_amount, parse_amount,
     testing::{TestNetwork, derive_key},
 };
 
@@ -25,6 +25,25 @@ fn a_reference_that_the_commands_would_change_is_refused() {
         let transaction = network.sign_detailed_payment("alice", "bob", 1, &details);
         assert_eq!(transaction.check_names(true).is_ok(), is_normal, "{text:?}");
         assert_eq!(transaction.check_names(false), Ok(()));
+    }
+}
+
+#[test]
+fn references_are_read_as_in_the_shared_vectors() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../test-vectors/ids.json")).unwrap();
+    let ranges: Vec<(u32, u32)> = serde_json::from_value(vectors["invisible"].clone()).unwrap();
+    for character in '!'..=char::MAX {
+        let is_invisible = character.is_control()
+            || character.is_whitespace()
+            || (ranges.iter()).any(|&(first, last)| (first..=last).contains(&character.into()));
+        let result = Reference::parse_input(&format!("1{character}1"));
+        assert_eq!(result.is_err(), is_invisible, "{character:?}");
+    }
+    let texts: Vec<(String, String)> =
+        serde_json::from_value(vectors["normalized"].clone()).unwrap();
+    for (text, expected) in texts {
+        assert_eq!(Reference::parse_input(&text).unwrap().as_str(), expected);
     }
 }
 

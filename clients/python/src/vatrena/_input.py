@@ -46,7 +46,12 @@ _WHITESPACE = (
     "\t\n\v\f\r \x85\xa0\u1680\u2028\u2029\u202f\u205f\u3000"
     "\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"
 )
-_INVISIBLE_CHARACTER = re.compile(r"[^\S ]|[\u00ad\u200b-\u200f\ufeff]")
+# Unicode's Default_Ignorable_Code_Point, the other format controls and the blank symbols.
+_INVISIBLE_CHARACTER = re.compile(
+    r"[^\S ]|[\u00ad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f\u202a-\u202e"
+    r"\u2060-\u206f\u2800\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufffc\U00013430-\U00013440"
+    r"\U0001bca0-\U0001bca3\U0001d159\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
+)
 
 
 def _normalize_text(text: str) -> str:
@@ -102,7 +107,10 @@ def normalize_reference(reference: str) -> str:
     check_type("reference", reference, str)
     reference = _normalize_text(reference)
     if _INVISIBLE_CHARACTER.search(reference):
-        raise FormatError(f"invalid reference {reference!r}: it has an invisible character")
+        raise FormatError(
+            f"invalid reference {reference!a}: it has an invisible character; if a release before "
+            "0.7.0 may have sent it, look it up in this spelling before you remove that"
+        )
     return reference
 
 
