@@ -102,7 +102,6 @@ fn may_be_amount(kinds: &[FieldKind], text: &str, options: &ReadOptions) -> bool
             || is_currency_name(unit)
             || unit.ends_with(|last| matches!(last, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}'))
     };
-    let has_unit = amount.iter_units().next().is_some();
     let (head, tail) = amount
         .get_number()
         .split_once(',')
@@ -124,8 +123,7 @@ fn may_be_amount(kinds: &[FieldKind], text: &str, options: &ReadOptions) -> bool
         && match kinds[0] {
             FieldKind::Amount => amount.iter_units().all(may_be_currency),
             _ if kinds.contains(&FieldKind::Text) => amount.iter_units().all(may_be_currency),
-            // Two bare numbers are exactly what an id and an amount look like.
-            FieldKind::Id if has_unit => amount.iter_units().all(is_currency),
+            FieldKind::Id => amount.iter_units().all(is_currency),
             _ => amount.has_sign() && amount.iter_units().all(is_currency),
         }
 }

@@ -496,8 +496,13 @@ fn an_omitted_field_does_not_hide_an_unquoted_amount() {
         ("from,to,memo,amount", "a,b,Invoice 1,234.50", false),
         ("from,to,ccy,amount", "a,b,EUR,50", false),
         ("from,to,memo,amount", "a,b,,50", false),
-        ("from,to,invoice,amount", "a,b,17,234.50", false),
-        ("no,amount,from,to", "1,234.50,a,b", false),
+        ("from,to,invoice,amount", "a,b,17,234.50", true),
+        ("from,to,invoice,amount", "a,b,1041,50", true),
+        ("from,to,invoice,amount", "a,b,17,\"234.50\"", false),
+        ("from,to,invoice,amount", "a,b,1041,234.50", false),
+        ("from,to,invoice,amount", "a,b,17,34.50", false),
+        ("from,to,txid,amount", "a,b,17,234.50", false),
+        ("no,amount,from,to", "1,234.50,a,b", true),
         ("from,to,amount,sequence", "a,b,12,50", false),
     ] {
         let rows = describe_rows(&format!("{header}\n{row}"));
