@@ -14,6 +14,7 @@ from test_attempts import require_credentials, run_command
 
 from vatrena import (
     Client,
+    Defund,
     ExpiredError,
     Outcome,
     OutcomeUnknownError,
@@ -213,3 +214,33 @@ def test_remittance_is_compared_in_the_normal_form_of_files(
         assert send_attempt(remittance=original) is Outcome.SETTLED
         with pytest.raises(OutcomeUnknownError, match="may be this one"):
             send_attempt(remittance=original, details=PaymentDetails(0, debtor_name="A"))
+
+
+def test_cancellation_claims_the_ids_of_its_own_kind_of_operation(devnet: Path) -> None:
+    key = SecretKey.load_file(devnet / "keys/member-0.EUR.key")
+    with Client(devnet / "genesis.toml") as client:
+        operation = Defund(client.genesis.currencies[0].issuer, "EUR", 100)
+        settled, cancelled = (
+            client.sign_operation(
+                key, "member-0.EUR", 0, operation, details=PaymentDetails(0, reference=reference)
+            )
+            for reference in ("D-1", "D-2")
+        )
+        assert client.submit_until_final(settled).is_settled
+        assert client.cancel_transaction(key, settled).is_settled
+        with pytest.raises(ExpiredError):
+            client.cancel_transaction(key, cancelled)
+        assert client.submit_until_final(cancelled).outcome is Outcome.VOIDED
+        details = PaymentDetails(0, reference="D-2")
+        assert send_payment(client, key, payer="member-0.EUR", details=details) is Outcome.SETTLED
+
+
+def test_any_customer_of_the_member_cancels_a_payment_by_its_ids(devnet: Path) -> None:
+    keys = {
+        name: SecretKey.load_file(devnet / f"keys/{name}.key") for name in ("alice", "member-0.EUR")
+    }
+    reference = create_details()[1]
+    with Client(devnet / "genesis.toml") as client:
+        send_payment(client, keys["alice"], details=reference, deadline=_PAST_DEADLINE)
+        for payer, key in keys.items():
+            assert send_payment(client, key, payer=payer, details=reference) is Outcome.EXPIRED

@@ -57,9 +57,10 @@ def test_a_repetition_may_change_the_agent_but_not_the_remittance(devnet: Path) 
         for agent in ["BANKBBBB", "BANKBBBB123"]:
             details = PaymentDetails(0, reference="A", creditor_agent=agent)
             assert send_payment(client, devnet, details=details, remittance="Invoice 17").is_settled
-        for remittance in ["Invoice 18", ""]:
-            with pytest.raises(WithheldError, match="may be this one"):
-                send_payment(client, devnet, details=details, remittance=remittance)
+        with pytest.raises(WithheldError, match="may be this one"):
+            send_payment(client, devnet, details=details, remittance="Invoice 18")
+        repetition = send_payment(client, devnet, details=details)
+        assert (repetition.is_settled, repetition.is_repeated) == (True, True)
         assert client.get_balance("bob") == Decimal("1000001")
 
 

@@ -110,7 +110,8 @@ def test_client_reserves_answers_recalls_and_returns(devnet: Path) -> None:
         repetition = reserve_payment("A")
         assert (repetition.is_settled, repetition.is_repeated) == (True, True)
         # The own receipt of the id still says `RESERVED`.
-        assert client.send_payment(alice, **create_arguments("A")).is_settled
+        with pytest.raises(WithheldError, match="has settled"):
+            client.send_payment(alice, **create_arguments("A"))
         assert client.cancel_transaction(alice, reserve).is_settled
         added = PaymentDetails(0, uuid.uuid4(), "A")
         assert client.reserve_payment(
@@ -123,7 +124,8 @@ def test_client_reserves_answers_recalls_and_returns(devnet: Path) -> None:
 
         declined = client.reject_payment(bob, reserve_payment("B").receipt.transaction, "AC04")
         assert (declined.proof.outcome, declined.proof.reason) == (Outcome.DECLINED, "AC04")
-        assert client.send_payment(alice, **create_arguments("B")).outcome is Outcome.DECLINED
+        assert reserve_payment("B").outcome is Outcome.DECLINED
+        assert client.send_payment(alice, **create_arguments("B")).outcome is Outcome.ID_USED
         with pytest.raises(FormatError, match="expected a settled payment"):
             client.return_payment(bob, declined, reference="R", reason="FOCR")
         assert reserve_payment("C", wait=True).outcome is Outcome.TIMED_OUT

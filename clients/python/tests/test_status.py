@@ -8,13 +8,29 @@ from typing import Any
 import pytest
 from conftest import REPOSITORY
 
-from vatrena import Outcome, Pay, Settlement, SettlementReceipt, Transaction
+from vatrena import (
+    Outcome,
+    Pay,
+    SecretKey,
+    Settlement,
+    SettlementReceipt,
+    Transaction,
+    WithheldError,
+)
 from vatrena._details_codec import EPOCH
+from vatrena._signing import sign_cancellation
 from vatrena._similarity import may_be_paid_by
 from vatrena.certificate import ResultCertificate, ResultHeader
 from vatrena.merkle import MerklePath
 from vatrena.outcome import SettlementProof
-from vatrena.status import Answer, compute_claim_date, compute_past_status, compute_status
+from vatrena.status import (
+    Answer,
+    compute_claim_date,
+    compute_past_status,
+    compute_status,
+    compute_stored_status,
+)
+from vatrena.transaction import ReserveId
 
 VECTORS = json.loads((REPOSITORY / "test-vectors/payment-status.json").read_text())
 STATUS_NAMES = {Outcome.SETTLED: "settled", Outcome.VOIDED: "voided", Outcome.ID_USED: "duplicate"}
@@ -33,6 +49,12 @@ def create_receipt(vector: dict[str, Any]) -> SettlementReceipt:
     )
 
 
+def format_status(result: Settlement | WithheldError) -> str:
+    if isinstance(result, WithheldError):
+        return "withheld"
+    return STATUS_NAMES.get(result.outcome, "rejected")
+
+
 @pytest.mark.parametrize("case", VECTORS["cases"], ids=lambda case: case["name"])
 def test_status_equals_that_of_the_rust_library(case: dict[str, Any]) -> None:
     payment, version = decode_transaction(case["payment"]), case["genesis_version"]
@@ -47,12 +69,23 @@ def test_status_equals_that_of_the_rust_library(case: dict[str, Any]) -> None:
         )
         answer.check_relations(payment, horizon)
         result = compute_status(payment, answer, version)
-    status = (
-        STATUS_NAMES.get(result.outcome, "rejected")
-        if isinstance(result, Settlement)
-        else "withheld"
-    )
-    assert status == case["status"]
+    assert format_status(result) == case["status"]
+
+
+def test_status_of_a_lookup_equals_that_of_the_rust_library() -> None:
+    receipts = [create_receipt(lookup["receipt"]) for lookup in VECTORS["lookups"]]
+    assert any(isinstance(receipt.transaction.body.operation, ReserveId) for receipt in receipts)
+    statuses = [format_status(compute_stored_status(Answer(receipt), 5)) for receipt in receipts]
+    assert statuses == [lookup["status"] for lookup in VECTORS["lookups"]]
+
+
+@pytest.mark.parametrize("vector", VECTORS["cancellations"])
+def test_cancellation_equals_that_of_the_rust_library(vector: dict[str, int]) -> None:
+    transaction, expected = map(decode_transaction, (vector["transaction"], vector["cancellation"]))
+    cancellation = sign_cancellation(SecretKey(bytes(32)), transaction, 0)
+    assert cancellation.body.operation == expected.body.operation
+    assert cancellation.details == expected.details
+    assert cancellation.business_date == expected.business_date
 
 
 def test_a_settlement_account_may_stand_for_a_customers_account() -> None:

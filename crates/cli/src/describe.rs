@@ -284,6 +284,8 @@ pub fn classify_outcome(outcome: Outcome) -> (&'static str, Exit) {
     match outcome {
         Outcome::Settled => ("settled", Exit::Success),
         Outcome::Reserved => ("pending", Exit::Unknown),
+        // Its payment has the status that follows from the holders of its ids.
+        Outcome::Duplicate(_) => ("duplicate", Exit::Unknown),
         _ => ("rejected", Exit::Rejected),
     }
 }
@@ -342,13 +344,14 @@ pub fn describe_outcome(outcome: Outcome) -> String {
     match outcome {
         Outcome::Settled => "settled".to_owned(),
         Outcome::Reserved => "pending (reserved)".to_owned(),
+        Outcome::Duplicate(_) => "duplicate".to_owned(),
         reason => format!("rejected ({reason})"),
     }
 }
 
 /// Returns the outcome of the claims that `receipt` has consumed.
 fn get_claim_outcome(receipt: &SettlementReceipt) -> Outcome {
-    match receipt.transaction.is_cancellation() {
+    match receipt.transaction.is_cancellation() && !receipt.proof.outcome.is_duplicate() {
         true => Outcome::Expired,
         false => receipt.proof.outcome,
     }

@@ -42,7 +42,7 @@ const MAX_WORKER_THREADS: usize = 4;
 #[command(
     name = "vatrena",
     version,
-    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 rejected, 4 outcome unknown, 5 chain or results contradicted"
+    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 rejected, 4 outcome unknown or withheld, 5 chain or results contradicted"
 )]
 enum Command {
     /// Start a temporary network, make a payment and verify it

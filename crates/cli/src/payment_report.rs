@@ -20,6 +20,9 @@ pub struct Summary {
     pub settled: usize,
     pub rejected: usize,
     pub duplicate: usize,
+    pub withheld: usize,
+    /// Instant payments that await the payee's answer.
+    pub pending: usize,
     pub unknown: usize,
     pub not_sent: usize,
     /// How many of the settled and rejected rows got their outcome in another run.
@@ -51,6 +54,8 @@ impl Summary {
             settled: count_rows("settled"),
             rejected: count_rows("rejected"),
             duplicate: count_rows("duplicate"),
+            withheld: count_rows("withheld"),
+            pending: count_rows("pending"),
             unknown: count_rows("unknown"),
             not_sent: count_rows("not_sent"),
             repeated: rows.iter().filter(|row| row.status.is_repeated()).count(),
@@ -69,7 +74,10 @@ impl Summary {
 
     /// Returns the exit code of a run that settles each row which is not sent.
     pub fn get_dry_run_exit(&self) -> Exit {
-        match (self.unknown, self.rejected + self.duplicate) {
+        match (
+            self.unknown + self.withheld + self.pending,
+            self.rejected + self.duplicate,
+        ) {
             (0, 0) => Exit::Success,
             (0, _) => Exit::Rejected,
             _ => Exit::Unknown,
@@ -94,8 +102,13 @@ impl fmt::Display for Summary {
             self.not_sent,
             format_sums(&self.not_sent_amounts),
         )?;
-        if self.duplicate > 0 {
-            write!(formatter, ", {} duplicate", self.duplicate)?;
+        let counts = [
+            (self.duplicate, "duplicate"),
+            (self.withheld, "withheld"),
+            (self.pending, "pending"),
+        ];
+        for (count, name) in counts.into_iter().filter(|&(count, _)| count > 0) {
+            write!(formatter, ", {count} {name}")?;
         }
         if self.repeated > 0 {
             let moved_sums = Vec::from_iter(

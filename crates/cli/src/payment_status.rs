@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use vatrena_payments::{Decision, Rejection, Status};
-use vatrena_types::{Genesis, Outcome};
+use vatrena_types::{Genesis, Outcome, SettlementReceipt};
 
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, print_line, warn_on_error};
@@ -33,17 +33,21 @@ pub fn describe_decision(genesis: &Genesis, decision: &Decision) -> StatusOutput
             convert_settlement_to_json(genesis, receipt),
         ),
         (_, holder) => {
-            let (exit, text, mut object) =
-                describe_unknown_status(&decision.describe_cause(genesis), None);
-            object["reason"] = json!("withheld");
-            object["used_by"] = json!(
-                holder
-                    .as_ref()
-                    .map(|holder| convert_settlement_to_json(genesis, holder))
-            );
-            (exit, text, object)
+            describe_withholding(genesis, &decision.describe_cause(genesis), holder.as_ref())
         }
     }
+}
+
+/// Describes a transaction that never executes, although `holder` may have been an earlier attempt of it.
+pub fn describe_withholding(
+    genesis: &Genesis,
+    cause: &str,
+    holder: Option<&SettlementReceipt>,
+) -> StatusOutput {
+    let (exit, text, mut object) = describe_unknown_status(cause, None);
+    object["reason"] = json!("withheld");
+    object["used_by"] = json!(holder.map(|holder| convert_settlement_to_json(genesis, holder)));
+    (exit, text, object)
 }
 
 pub fn describe_unknown_status(cause: &str, sequence: Option<u64>) -> StatusOutput {

@@ -1,10 +1,11 @@
 //! Generated sequences, and the proof that a sequence is retired.
 
 use anyhow::Result;
-use vatrena_client::{ReadError, Submission};
-use vatrena_types::AccountId;
+use vatrena_client::{ReadError, Settled, Submission, SubmitError};
+use vatrena_types::{AccountId, Outcome};
 
 use crate::client_state::SequenceStep;
+use crate::output::warn_on_error;
 use crate::session::Session;
 
 impl Session {
@@ -15,8 +16,27 @@ impl Session {
         self.state_file.reserve_sequence(payer, can_skip)
     }
 
+    /// Returns whether `result` reports that the sequence of `submission` is retired, and that is proven. After such
+    /// a report, the run of that sequence is abandoned.
+    pub async fn prove_retirement(
+        &self,
+        submission: &Submission,
+        result: &Result<Settled, SubmitError>,
+    ) -> bool {
+        let Err(SubmitError::NoEffect {
+            reported_outcome: Some(Outcome::SequenceUsed | Outcome::SequenceRetired),
+            ..
+        }) = result
+        else {
+            return false;
+        };
+        let body = submission.get_transaction().get_body();
+        warn_on_error(self.state_file.reset_sequences(body.payer, body.sequence));
+        matches!(self.is_sequence_retired(submission).await, Ok(true))
+    }
+
     /// Returns whether the sequence of `submission` is proven unusable, although no transaction has consumed it.
-    pub async fn is_sequence_retired(&self, submission: &Submission) -> Result<bool, ReadError> {
+    async fn is_sequence_retired(&self, submission: &Submission) -> Result<bool, ReadError> {
         let (client, transaction) = (self.get_reader(), submission.get_transaction().clone());
         let body = transaction.get_body();
         let is_unusable = match client.get_account_with_sequences(body.payer).await {

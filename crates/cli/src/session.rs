@@ -13,11 +13,11 @@ use vatrena_keys::KeyDirectory;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::is_equivalent_text;
 use vatrena_payments::legacy;
-use vatrena_sender::Sender;
+use vatrena_sender::{SendError, Sender};
 use vatrena_types::{
-    Account, AccountId, AccountProof, Approval, Currency, CurrencyCode, Day, Digest, Operation,
-    Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction, TransactionBody,
-    ValidatorIndex,
+    Account, AccountId, AccountProof, Approval, Claim, Currency, CurrencyCode, Day, Digest,
+    Operation, Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction,
+    TransactionBody, ValidatorIndex,
 };
 
 use crate::client_config::{
@@ -25,7 +25,7 @@ use crate::client_config::{
 };
 use crate::client_state::{SequenceStep, StateFile};
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
-use crate::output::{UsageError, format_timestamp, warn_on_error};
+use crate::output::{UsageError, format_timestamp};
 
 #[derive(Clone, clap::Args)]
 pub struct ConnectionArguments {
@@ -237,16 +237,17 @@ impl Session {
         let client = group.create_client(options);
         let chain_id = genesis.compute_chain_id();
         let state_file = StateFile::new(&state_prefix, genesis.compute_history_id(), timeout);
+        let time_zone = config.load_time_zone()?;
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
-            time_zone: config.load_time_zone()?,
+            time_zone: time_zone.clone(),
             keys: KeyDirectory(config.key_directory),
             genesis: current_genesis,
             chain_id,
             state_file,
             id_fields: config.id_fields,
             settle_between: config.settle_between,
-            sender: Sender::new(client.clone()),
+            sender: Sender::new(client.clone()).with_time_zone(time_zone),
             client,
             timeout,
             is_read_only,
@@ -316,6 +317,22 @@ impl Session {
 
     pub fn get_timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// Fails if the business date `date` is not yet due, unless `claim` is used, so that its transaction can only
+    /// get the first outcome.
+    pub async fn check_is_due(&self, date: Option<Day>, claim: Option<Claim>) -> Result<()> {
+        let Some(deferral) = self.get_sender().find_deferral(date).await? else {
+            return Ok(());
+        };
+        if let Some(claim) = claim {
+            match self.get_reader().get_settlement_by_claim(claim).await {
+                Ok(Some(_)) => return Ok(()),
+                Err(error) if !error.is_access_denied() => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Err(SendError::Deferred(deferral).into())
     }
 
     /// Fails if the client is connected to followers.
@@ -448,18 +465,15 @@ impl Session {
         };
         self.has_submitted.store(true, Ordering::Relaxed);
         let mut submission = self.client.submit(transaction);
-        let mut result = match validity.is_deadline {
-            true => submission.wait_for_final_outcome().await.cloned(),
-            false => submission.wait_for_settlement().await.cloned(),
-        };
-        let is_cancelling = validity.is_deadline
-            && matches!(
-                result,
-                Err(SubmitError::NoEffect {
-                    is_expired: true,
-                    ..
-                })
-            );
+        let mut result = submission.wait_for_settlement().await.cloned();
+        // A retired sequence is final, so its transaction need not wait for the deadline.
+        if self.prove_retirement(&submission, &result).await {
+            return Ok(Resolution::Expired(Outcome::SequenceRetired));
+        }
+        if validity.is_deadline && result.is_err() && !has_expired(&result) {
+            result = submission.wait_for_final_outcome().await.cloned();
+        }
+        let is_cancelling = validity.is_deadline && has_expired(&result);
         if is_cancelling {
             let expires_at_ms = self.compute_default_expiry_ms();
             let cancellation = (submission.get_transaction()).sign_cancellation(
@@ -469,6 +483,9 @@ impl Session {
             )?;
             submission = self.client.submit(cancellation);
             result = submission.wait_for_settlement().await.cloned();
+        }
+        if validity.is_deadline && self.prove_retirement(&submission, &result).await {
+            return Ok(Resolution::Expired(Outcome::SequenceRetired));
         }
         if let Ok(settled) = &result {
             self.recognize_payload(instruction, settled.get_transaction());
@@ -488,22 +505,8 @@ impl Session {
             }
             Ok(settled) => Resolution::Executed(settled.receipt),
             Err(SubmitError::Invalid(error)) if !is_cancelling => return Err(error.into()),
-            Err(
-                error @ SubmitError::NoEffect {
-                    reported_outcome,
-                    is_expired,
-                },
-            ) => {
-                let may_be_retired = matches!(
-                    reported_outcome,
-                    Some(Outcome::SequenceUsed | Outcome::SequenceRetired)
-                );
-                if may_be_retired {
-                    warn_on_error(self.state_file.reset_sequences(instruction.payer, sequence));
-                }
-                if may_be_retired && let Ok(true) = self.is_sequence_retired(&submission).await {
-                    Resolution::Expired(Outcome::SequenceRetired)
-                } else if validity.is_deadline && !is_cancelling && submission.has_wrong_key() {
+            Err(error @ SubmitError::NoEffect { is_expired, .. }) => {
+                if validity.is_deadline && !is_cancelling && submission.has_wrong_key() {
                     bail!(
                         "{} is not the current key of {}, so this attempt had no effect; only that key or the scope read-own shows the outcome of an earlier one",
                         key.get_public_key(),
@@ -525,6 +528,10 @@ impl Session {
             Err(error) => Resolution::Unknown(describe_error(error)),
         })
     }
+}
+
+fn has_expired<T>(result: &Result<T, SubmitError>) -> bool {
+    matches!(result, Err(SubmitError::NoEffect { is_expired, .. }) if *is_expired)
 }
 
 async fn find_member(client: &Client, name: AccountId) -> Result<ValidatorIndex> {

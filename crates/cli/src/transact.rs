@@ -17,7 +17,7 @@ use vatrena_types::{Genesis, Operation, Outcome, Receipt, SettlementReceipt};
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, check_output_path, warn_on_error};
 use crate::payment_status::{
-    StatusOutput, describe_failure, describe_unknown_status, mark_repetition, print_status,
+    StatusOutput, describe_failure, describe_withholding, mark_repetition, print_status,
 };
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session, Validity};
 
@@ -193,15 +193,13 @@ pub async fn send_and_report(
     }
     session.save_high_water_mark();
     if let Some(path) = &arguments.receipt
-        && let Resolution::Executed(receipt)
-        | Resolution::Repeated(receipt)
-        | Resolution::SequenceUsed(receipt) = &resolution
+        && let Resolution::Executed(receipt) | Resolution::Repeated(receipt) = &resolution
     {
         warn_on_error(write_receipt(path, receipt, &session.genesis));
     }
     let output = match &resolution {
         Resolution::SequenceUsed(receipt) if instruction.may_repeat_sequence(receipt) => {
-            describe_withholding(&session.genesis, receipt, sequence)
+            describe_withheld_sequence(&session.genesis, receipt, sequence)
         }
         _ => {
             let repetition = arguments.describe_repetition(format!("--sequence {sequence}"));
@@ -216,17 +214,18 @@ pub async fn send_and_report(
     Ok(Report { exit, receipt })
 }
 
-fn describe_withholding(
+fn describe_withheld_sequence(
     genesis: &Genesis,
     receipt: &SettlementReceipt,
     sequence: u64,
 ) -> StatusOutput {
     let cause = format!(
-        "sequence {sequence} is that of a payment which may be this one: {}; \
+        "withheld: sequence {sequence} is that of a payment which may be this one: {}; \
          if it is another payment, send this one under a new sequence",
         describe_settlement(genesis, receipt)
     );
-    let (exit, text, object) = describe_unknown_status(&cause, Some(sequence));
+    let (exit, text, mut object) = describe_withholding(genesis, &cause, Some(receipt));
+    object["sequence"] = json!(sequence);
     (exit, text + "\nthis attempt has no effect", object)
 }
 

@@ -14,7 +14,7 @@ use crate::describe::{
 };
 use crate::output::{Exit, warn_on_error};
 use crate::payment_status::{
-    StatusOutput, describe_failure, describe_unknown_status, mark_repetition, print_status,
+    StatusOutput, describe_failure, describe_withholding, mark_repetition, print_status,
 };
 use crate::session::{Instruction, Session};
 use crate::transact::write_receipt;
@@ -45,6 +45,8 @@ pub async fn send_with_id(
     };
     let transaction = Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
     session.recognize_payload(instruction, &transaction);
+    let date = transaction.get_business_date();
+    (session.check_is_due(date, Some(transaction.get_claim()))).await?;
     let mut signals = StopSignals::install_handlers()?;
     let mut submission = session.get_reader().submit(transaction.clone());
     let report_failure = |cause: &str, may_be_sent| {
@@ -98,8 +100,9 @@ fn describe_conflict(
 ) -> StatusOutput {
     let (genesis, id) = (&session.genesis, describe_claims(transaction));
     let Some(first) = first else {
-        return describe_unknown_status(
-            &format!("{id} is used by a transaction that this client cannot read"),
+        return describe_withholding(
+            genesis,
+            &format!("withheld: {id} is used by a transaction that this client cannot read"),
             None,
         );
     };
@@ -110,9 +113,10 @@ fn describe_conflict(
     let may_be_equal = matches!(first.proof.outcome, Outcome::Settled | Outcome::Reserved)
         && first.transaction.get_body().get_movement() == transaction.get_body().get_movement();
     let (exit, text, mut object) = match may_be_equal {
-        true => describe_unknown_status(
-            &format!("{cause}\nit may be this one; this attempt has no effect"),
-            None,
+        true => describe_withholding(
+            genesis,
+            &format!("withheld: {cause}\nit may be this one; this attempt has no effect"),
+            Some(first),
         ),
         false => {
             let reason = Outcome::IdUsed;

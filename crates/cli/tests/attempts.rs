@@ -72,6 +72,18 @@ fn restored_state_repeats_no_sequence_and_keeps_paying() {
 }
 
 #[test]
+fn skipped_sequence_does_not_wait_for_the_deadline() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    send_payment(&devnet, "").assert_exit(0);
+    let state = devnet.read_file(STATE_FILE);
+    // Every sequence that the copy can generate is then skipped.
+    let first_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0));
+    while read_sequence(send_payment(&devnet, "").assert_exit(0)) < first_sequence + (1 << 22) {}
+    devnet.write_file(STATE_FILE, &state);
+    send_payment(&devnet, "--deadline 60s").assert_exit(0);
+}
+
+#[test]
 fn retry_under_a_skipped_sequence_is_rejected() {
     let devnet = start_with_gateway(3, "--scope submit");
     let [previous, last] = std::iter::repeat_with(|| {
@@ -311,7 +323,7 @@ fn remittance_is_compared_in_the_normal_form_of_files() {
     let output = send_attempt("--sequence 2").assert_exit(0);
     assert_eq!(output.parse_json()["repeated"], true);
     file_output
-        .assert_contains("1 settled (100.00 EUR), 0 rejected, 0 unknown, 0 not sent, 1 duplicate");
+        .assert_contains("1 settled (100.00 EUR), 0 rejected, 0 unknown, 0 not sent, 1 withheld");
     let output = send_attempt("--sequence 2 --debtor-name Alice").assert_exit(4);
     assert_eq!(read_sequence(output), 2);
     assert_eq!(devnet.read_balance("bob"), "1000200.00");

@@ -48,10 +48,7 @@ fn a_payment_id_settles_once_under_races_edits_and_restarts() {
     for expected in ["that may be this one", UETR] {
         assert!(error.contains(expected), "{error}");
     }
-    devnet
-        .run_command("verify --genesis genesis.toml first")
-        .assert_exit(0)
-        .assert_contains(UETR);
+    assert!(!devnet.get_directory().join("first").exists());
     devnet
         .run_command(
             "pay --from alice --to bob --amount 1 --reference TX-2 --creditor-agent BANKCCCCXXX",
@@ -167,10 +164,14 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
             (String::new(), [1, 1], "pass --business-date"),
             (
                 format!("--business-date {old}"),
-                [4, 3],
+                [4, 4],
                 "the first date that the network pays",
             ),
-            (format!("--business-date {future}"), [1, 1], "in the future"),
+            (
+                format!("--business-date {future}"),
+                [1, 1],
+                "is after today",
+            ),
         ] {
             let output = devnet.run_command(&format!("{command} {option}"));
             output.assert_exit(exit_codes[index]).assert_contains(cause);
@@ -193,11 +194,11 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         .assert_contains("is not a date");
     for name in ["message-1.xml", "old.csv"] {
         let output = devnet.run_command(&format!("pay-file {name} --business-date {recent}"));
-        output.assert_exit(3).assert_contains("withheld");
+        output.assert_exit(4).assert_contains("withheld");
     }
     assert_eq!(devnet.read_balance("bob"), "1000000.00");
 
-    for (date, exit_codes) in [(recent, [0, 0]), (recent, [0, 0]), (other, [4, 3])] {
+    for (date, exit_codes) in [(recent, [0, 0]), (recent, [0, 0]), (other, [4, 4])] {
         for (command, exit_code) in commands.into_iter().zip(exit_codes) {
             devnet
                 .run_command(&format!("{command} --business-date {date}"))

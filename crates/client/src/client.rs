@@ -137,7 +137,12 @@ impl Client {
     /// Returns the Unix time from which a transaction's validity should count: this machine's, or that of
     /// the last verified head, account or absence if the log is dated ahead.
     pub fn get_ledger_time_ms(&self) -> u64 {
-        get_unix_time_ms().max(self.0.latest_timestamp_ms.load(Ordering::Acquire))
+        get_unix_time_ms().max(self.get_verified_time_ms())
+    }
+
+    /// Returns the timestamp of the last verified head, account or absence, or 0 if there is none.
+    pub fn get_verified_time_ms(&self) -> u64 {
+        self.0.latest_timestamp_ms.load(Ordering::Acquire)
     }
 
     pub(crate) fn record_timestamp(&self, timestamp_ms: u64) {

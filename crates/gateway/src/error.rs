@@ -54,6 +54,7 @@ impl From<SendError> for HttpError {
     fn from(error: SendError) -> Self {
         match error {
             SendError::Submit(SubmitError::Invalid(TransactionError::TooLarge(_)))
+            | SendError::Deferred(_)
             | SendError::Encryption(EncryptionError::Payload(_)) => Self::create_invalid(error),
             SendError::Submit(SubmitError::QuotaExceeded(_)) => Self::create_overloaded(error),
             _ => Self::create_unavailable(error),

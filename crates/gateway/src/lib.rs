@@ -102,7 +102,7 @@ pub async fn run_gateway(
     let listeners = server::Listeners::bind_ports(&config).await?;
     let gateway = Arc::new(Gateway {
         member,
-        sender: Sender::new(bank.client.clone()),
+        sender: Sender::new(bank.client.clone()).with_time_zone(bank.time_zone.clone()),
         accounts: watch::Sender::default(),
         admission: admission::Admission::new(&config),
         recent_messages: recent_messages::RecentMessages::default(),

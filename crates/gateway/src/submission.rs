@@ -40,19 +40,9 @@ impl Gateway {
         let size_bytes = body.len();
         let snapshot = &*self.get_snapshot()?;
         let agent = self.create_agent(snapshot);
-        let today = self
-            .bank
-            .time_zone
-            .to_datetime(jiff::Timestamp::now())
-            .date();
         let options = ReadOptions {
             encoding,
-            // An activation can put the horizon after today, and it is then the only date that can be paid.
-            today: agent
-                .get_horizon()
-                .to_string()
-                .parse()
-                .map_or(today, |horizon| today.max(horizon)),
+            today: self.sender.compute_last_due_date(),
             id_fields: self.bank.id_fields.clone(),
             settles_between_agents: true,
             time_zone: Some(self.bank.time_zone.clone()),
@@ -106,6 +96,7 @@ impl Submission<'_> {
         let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer());
         let plan = self.agent.plan_transfers(file, accounts, options);
         let mut plan = plan.map_err(HttpError::create_invalid)?;
+        self.gateway.sender.check_deferred_rows(&mut plan).await?;
         let message = plan.messages.remove(0);
         let results = join_all(plan.rows.iter_mut().map(|row| self.send_row(row))).await;
         let summaries = message.transfers.into_iter().map(|ids| PaymentSummary {

@@ -49,6 +49,12 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
     let note_result =
         layout.read_header_note(&mut title, text[..header_offset].lines().count() + 1);
     layout.currencies.extend(&title.currencies);
+    let title_deferral = title
+        .find_future_date(options.today)
+        .map(|(line, message)| {
+            let error = create_title_error(line, message);
+            ReasonCode::FutureDate.with_message(format_args!("the title on {error}"))
+        });
     let mut has_values = vec![false; layout.columns.len()];
     let body = &text[body_offset..];
     let mut reader = create_reader(body.as_bytes().take(0), layout.delimiter);
@@ -92,6 +98,7 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             transfer = layout.parse_transfer(&record, &mut refusals);
             ignored_cells_sum = layout.add_ignored_cells(ignored_cells_sum, &record);
         }
+        refusals.0.extend(title_deferral.clone());
         list.push_row(Row {
             line,
             transfer,
@@ -270,8 +277,6 @@ impl<'a> Layout<'a> {
                     .map_err(|message| create_title_error(line, message))?;
             }
         }
-        (title.check_months(self.options.today))
-            .map_err(|(line, message)| create_title_error(line, message))?;
         Ok(title)
     }
 
@@ -293,9 +298,7 @@ impl<'a> Layout<'a> {
         notes.retain(|heading| !is_column_name(heading));
         let note = notes.join(";");
         if !self.options.ignores_title {
-            let check_months = |title: &Title| title.check_months(self.options.today);
             (title.read_line(line, &note, self.options))
-                .and_then(|()| check_months(title).map_err(|(_, message)| message))
                 .map_err(|message| {
                     anyhow!(
                         "line {line}: {} is above no value, so it is read as a title: {message}; if such a \
@@ -467,8 +470,7 @@ impl<'a> Layout<'a> {
                 Column::Date => {
                     (details.attributes)
                         .push((crate::CSV_DATE_ATTRIBUTE.to_owned(), normalize_date(text)));
-                    refusals
-                        .check_result(InvalidDate, check_is_due(heading, text, self.options.today));
+                    (refusals.0).extend(check_is_due(heading, text, self.options.today).err());
                 }
                 Column::Attribute(name) => details
                     .attributes

@@ -67,6 +67,8 @@ pub struct Title {
     pub currencies: Vec<CurrencyCode>,
     /// The words of all lines, without the delimiters and quotes that a spreadsheet adds.
     words: Vec<String>,
+    /// The line number and the description of the first date that is not due.
+    future_date: Option<(usize, String)>,
     /// Each month without a year, with its line number. Whether it is a due date depends on all lines.
     months: Vec<(usize, String)>,
     /// Whether a line has a label such as `Payment date` without its value, which another line may have.
@@ -113,8 +115,8 @@ impl Title {
         }
     }
 
-    /// Applies the currencies of `line`. Fails unless all its other parts are harmless. The caller must
-    /// call [`Self::check_months`] after the last line.
+    /// Applies the currencies of `line`. Fails unless all its other parts are harmless or dates. The caller must
+    /// call [`Self::find_future_date`] after the last line.
     pub fn read_line(
         &mut self,
         line_number: usize,
@@ -134,7 +136,11 @@ impl Title {
         while index < tokens.tokens.len() {
             let word = tokens.get_text(index);
             index += if let Some((count, date)) = tokens.match_date(index) {
-                check_is_due("date", &date, options.today)?;
+                match check_is_due("date", &date, options.today) {
+                    Err(refusal) if !refusal.is_deferral() => return Err(refusal.to_string()),
+                    Err(refusal) => self.record_future_date(line_number, refusal.to_string()),
+                    Ok(()) => {}
+                }
                 self.has_current_year |=
                     count == 1 && parse_year(word) == Some(options.today.year());
                 count
@@ -143,9 +149,10 @@ impl Title {
                 count
             } else if let Some(count) = tokens.match_number(index) {
                 count
-            } else if (is_plain_word(word) || tokens.is_name(index))
-                && !tokens.may_be_future_month(index, options.today)
-            {
+            } else if is_plain_word(word) || tokens.is_name(index) {
+                if tokens.may_be_future_month(index, options.today) {
+                    self.record_future_date(line_number, describe_unknown_word(word));
+                }
                 if parse_month(word).is_some() {
                     self.months.push((line_number, word.to_owned()));
                 }
@@ -163,16 +170,21 @@ impl Title {
         self.has_unbound_date_label = true;
     }
 
-    /// Fails with the line number of a month that another part of the title may make a date after `today`.
-    pub fn check_months(&self, today: Date) -> Result<(), (usize, String)> {
+    fn record_future_date(&mut self, line_number: usize, description: String) {
+        self.future_date.get_or_insert((line_number, description));
+    }
+
+    /// Returns the line number and the description of a date after `today`, or of a month that another part of the
+    /// title may make one.
+    pub fn find_future_date(&self, today: Date) -> Option<(usize, String)> {
         let may_be_future = |(_, word): &&(usize, String)| {
             self.has_unbound_date_label && is_upcoming_month(word, today)
                 || self.has_current_year && parse_month(word) > Some(today.month())
         };
-        match self.months.iter().find(may_be_future) {
-            Some((line_number, word)) => Err((*line_number, describe_unknown_word(word))),
-            None => Ok(()),
-        }
+        self.future_date.clone().or_else(|| {
+            let (line_number, word) = self.months.iter().find(may_be_future)?;
+            Some((*line_number, describe_unknown_word(word)))
+        })
     }
 
     /// Returns `None` without a title.

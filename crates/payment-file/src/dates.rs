@@ -1,14 +1,28 @@
-//! Execution dates. A payment settles when it is sent, so one that is not yet due is refused.
+//! Execution dates. A payment settles when it is sent, so one that is not yet due is not sent.
 
+use jiff::Timestamp;
 use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use vatrena_types::Day;
 
-use crate::problems::quote_cell;
+use crate::problems::{ReasonCode, Refusal, quote_cell};
 
 /// Readings that must be due, but that [`normalize_date`] omits: its result identifies paid rows.
 const YEAR_FIRST_FORMATS: [&str; 2] = ["%y.%m.%d", "%y-%b-%d"];
 
-/// Fails unless every reading of `text` is a date up to `today`. `03/04/2027` has two readings.
-pub fn check_is_due(name: &str, text: &str, today: Date) -> Result<(), String> {
+/// Returns the date in `time_zone` at the Unix time `now_ms`, or `horizon` if that is later. An activation can put
+/// the horizon after today, and it is then the only date that can be paid.
+pub fn compute_last_due_date(time_zone: &TimeZone, now_ms: u64, horizon: Day) -> Date {
+    let convert_time = |time_zone: &TimeZone, time_ms: u64| {
+        let time = Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX));
+        time.map_or(Date::MAX, |time| time_zone.to_datetime(time).date())
+    };
+    convert_time(time_zone, now_ms).max(convert_time(&TimeZone::UTC, horizon.get_start_ms()))
+}
+
+/// Fails unless every reading of `text` is a date up to `today`. `03/04/2027` has two readings. The error is a
+/// [deferral](Refusal::is_deferral), unless `text` is no date.
+pub fn check_is_due(name: &str, text: &str, today: Date) -> Result<(), Refusal> {
     let mut readings = parse_readings(text);
     if !readings.is_empty() {
         let parse_date = |format| Date::strptime(format, strip_time(text)).ok();
@@ -16,14 +30,16 @@ pub fn check_is_due(name: &str, text: &str, today: Date) -> Result<(), String> {
     }
     let text = quote_cell(text);
     match readings.iter().filter(|&&date| date > today).count() {
-        _ if readings.is_empty() => Err(format!("{name} {text} is not a date such as 2027-03-31")),
+        _ if readings.is_empty() => Err(ReasonCode::InvalidDate.with_message(format_args!(
+            "{name} {text} is not a date such as 2027-03-31"
+        ))),
         0 => Ok(()),
-        count if count == readings.len() => Err(format!(
+        count if count == readings.len() => Err(ReasonCode::FutureDate.with_message(format_args!(
             "{name} {text} is after today, {today}, and a payment settles when it is sent"
-        )),
-        _ => Err(format!(
+        ))),
+        _ => Err(ReasonCode::FutureDate.with_message(format_args!(
             "{name} {text} is ambiguous and may be after today; write it as YYYY-MM-DD"
-        )),
+        ))),
     }
 }
 

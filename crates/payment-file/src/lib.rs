@@ -37,6 +37,7 @@ use vatrena_types::{CurrencyCode, Digest, IdField};
 
 pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
+pub use dates::{check_is_due, compute_last_due_date};
 pub use document::{Document, MAX_DOCUMENT_BYTES, StatedTransfer, validate_message};
 pub use message_type::MessageType;
 pub use pacs002::{TransferStatus, format_status_report, write_status_report};
@@ -76,7 +77,7 @@ pub struct ReadOptions {
     pub expected_count: Option<usize>,
     /// The file is refused unless its amounts have this sum, whatever their currencies.
     pub expected_total: Option<Decimal>,
-    /// A payment that is due after this date is refused.
+    /// A row that is due after this date gets a [deferral](Refusal::is_deferral). See [`compute_last_due_date`].
     pub today: Date,
     /// The network's currencies, with which an unquoted CSV amount may start.
     pub currencies: Vec<CurrencyCode>,

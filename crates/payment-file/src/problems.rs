@@ -32,6 +32,8 @@ pub enum ReasonCode {
     AlreadyReturned,
     NoOriginal,
     InvalidCutOffTime,
+    FutureDate,
+    TransactionNotSupported,
     /// Any other code, which a bank has stated.
     Other(vatrena_types::ReasonCode),
 }
@@ -43,7 +45,7 @@ impl From<vatrena_types::ReasonCode> for ReasonCode {
 }
 
 impl ReasonCode {
-    const CODES: [(Self, &str); 22] = [
+    const CODES: [(Self, &str); 24] = [
         (Self::InvalidDebtorAccount, "AC02"),
         (Self::InvalidCreditorAccount, "AC03"),
         (Self::BlockedAccount, "AC06"),
@@ -66,6 +68,8 @@ impl ReasonCode {
         (Self::AlreadyReturned, "ARDT"),
         (Self::NoOriginal, "NOOR"),
         (Self::InvalidCutOffTime, "TM01"),
+        (Self::FutureDate, "DT04"),
+        (Self::TransactionNotSupported, "AG03"),
     ];
 
     pub fn as_str(&self) -> &str {
@@ -94,6 +98,17 @@ impl ReasonCode {
 pub struct Refusal {
     pub code: ReasonCode,
     pub message: Box<str>,
+}
+
+impl Refusal {
+    /// Returns whether the unchanged row is valid on a later day, or with other options. Such a row must keep its
+    /// ids, and another run may have paid it.
+    pub fn is_deferral(&self) -> bool {
+        matches!(
+            self.code,
+            ReasonCode::FutureDate | ReasonCode::TransactionNotSupported
+        )
+    }
 }
 
 /// The refusals of one row.

@@ -216,6 +216,29 @@ fn a_fault_refuses_its_transaction_or_its_message() {
 }
 
 #[test]
+fn a_future_date_defers_the_transactions_that_it_applies_to() {
+    for (original, replacement, expected) in [
+        (
+            "</GrpHdr>",
+            "<IntrBkSttlmDt>2027-01-09+01:00</IntrBkSttlmDt></GrpHdr>",
+            [true, true],
+        ),
+        (
+            "<ChrgBr>",
+            "<IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt><ChrgBr>",
+            [true, false],
+        ),
+    ] {
+        let rows = parse_file(edit_sample(original, replacement)).unwrap().rows;
+        let is_deferred = |row: &vatrena_payment_file::Row| {
+            (row.refusals.iter())
+                .any(|refusal| refusal.is_deferral() && refusal.message.contains("after today"))
+        };
+        assert_eq!(Vec::from_iter(rows.iter().map(is_deferred)), expected);
+    }
+}
+
+#[test]
 fn a_fault_outside_the_transactions_refuses_the_file() {
     let wrap = |element: &str| format!("<Envelope>{}{element}</Envelope>", get_document());
     for (text, expected) in [
@@ -235,20 +258,6 @@ fn a_fault_outside_the_transactions_refuses_the_file() {
                 "<TtlIntrBkSttlmAmt Ccy=\"USD\">1207.05</TtlIntrBkSttlmAmt></GrpHdr>",
             ),
             "currency",
-        ),
-        (
-            edit_sample(
-                "</GrpHdr>",
-                "<IntrBkSttlmDt>2027-01-09+01:00</IntrBkSttlmDt></GrpHdr>",
-            ),
-            "after today",
-        ),
-        (
-            edit_sample(
-                "<ChrgBr>",
-                "<IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt><ChrgBr>",
-            ),
-            "after today",
         ),
         (
             edit_sample("<TxId>TX-1", "<InstrId>1</InstrId><TxId>TX-1"),

@@ -10,7 +10,7 @@ use vatrena_types::{
     RoutingId, SequenceSet, ValidatorIndex,
 };
 
-use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer};
+use crate::{Payment, PaymentKind, PlannedRow, RowStatus, Transfer, UnresolvedTransfer};
 
 /// Leaves room for the body and the signature, and for the ids and the source that are added later.
 const MAX_PAYLOAD_BYTES: usize = MAX_TRANSACTION_BYTES - 1_024;
@@ -262,6 +262,16 @@ impl NamedRow {
                 Some(Role::Customer { member, .. }) => Some(*member),
                 _ => None,
             });
+        let unresolved_transfer = match row.payment.transfer {
+            None if (stated.payer.is_some() || self.is_payer_derived)
+                && (stated.payee.is_some() || self.is_payee_derived) =>
+            {
+                convert_unresolved_transfer(genesis, &stated).map(Box::new)
+            }
+            _ => None,
+        };
+        row.refusals
+            .extend(check_instrument(genesis, &stated).err());
         let mut details = stated.details.take().unwrap_or(row.payment.details);
         // The agents are a part of a CSV row's derived id, which no change of the directory may alter.
         let stated_agents = stated.agents.as_deref().filter(|_| has_directory);
@@ -277,6 +287,8 @@ impl NamedRow {
         row.has_member = member.is_some();
         row.payment = Payment {
             transfer: row.payment.transfer,
+            unresolved_transfer,
+            is_row: true,
             remittance: stated.remittance,
             details,
             sequence: stated.sequence,
@@ -326,6 +338,45 @@ fn convert_transfer(
         currency,
         amount,
     }))
+}
+
+/// Returns `None` unless an account is missing, and the currency and the amount are valid.
+fn convert_unresolved_transfer(
+    genesis: &Genesis,
+    stated: &file::Transfer,
+) -> Option<UnresolvedTransfer> {
+    let currency = genesis.find_currency(stated.currency?)?;
+    stated
+        .payer
+        .zip(stated.payee)
+        .is_none()
+        .then_some(UnresolvedTransfer {
+            payer: stated.payer,
+            payee: stated.payee,
+            currency: currency.code,
+            amount: stated.amount.to_minor_units(currency.decimals).ok()?,
+        })
+}
+
+/// Fails if an instant payment to a bank would settle without that bank's answer.
+fn check_instrument(genesis: &Genesis, stated: &file::Transfer) -> Result<(), Refusal> {
+    let attributes = stated
+        .details
+        .iter()
+        .flat_map(|details| &details.attributes);
+    // The instrument of the transaction follows that of the group header.
+    let is_instant = attributes
+        .rev()
+        .find_map(|(name, text)| Some((name.strip_prefix("PmtTpInf/LclInstrm/")?, text)))
+        .is_some_and(|(name, text)| name == "Cd" && text == "INST");
+    match stated.payee.filter(|_| is_instant && stated.instant.is_none()) {
+        Some(payee) if genesis.find_settling_member(payee).is_some() => {
+            Err(ReasonCode::TransactionNotSupported.with_message(format_args!(
+                "LclInstrm is INST, so the bank of {payee} must accept the payment; pass --settle-between agents"
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Fails if `agent` is another member than `member`, which holds `account`.

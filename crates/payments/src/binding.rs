@@ -17,12 +17,12 @@ use foldhash::HashMap;
 use vatrena_payload::{DigestKey, Keyring};
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR};
 use vatrena_types::{
-    Day, Digest, Genesis, Operation, PaymentDetails, Reference, SettlementReceipt, Transaction,
-    ValidatorIndex, encode,
+    Day, Digest, Genesis, NameError, Operation, PaymentDetails, Reference, SettlementReceipt,
+    Transaction, ValidatorIndex, encode,
 };
 
 use crate::payment::get_attribute;
-use crate::{Payment, Plan, PlannedRow, legacy};
+use crate::{Payment, Plan, PlannedRow, RowsMarker, legacy};
 
 /// The hexadecimal digits of a digest in a derived reference.
 const DIGEST_DIGITS: usize = 32;
@@ -32,6 +32,9 @@ const TITLE_PREFIX: &str = " title-";
 
 /// What precedes the fingerprint of the digest key, which ends the text of a binding.
 const KEY_PREFIX: &str = " key-";
+
+/// The source of a file without a binding, which is only looked up. No stored transaction has it.
+const UNBOUND_SOURCE: &str = "unbound";
 
 /// The binding that must precede the rows of a file.
 pub struct Binding<'a> {
@@ -117,13 +120,16 @@ impl<'a> Binding<'a> {
             ),
         };
         let is_title_relevant = match kind {
-            BindingKind::Rows(_) => true,
-            BindingKind::Batch(_) => !plan.options.ignores_title,
+            // `--business-date` may be the same for the files of two periods.
+            BindingKind::Rows(_) => {
+                (plan.rows.iter()).any(|row| parse_row_date(&row.payment).is_none())
+            }
+            BindingKind::Batch(_) => !plan.options.ignores_title && !has_periods,
             BindingKind::File(_) => false,
         };
         let [title_digest, _] = plan.annotation_digests;
         Ok(Some(Self {
-            title_digest: title_digest.filter(|_| is_title_relevant && !has_periods),
+            title_digest: title_digest.filter(|_| is_title_relevant),
             kind,
             keyring,
             genesis,
@@ -134,7 +140,7 @@ impl<'a> Binding<'a> {
     }
 
     /// Returns the key of the holder at `member`, or else that of a new binding.
-    fn select_digest_key(&self, member: ValidatorIndex) -> Result<Option<DigestKey>> {
+    pub(crate) fn select_digest_key(&self, member: ValidatorIndex) -> Result<Option<DigestKey>> {
         match self.digest_keys.get(&member) {
             Some(&key) => Ok(key),
             None => Ok(Some(
@@ -262,6 +268,28 @@ impl<'a> Binding<'a> {
         })
     }
 
+    /// Fails if the batch id has an invisible character, unless it is known to be bound. Release 0.6.0 accepted some.
+    pub fn check_batch_id(&self) -> Result<()> {
+        if let BindingKind::Rows(batch_id) | BindingKind::Batch(batch_id) = &self.kind
+            && self.holder_ids.is_empty()
+            && let Err(NameError::InvisibleCharacter(_)) = Reference::parse_input(batch_id)
+        {
+            bail!(
+                "batch id \"{}\" has an invisible character, and no run has used it; nothing was sent",
+                batch_id.escape_default()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the marker of the rows, if they have no ids. Call it after [`Self::record_state`] of each member.
+    pub fn find_marker(&self, plan: &Plan) -> Option<RowsMarker> {
+        match self.subject {
+            Subject::RowsDigest(digest) => Some(RowsMarker::new(digest, plan)),
+            Subject::Column(_) => None,
+        }
+    }
+
     pub fn has_batch_id(&self) -> bool {
         !matches!(self.kind, BindingKind::File(_))
     }
@@ -273,37 +301,43 @@ impl<'a> Binding<'a> {
 
     /// Gives each row its derived id or its source. Call it after [`Self::record_state`] of each member.
     pub fn identify_rows(&mut self, plan: &mut Plan) -> Result<()> {
+        let BindingKind::Rows(batch_id) = &self.kind else {
+            self.assign_sources(plan);
+            return Ok(());
+        };
         // Equal rows are distinct payments, and interchangeable, so they are numbered.
         let mut row_counts = HashMap::<_, u64>::default();
         for PlannedRow { payment, .. } in &mut plan.rows {
-            match &self.kind {
-                BindingKind::Rows(batch_id) => {
-                    let key = self.select_digest_key(payment.details.member)?;
-                    self.digest_keys.insert(payment.details.member, key);
-                    let digest = hash_payment(payment);
-                    let row_count = row_counts.entry(digest).or_default();
-                    *row_count += 1;
-                    payment.details.reference = Some(derive_reference(
-                        "row",
-                        &encode(&(batch_id, digest, *row_count)),
-                        key,
-                    ));
-                    // `adopt_subject` may have selected a reading of the date.
-                    payment.details.business_date =
-                        parse_row_date(payment).or(payment.details.business_date);
-                }
-                BindingKind::Batch(batch_id) => {
-                    payment.add_source(derive_batch_reference(batch_id).to_string())
-                }
-                BindingKind::File(_) => {
-                    let holder_id = self.holder_ids.get(&payment.details.member);
-                    payment.add_source(
-                        derive_reference("file", &encode(&holder_id), None).to_string(),
-                    );
-                }
-            }
+            let key = self.select_digest_key(payment.details.member)?;
+            self.digest_keys.insert(payment.details.member, key);
+            let digest = hash_payment(payment);
+            let row_count = row_counts.entry(digest).or_default();
+            *row_count += 1;
+            payment.details.reference = Some(derive_reference(
+                "row",
+                &encode(&(batch_id, digest, *row_count)),
+                key,
+            ));
+            // `adopt_subject` may have selected a reading of the date.
+            payment.details.business_date =
+                parse_row_date(payment).or(payment.details.business_date);
         }
         Ok(())
+    }
+
+    /// Gives each row with its own id or sequence its source. Call it again after a holder has become known.
+    pub fn assign_sources(&self, plan: &mut Plan) {
+        for PlannedRow { payment, .. } in &mut plan.rows {
+            let source = match (&self.kind, self.holder_ids.get(&payment.details.member)) {
+                (BindingKind::Rows(_), _) => return,
+                (BindingKind::Batch(batch_id), _) => derive_batch_reference(batch_id).to_string(),
+                (BindingKind::File(_), holder_id @ Some(_)) => {
+                    derive_reference("file", &encode(&holder_id), None).to_string()
+                }
+                (BindingKind::File(_), None) => UNBOUND_SOURCE.to_owned(),
+            };
+            payment.set_source(source);
+        }
     }
 }
 
@@ -348,7 +382,7 @@ fn iter_dates(rows: &mut [PlannedRow]) -> impl Iterator<Item = &mut String> {
     attributes.filter_map(|(name, text)| (name == CSV_DATE_ATTRIBUTE).then_some(text))
 }
 
-fn hash_payment(payment: &Payment) -> Digest {
+pub(crate) fn hash_payment(payment: &Payment) -> Digest {
     let transfer = payment
         .transfer
         .expect("a CSV file with an invalid transfer is refused");
@@ -366,7 +400,11 @@ fn hash_payment(payment: &Payment) -> Digest {
 
 /// Returns the digest of `rows`, whatever their order and their notation.
 fn hash_rows(rows: &[PlannedRow]) -> Digest {
-    let mut digests = Vec::from_iter(rows.iter().map(|row| hash_payment(&row.payment).0));
+    combine_digests(rows.iter().map(|row| hash_payment(&row.payment)))
+}
+
+pub(crate) fn combine_digests(digests: impl Iterator<Item = Digest>) -> Digest {
+    let mut digests = Vec::from_iter(digests.map(|digest| digest.0));
     digests.sort_unstable();
     Digest::hash_value("vatrena/2/payment-file/rows", &digests)
 }
@@ -386,7 +424,7 @@ fn derive_batch_reference(batch_id: &str) -> Reference {
     derive_reference("batch", batch_id.as_bytes(), None)
 }
 
-fn derive_reference(kind: &str, content: &[u8], key: Option<DigestKey>) -> Reference {
+pub(crate) fn derive_reference(kind: &str, content: &[u8], key: Option<DigestKey>) -> Reference {
     let digest = Digest::hash_value("vatrena/2/payment-file/reference", &(kind, content));
     let text = format!("{kind}-{}", abbreviate_digest(apply_key(digest, key)));
     text.parse().expect("the reference is short ASCII")

@@ -25,6 +25,12 @@ const FIRST_SEQUENCES: Range<u64> = 100_000_000_000_000..999_000_000_000_000;
 /// An interrupted run of release 0.1.0 left gaps of at most as many sequences as it had payments in flight.
 const MAX_SEQUENCE_GAP: u64 = 8_192;
 
+/// Returns whether a release before 0.6.0 can have signed `transaction`. None of them encrypted a payload.
+pub(crate) fn may_be_of_earlier_release(transaction: &Transaction) -> bool {
+    let header = transaction.get_payment_header();
+    !transaction.is_version_6() && !header.is_some_and(|header| header.has_sealed_payload)
+}
+
 /// Returns whether `holder`, whose format has no mandatory business date, is of the period of `payment`.
 pub(crate) fn has_same_period(
     payment: &Payment,

@@ -10,6 +10,7 @@ mod agent;
 mod binding;
 mod kind;
 pub mod legacy;
+mod marker;
 mod payment;
 mod plan;
 mod row;
@@ -19,7 +20,8 @@ pub use accounts::{Accounts, NamedRows, Payer, PayerError, check_settlement_acco
 pub use agent::{Agent, Delivery, Finding, Inquiry, OutgoingMessage};
 pub use binding::{Binding, BindingState};
 pub use kind::PaymentKind;
-pub use payment::{Attempt, Payment, Transfer};
+pub use marker::RowsMarker;
+pub use payment::{Attempt, Payment, Transfer, UnresolvedTransfer};
 pub use plan::{FileOptions, Plan};
 pub use row::{PlannedRow, RowStatus};
 pub use status::{Decision, Rejection, Status, StatusContext, Withholding};

@@ -1,7 +1,7 @@
 //! A payment, the transactions that a client signs for it, and its comparison with a stored transaction.
 
 use vatrena_payload::{Payload, is_content_attribute};
-use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
     AccountId, Claim, CurrencyCode, Day, Digest, IdNamespace, MessageSigner, Operation,
     PaymentDetails, PaymentId, ReasonCode, Transaction, TransactionBody, TransactionError, Uetr,
@@ -32,15 +32,18 @@ impl Transfer {
         PaymentKind::from_transaction(transaction).map(|(_, transfer)| transfer)
     }
 
+    /// Returns whether `account` has the name of a settlement account, which ends with the currency.
+    fn is_bank(self, account: AccountId) -> bool {
+        account
+            .as_str()
+            .rsplit_once('.')
+            .is_some_and(|(_, suffix)| suffix == self.currency.as_str())
+    }
+
     /// Returns whether one message can yield both transfers: settlement between agents replaces a customer's
-    /// account by that of its bank, whose name ends with the currency.
+    /// account by that of its bank.
     fn may_be_settled_by(self, other: Self) -> bool {
-        let is_bank = |account: AccountId| {
-            account
-                .as_str()
-                .rsplit_once('.')
-                .is_some_and(|(_, suffix)| suffix == self.currency.as_str())
-        };
+        let is_bank = |account| self.is_bank(account);
         let may_match = |own, other| own == other || is_bank(own) != is_bank(other);
         (self.currency, self.amount) == (other.currency, other.amount)
             && [self, other]
@@ -59,6 +62,18 @@ impl Transfer {
     }
 }
 
+/// A transfer from or to the settlement account of an agent that the directory does not list. It may have listed
+/// that agent at an earlier attempt.
+#[derive(Debug, Clone, Copy)]
+pub struct UnresolvedTransfer {
+    /// `None` stands for the settlement account of the debtor agent.
+    pub payer: Option<AccountId>,
+    /// `None` stands for the settlement account of the creditor agent.
+    pub payee: Option<AccountId>,
+    pub currency: CurrencyCode,
+    pub amount: u64,
+}
+
 /// What a sender asks for. Any number of attempts can be signed for it.
 #[derive(Debug, Clone, Default)]
 pub struct Payment {
@@ -66,6 +81,11 @@ pub struct Payment {
     pub kind: PaymentKind,
     /// `None` if an account, the amount or the currency is invalid.
     pub transfer: Option<Transfer>,
+    /// What is known of a `transfer` that is `None`.
+    pub unresolved_transfer: Option<Box<UnresolvedTransfer>>,
+    /// Whether it is a row of a file or of a pacs.008. A row states all of its details and its batch id, whereas
+    /// the repetition of a single payment may omit them.
+    pub is_row: bool,
     pub remittance: Box<str>,
     /// The ids, the business date, and the details for the payee's bank.
     pub details: Box<PaymentDetails>,
@@ -148,6 +168,10 @@ impl Payment {
                 .map(|(kind, _)| kind)
                 .unwrap_or_default(),
             transfer: Transfer::from_transaction(transaction),
+            is_row: transaction.get_details().is_some_and(|details| {
+                let has_attribute = |name| get_attribute(details, name).is_some();
+                has_attribute(SOURCE_ATTRIBUTE) || has_attribute(CSV_DATE_ATTRIBUTE)
+            }),
             remittance: String::from_utf8_lossy(transaction.get_remittance()).into(),
             details: transaction
                 .get_details()
@@ -188,6 +212,7 @@ impl Payment {
             details: details.into(),
             remittance: Box::default(),
             document: Box::default(),
+            unresolved_transfer: None,
             ..*self
         }
     }
@@ -305,7 +330,8 @@ impl Payment {
     /// Returns whether `transaction` moves or reserves the same amount between the same accounts, and follows
     /// the same payment, if any.
     pub fn has_same_transfer(&self, transaction: &Transaction) -> bool {
-        let Some((own, other)) = self.transfer.zip(Transfer::from_transaction(transaction)) else {
+        let own = self.transfer.or_else(|| self.resolve_transfer(transaction));
+        let Some((own, other)) = own.zip(Transfer::from_transaction(transaction)) else {
             return false;
         };
         let [own_original, other_original] =
@@ -327,8 +353,32 @@ impl Payment {
                 } == other
     }
 
+    /// Completes the unresolved transfer with the settlement accounts that `transaction` has under the same agents.
+    fn resolve_transfer(&self, transaction: &Transaction) -> Option<Transfer> {
+        let own = self.unresolved_transfer.as_deref()?;
+        let (header, other) = (
+            transaction.get_payment_header()?,
+            Transfer::from_transaction(transaction)?,
+        );
+        let resolve_account = |account, own_agent: &Option<_>, agent: &Option<_>| {
+            (agent.is_some() && own_agent == agent && other.is_bank(account)).then_some(account)
+        };
+        let details = &self.details;
+        Some(Transfer {
+            payer: own.payer.or_else(|| {
+                resolve_account(other.payer, &details.debtor_agent, &header.debtor_agent)
+            })?,
+            payee: own.payee.or_else(|| {
+                resolve_account(other.payee, &details.creditor_agent, &header.creditor_agent)
+            })?,
+            currency: own.currency,
+            amount: own.amount,
+        })
+    }
+
     /// Returns whether `transaction` has this transfer, remittance and details. Ids, agents, dates and the
     /// source are no content, since a resending may change them. A derived payee may differ only in a rerun of one message.
+    /// A detail that a single payment omits is not compared.
     pub(crate) fn has_same_content(&self, transaction: &Transaction) -> bool {
         let no_details = PaymentDetails::default();
         let [own, other] = [
@@ -336,17 +386,23 @@ impl Payment {
             transaction.get_details().unwrap_or(&no_details),
         ];
         let is_exact = self.transfer == Transfer::from_transaction(transaction);
+        let has_same_text =
+            |own: &[u8], other: &[u8]| own == other || own.is_empty() && !self.is_row;
+        let texts = [
+            (&own.end_to_end_id, &other.end_to_end_id),
+            (&own.debtor_name, &other.debtor_name),
+            (&own.creditor_name, &other.creditor_name),
+        ];
         self.has_same_transfer(transaction)
             && PaymentKind::from_transaction(transaction).is_some_and(|(kind, _)| self.kind.is_equivalent(kind))
             && (is_exact
                 || self.has_same_identity(transaction) && self.has_compatible_source(transaction))
             // An unreadable payload equals only itself.
             && own.sealed_payload == other.sealed_payload
-            && self.remittance.as_bytes() == transaction.get_remittance()
-            && own.end_to_end_id == other.end_to_end_id
-            && own.debtor_name == other.debtor_name
-            && own.creditor_name == other.creditor_name
-            && iter_content_attributes(own).eq(iter_content_attributes(other))
+            && has_same_text(self.remittance.as_bytes(), transaction.get_remittance())
+            && texts.iter().all(|(own, other)| has_same_text(own.as_bytes(), other.as_bytes()))
+            && (iter_content_attributes(own).eq(iter_content_attributes(other))
+                || iter_content_attributes(own).next().is_none() && !self.is_row)
     }
 
     /// Returns whether `transaction` has this payment's source and CSV date, as far as this payment has them.
@@ -361,17 +417,47 @@ impl Payment {
             })
     }
 
-    pub(crate) fn has_batch_source(&self) -> bool {
-        get_attribute(&self.details, SOURCE_ATTRIBUTE)
-            .is_some_and(|source| source.starts_with("batch-"))
+    /// Returns whether `transaction` is of this payment's batch, or like it of none. A single payment may repeat a
+    /// row of any batch.
+    pub(crate) fn has_same_batch(&self, transaction: &Transaction) -> bool {
+        let own = find_batch_source(&self.details);
+        own == transaction.get_details().and_then(find_batch_source)
+            || own.is_none() && !self.is_row
     }
 
-    pub(crate) fn add_source(&mut self, source: String) {
-        self.details.attributes.reserve_exact(1);
-        self.details
-            .attributes
-            .push((SOURCE_ATTRIBUTE.to_owned(), source));
+    /// Returns whether each CSV date of this payment has a reading among those of `transaction`, if that has any.
+    /// Only the earliest one is the business date.
+    pub(crate) fn has_same_row_dates(&self, transaction: &Transaction) -> bool {
+        let other_dates = transaction
+            .get_details()
+            .into_iter()
+            .flat_map(iter_row_dates);
+        let other_readings =
+            Vec::from_iter(other_dates.flat_map(|date| date.split(DATE_READING_SEPARATOR)));
+        other_readings.is_empty()
+            || iter_row_dates(&self.details).all(|date| {
+                date.split(DATE_READING_SEPARATOR)
+                    .any(|reading| other_readings.contains(&reading))
+            })
     }
+
+    pub(crate) fn set_source(&mut self, source: String) {
+        let attributes = &mut self.details.attributes;
+        attributes.retain(|(name, _)| name != SOURCE_ATTRIBUTE);
+        attributes.reserve_exact(1);
+        attributes.push((SOURCE_ATTRIBUTE.to_owned(), source));
+    }
+}
+
+/// Releases before 0.6.0 appended the digest of the title to the source.
+fn find_batch_source(details: &PaymentDetails) -> Option<&str> {
+    let source = get_attribute(details, SOURCE_ATTRIBUTE)?.split(' ').next();
+    source.filter(|source| source.starts_with("batch-"))
+}
+
+fn iter_row_dates(details: &PaymentDetails) -> impl Iterator<Item = &str> {
+    let attributes = details.attributes.iter();
+    attributes.filter_map(|(name, text)| (name == CSV_DATE_ATTRIBUTE).then_some(text.as_str()))
 }
 
 /// Returns whether `transaction` has one of `ids`, whichever member it is of.
@@ -410,9 +496,12 @@ pub(crate) fn find_message_id(details: &PaymentDetails) -> Option<&str> {
 
 /// Returns the business date of `details`, or else the unambiguous date in their attributes.
 pub(crate) fn find_stated_date(details: &PaymentDetails) -> Option<Day> {
-    let parse_attribute = |name| get_attribute(details, name)?.parse().ok();
     details
         .business_date
-        .or_else(|| parse_attribute(SETTLEMENT_DATE_ATTRIBUTE))
-        .or_else(|| parse_attribute(CSV_DATE_ATTRIBUTE))
+        .or_else(|| find_attribute_date(details))
+}
+
+pub(crate) fn find_attribute_date(details: &PaymentDetails) -> Option<Day> {
+    let parse_attribute = |name| get_attribute(details, name)?.parse().ok();
+    parse_attribute(SETTLEMENT_DATE_ATTRIBUTE).or_else(|| parse_attribute(CSV_DATE_ATTRIBUTE))
 }

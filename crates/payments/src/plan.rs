@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow};
 use foldhash::HashMap;
-use vatrena_payment_file::{Message, PaymentFile, Problems, ReasonCode, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_payment_file::{
+    Message, PaymentFile, Problems, ReasonCode, Refusal, SETTLEMENT_DATE_ATTRIBUTE,
+    is_equivalent_text,
+};
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, Day, Digest, Directory, Genesis, Rules, SettlementReceipt,
     ValidatorIndex,
@@ -59,7 +62,7 @@ impl Plan {
         // Such a row cannot be compared with an earlier outcome.
         let has_unparsable_row = plan.rows.iter().any(|row| row.payment.transfer.is_none());
         if plan.is_csv() && (has_unparsable_row || !problems.is_empty()) {
-            plan.add_refusals(&mut problems, |_| false);
+            plan.add_refusals(&mut problems, |_, _| false);
         }
         problems.into_result()?;
         plan.check_dates(genesis.get_rules(), now_ms)?;
@@ -119,7 +122,7 @@ impl Plan {
                 created_at.unwrap_or_default()
             );
             for row in rows.by_ref().take(message.transfers.len()) {
-                row.payment.add_source(source.clone());
+                row.payment.set_source(source.clone());
             }
         }
     }
@@ -169,18 +172,48 @@ impl Plan {
                 Err(error @ BusinessDateError::Missing(_)) => {
                     anyhow!("{error}; pass --business-date, and keep it in a rerun")
                 }
-                Err(error) => error.into(),
+                Err(error) => row
+                    .find_deferral()
+                    .map_or_else(|| error.into(), |deferral| deferral.clone().into()),
             };
             return Err(error.context(format!("nothing was sent: line {}", row.line)));
         }
         Ok(())
     }
 
-    fn add_refusals(&self, problems: &mut Problems, is_excused: impl Fn(&PlannedRow) -> bool) {
-        for row in self.rows.iter().filter(|row| !is_excused(row)) {
-            row.refusals
+    /// A title or an option defers every row, so an equal deferral is added only once.
+    fn add_refusals(
+        &self,
+        problems: &mut Problems,
+        is_excused: impl Fn(&PlannedRow, &Refusal) -> bool,
+    ) {
+        let mut last_deferral = None;
+        for row in &self.rows {
+            for refusal in row
+                .refusals
                 .iter()
-                .for_each(|refusal| problems.add_problem(row.line, refusal));
+                .filter(|refusal| !is_excused(row, refusal))
+            {
+                if !refusal.is_deferral() || last_deferral.replace(refusal) != Some(refusal) {
+                    problems.add_problem(row.line, refusal);
+                }
+            }
+        }
+    }
+
+    /// Fails if rows are deferred, and their lookups show no outcome of an earlier run. Otherwise the file gets a
+    /// report, in which the deferred rows without a status are not sent.
+    pub fn check_deferred_rows(&self) -> Result<(), Refusal> {
+        let deferred_rows = self.rows.iter().filter(|row| row.is_deferred());
+        let has_outcome = deferred_rows.clone().any(
+            |row| matches!(row.status, RowStatus::Decided { status, .. } if status.is_own_outcome()),
+        );
+        let mut deferrals = deferred_rows.filter_map(|row| Some((row.line, row.find_deferral()?)));
+        match deferrals.next().filter(|_| !has_outcome) {
+            Some((line, deferral)) => Err(deferral
+                .code
+                .with_message(format_args!("line {line}: {deferral}"))),
+            None => Ok(()),
         }
     }
 
@@ -198,17 +231,23 @@ impl Plan {
         let has_earlier_status = |row: &PlannedRow| matches!(row.status, RowStatus::Decided { status, .. } if status != Status::Rejected(Rejection::Duplicate));
         let has_only_agent_errors = |row: &PlannedRow| {
             row.refusals.iter().all(|refusal| {
-                matches!(
-                    refusal.code,
-                    DebtorBankNotRegistered | CreditorBankNotRegistered | IncorrectBankIdentifier
-                )
+                refusal.is_deferral()
+                    || matches!(
+                        refusal.code,
+                        DebtorBankNotRegistered
+                            | CreditorBankNotRegistered
+                            | IncorrectBankIdentifier
+                    )
             })
         };
-        let mut problems = Problems::default();
-        self.add_refusals(&mut problems, |row| {
-            !self.is_csv()
-                || has_earlier_status(row)
-                || has_bound_rows && has_only_agent_errors(row)
+        let (mut problems, is_rerun) = (Problems::default(), self.check_deferred_rows().is_ok());
+        self.add_refusals(&mut problems, |row, refusal| match refusal.is_deferral() {
+            true => is_rerun,
+            false => {
+                !self.is_csv()
+                    || has_earlier_status(row)
+                    || has_bound_rows && has_only_agent_errors(row)
+            }
         });
         problems.into_result()
     }
@@ -266,7 +305,7 @@ impl Plan {
         let rows = self
             .rows
             .iter()
-            .filter(|row| row.payment.sequence.is_none());
+            .filter(|row| row.payment.sequence.is_none() && !row.is_deferred());
         let dates = rows.filter_map(|row| row.payment.details.business_date);
         dates
             .chain([
@@ -278,8 +317,8 @@ impl Plan {
 }
 
 impl PlannedRow {
-    /// Fails if `receipt`, which a lookup of the row's used sequence has returned, is of another transfer.
-    /// Such a file numbers its rows wrongly, so it is refused.
+    /// Fails if `receipt`, which a lookup of the row's used sequence has returned, has another transfer or
+    /// remittance. Such a file numbers its rows wrongly, so it is refused.
     pub fn check_sequence_holder(
         &self,
         receipt: Option<&SettlementReceipt>,
@@ -291,8 +330,14 @@ impl PlannedRow {
             .next()
             .context("the row has no sequence")?;
         let receipt = receipt.with_context(|| format!("{claim} is retired"))?;
+        let (own, other) = (
+            self.payment.remittance.as_bytes(),
+            receipt.transaction.get_remittance(),
+        );
+        // An unreadable remittance is empty.
+        let may_be_equal = own.is_empty() || other.is_empty() || is_equivalent_text(own, other);
         anyhow::ensure!(
-            self.payment.has_same_transfer(&receipt.transaction)
+            self.payment.has_same_transfer(&receipt.transaction) && may_be_equal
                 || receipt.transaction.is_cancellation(),
             "already used by another payment: {}",
             describe_holder(receipt, genesis)

@@ -11,7 +11,7 @@ use crate::{Decision, Payment, PaymentKind, Rejection, Status, Transfer, Withhol
 pub struct PlannedRow {
     pub line: u64,
     pub payment: Payment,
-    /// Why the row cannot be paid. Such a row is sent as a `Void`, if it has ids and a signer.
+    /// Why the row cannot be paid. Such a row is sent as a `Void`, if it has ids, a signer and no deferral.
     pub refusals: Vec<Refusal>,
     /// Whether the member that owns the row's ids is known.
     pub has_member: bool,
@@ -45,8 +45,9 @@ impl RowStatus {
             Self::Unknown => "unknown",
             Self::Decided { status, .. } => match status {
                 Status::Settled => "settled",
-                Status::Reserved => "unknown",
-                Status::Rejected(Rejection::Duplicate) | Status::Withheld(_) => "duplicate",
+                Status::Reserved => "pending",
+                Status::Withheld(_) => "withheld",
+                Status::Rejected(Rejection::Duplicate) => "duplicate",
                 Status::Rejected(_) => "rejected",
             },
         }
@@ -95,6 +96,16 @@ impl PlannedRow {
         self.is_undecided()
             && self.signer.is_some()
             && (self.refusals.is_empty() || self.payment.has_ids())
+            && !self.is_deferred()
+    }
+
+    /// Returns whether the row may only be looked up; see [`Refusal::is_deferral`].
+    pub fn is_deferred(&self) -> bool {
+        self.find_deferral().is_some()
+    }
+
+    pub fn find_deferral(&self) -> Option<&Refusal> {
+        self.refusals.iter().find(|refusal| refusal.is_deferral())
     }
 
     /// Returns whether the row's payer is invalid, so that another account of its member must sign its `Void`.
@@ -117,10 +128,7 @@ impl PlannedRow {
     }
 
     pub fn record_decision(&mut self, decision: &Decision, genesis: &Genesis) {
-        let is_own = !matches!(
-            decision.status,
-            Status::Withheld(_) | Status::Rejected(Rejection::Duplicate)
-        );
+        let is_own = decision.status.is_own_outcome();
         let receipt = decision.receipt.as_ref();
         self.status = RowStatus::Decided {
             status: decision.status,

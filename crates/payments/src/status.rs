@@ -5,6 +5,7 @@
 
 use vatrena_types::{Day, IdField, Operation, Outcome, PaymentId, ReasonCode, SettlementReceipt};
 
+use crate::payment::find_attribute_date;
 use crate::{Payment, legacy};
 
 /// What has become of a payment. No later attempt of it moves money.
@@ -18,6 +19,16 @@ pub enum Status {
     Rejected(Rejection),
     /// Another transaction may have paid it, and a person must compare the two: `PDNG` with `AM05`.
     Withheld(Withholding),
+}
+
+impl Status {
+    /// Returns whether it is the outcome of the payment's own transaction, and not a conflict with another.
+    pub fn is_own_outcome(self) -> bool {
+        !matches!(
+            self,
+            Self::Withheld(_) | Self::Rejected(Rejection::Duplicate)
+        )
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -262,16 +273,24 @@ impl Payment {
             && (holder_ids.iter().any(is_uuid) || self.has_same_period(holder, context))
     }
 
-    /// Returns whether `holder` has this payment's business date. An undated payment, and one of a named
-    /// batch, also needs its source.
+    /// Returns whether `holder` has this payment's dates and batch. An undated payment also needs its source.
     fn has_same_period(&self, holder: &SettlementReceipt, context: StatusContext) -> bool {
-        let (date, transaction) = (self.details.business_date, &holder.transaction);
-        if !transaction.is_version_6() {
+        let transaction = &holder.transaction;
+        if !self.has_same_batch(transaction) || !self.has_same_row_dates(transaction) {
+            return false;
+        }
+        if legacy::may_be_of_earlier_release(transaction) {
             return legacy::has_same_period(self, holder, context.genesis_version);
         }
-        date == transaction.get_business_date()
-            && (date.is_some() && !self.has_batch_source()
-                || self.has_compatible_source(transaction))
+        // A transaction with a sequence has its date only in an attribute.
+        let (date, holder_date) = match self.sequence {
+            None => (self.details.business_date, transaction.get_business_date()),
+            Some(_) => (
+                find_attribute_date(&self.details),
+                transaction.get_details().and_then(find_attribute_date),
+            ),
+        };
+        date == holder_date && (date.is_some() || self.has_compatible_source(transaction))
     }
 
     pub(crate) fn has_uuid(&self) -> bool {

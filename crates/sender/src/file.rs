@@ -2,12 +2,14 @@
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{PaymentFile, Problems};
 use vatrena_payments::{
-    Accounts, Binding, BindingState, FileOptions, NamedRows, Payment, Plan, PlannedRow, legacy,
+    Accounts, Binding, BindingState, FileOptions, NamedRows, Payment, Plan, PlannedRow, RowsMarker,
+    legacy,
 };
 use vatrena_types::{AccountId, ReasonCode};
 
@@ -34,6 +36,11 @@ impl Sender {
         is_dry_run: bool,
     ) -> Result<PreparedFile> {
         let genesis = self.get_genesis();
+        if let Err(deferral) = self.check_due_date("--business-date", options.business_date) {
+            for row in &mut file.rows {
+                row.refusals.push(deferral.clone());
+            }
+        }
         let has_agents = file
             .rows
             .iter()
@@ -81,6 +88,7 @@ impl Sender {
             is_dry_run || !row.is_sendable()
         })
         .await?;
+        plan.check_deferred_rows().map_err(SendError::Deferred)?;
         match &directory {
             Some(directory) => plan.assign_settling_agents(genesis, directory),
             None => ensure!(
@@ -94,6 +102,16 @@ impl Sender {
             plan,
             keys: reader.keys,
         })
+    }
+
+    /// Looks up the deferred rows of `plan`, and applies [`Plan::check_deferred_rows`]. The credential must be able to
+    /// read the rows' member.
+    pub async fn check_deferred_rows(&self, plan: &mut Plan) -> Result<(), SendError> {
+        if plan.rows.iter().any(PlannedRow::is_deferred) {
+            self.client.get_head_height().await?;
+            Box::pin(self.look_up_rows(plan, &HashMap::default(), PlannedRow::is_deferred)).await?;
+        }
+        plan.check_deferred_rows().map_err(SendError::Deferred)
     }
 
     fn has_current_rows(&self, plan: &Plan) -> bool {
@@ -133,8 +151,17 @@ impl Sender {
                     .map_or_else(Into::into, |()| error));
             }
         };
+        if let Some(marker) = RowsMarker::from_unnamed_file(plan)
+            && self.is_marker_used(marker, plan, reader).await?
+        {
+            RowsMarker::defer_rows(plan);
+        }
         if let Some(binding) = &mut binding {
             // An invalid file must not bind its batch id, which its correction needs.
+            if binding.check_batch_id().is_err() {
+                self.bind_file(binding, plan, reader, true).await?;
+                binding.check_batch_id()?;
+            }
             let is_read_only =
                 is_dry_run || plan.has_invalid_rows() || !self.has_current_rows(plan);
             self.bind_file(binding, plan, reader, is_read_only).await?;
@@ -144,13 +171,14 @@ impl Sender {
         let is_invalid = |row: &PlannedRow| !row.refusals.is_empty() && row.payment.has_ids();
         self.look_up_rows(plan, &reader.keys, is_invalid).await?;
         plan.check_csv_rows(binding.as_ref().is_some_and(Binding::has_bound_rows))?;
-        match binding
+        if let Some(binding) = binding
             .as_mut()
             .filter(|_| plan.has_invalid_rows() && !is_dry_run && self.has_current_rows(plan))
         {
-            Some(binding) => self.bind_file(binding, plan, reader, false).await,
-            None => Ok(()),
+            self.bind_file(binding, plan, reader, false).await?;
+            binding.assign_sources(plan);
         }
+        Ok(())
     }
 
     /// Binds at one member after the other, so that the first decides between two concurrent files.
@@ -190,10 +218,41 @@ impl Sender {
             });
             binding.record_state(member, state, &mut plan.rows)?;
         }
+        if let Some(marker) = binding.find_marker(plan).filter(|_| !is_read_only) {
+            for (member, signer) in plan.list_member_signers() {
+                let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
+                let payment = marker.create_payment(binding, member, date)?;
+                self.request_binding(&payment, signer, false).await?;
+            }
+        }
         Ok(())
     }
 
-    /// Sends the `Void` of a binding or, if `is_read_only` or without a `signer`, looks it up.
+    /// Looks `marker` up at each member at which a row can be paid.
+    async fn is_marker_used(
+        &self,
+        marker: RowsMarker,
+        plan: &Plan,
+        reader: &AccountReader<'_, impl KeySource>,
+    ) -> Result<bool> {
+        let date = plan.select_binding_date(
+            self.get_genesis().get_rules(),
+            self.client.get_ledger_time_ms(),
+        );
+        for (member, signer) in plan.list_member_signers() {
+            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
+            let keyring = self.client.get_group().get_keyring();
+            let payments = marker.list_payments(keyring, member, date);
+            let lookups =
+                (payments.iter()).map(|payment| self.request_binding(payment, signer, true));
+            if signer.is_some() && try_join_all(lookups).await?.iter().any(Option::is_some) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Sends the `Void` of a binding or a marker or, if `is_read_only` or without a `signer`, looks it up.
     async fn request_binding(
         &self,
         payment: &Payment,
@@ -288,11 +347,15 @@ impl Sender {
         keys: &HashMap<AccountId, SigningKey>,
     ) -> Result<(), SendError> {
         match self
-            .look_up_recent_payment(&row.payment, row.signer.map(|signer| &keys[&signer]))
+            .look_up_recent_payment(
+                &row.payment,
+                row.signer.and_then(|signer| keys.get(&signer)),
+            )
             .await
         {
-            // Without a key, the row's unused ids stay payable, so no prediction is final.
-            Ok(Some(decision)) if decision.is_predicted && row.signer.is_none() => {}
+            // The unused ids of a row that this run cannot sign stay payable, so no prediction is final.
+            Ok(Some(decision))
+                if decision.is_predicted && (row.signer.is_none() || row.is_deferred()) => {}
             Ok(Some(decision)) => row.record_decision(&decision, self.get_genesis()),
             Ok(None) => {}
             Err(SendError::Read(error)) if error.is_access_denied() => {}

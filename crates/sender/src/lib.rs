@@ -17,6 +17,7 @@
 //! ```
 
 mod accounts;
+mod dates;
 mod encryption;
 mod file;
 mod instant;

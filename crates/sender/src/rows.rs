@@ -69,15 +69,22 @@ impl Sender {
     }
 
     /// Sends the payment of a valid `row`, or the `Void` of an invalid one, and records its status. `key` is that of `signer`.
+    /// A deferred row is only looked up.
     pub async fn send_row(
         &self,
         row: &mut PlannedRow,
         signer: AccountId,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
-        let decision = self
-            .send_or_void(&row.payment, row.get_void_reason(), (signer, key))
-            .await?;
+        let decision = match row.find_deferral().cloned() {
+            Some(deferral) => {
+                Box::pin(self.look_up_deferred_payment(&row.payment, key, deferral)).await?
+            }
+            None => {
+                self.send_or_void(&row.payment, row.get_void_reason(), (signer, key))
+                    .await?
+            }
+        };
         row.record_decision(&decision, self.get_genesis());
         Ok(decision)
     }

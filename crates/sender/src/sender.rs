@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use jiff::tz::TimeZone;
+use tokio::sync::{Mutex, Semaphore};
 use vatrena_client::{Client, EncryptionError, ReadError, Settled, SubmitError};
+use vatrena_payment_file::Refusal;
 use vatrena_payments::{Attempt, Decision, Payment, Status, StatusContext, Withholding, legacy};
 use vatrena_types::{
     AccountId, BusinessDateError, Claim, Day, Genesis, MessageSigner, PublicKey, ReasonCode,
@@ -32,6 +34,16 @@ pub enum SendError {
     Encryption(#[from] EncryptionError),
     #[error("the amount is reserved, and the final status is unknown: {0}")]
     Unresolved(ReadError),
+    #[error("{0}; nothing was sent")]
+    Deferred(Refusal),
+    #[error(
+        "the business date {0} is before the horizon by this machine's clock, and no block has confirmed that in time"
+    )]
+    UnconfirmedHorizon(Day),
+    #[error(
+        "the horizon has passed the business date during the attempt, whose outcome is unknown: {0}"
+    )]
+    Unconfirmed(Box<Self>),
     #[error("not sent: an earlier transaction had no outcome within its timeout")]
     Stalled,
     #[error(
@@ -66,6 +78,7 @@ impl SendError {
                 | Self::Read(_)
                 | Self::Encryption(_)
                 | Self::Stalled
+                | Self::Deferred(_)
                 | Self::MaybeUnrecorded
         )
     }
@@ -83,6 +96,9 @@ pub struct Sender {
     pub(crate) waiters: Arc<ResolutionWaiters>,
     pub(crate) waits_for_resolutions: bool,
     is_unpaid_before_upgrade: bool,
+    pub(crate) time_zone: TimeZone,
+    /// The horizon of a block at or below the client's high-water mark.
+    pub(crate) confirmed_horizon: Arc<Mutex<Day>>,
 }
 
 impl Sender {
@@ -96,6 +112,8 @@ impl Sender {
             client,
             waits_for_resolutions: true,
             is_unpaid_before_upgrade: false,
+            time_zone: TimeZone::system(),
+            confirmed_horizon: Mutex::new(Day::MIN).into(),
         }
     }
 
@@ -139,12 +157,15 @@ impl Sender {
     }
 
     /// Sends one transaction for `payment`, signed with its payer's `key`, and returns its status. A payment
-    /// that is dated before the horizon is looked up instead.
+    /// that is dated before the horizon, or is not yet due, is looked up instead.
     pub async fn send_payment(
         &self,
         payment: &Payment,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
+        if let Some(deferral) = self.find_deferral(payment.details.business_date).await? {
+            return Box::pin(self.look_up_deferred_payment(payment, key, deferral)).await;
+        }
         self.check_recorded(payment)?;
         self.encrypt_and_send(payment, key).await
     }
@@ -181,7 +202,13 @@ impl Sender {
         key: &impl MessageSigner,
         deadline_ms: u64,
     ) -> Result<Decision, SendError> {
-        if !self.is_before_horizon(payment) {
+        let deferral = self.find_deferral(payment.details.business_date).await?;
+        if let Some(deferral) = deferral {
+            // A cancellation moves nothing, and must also end an attempt from an earlier zone.
+            if self.client.get_ledger_time_ms() < deadline_ms {
+                return Box::pin(self.look_up_deferred_payment(payment, key, deferral)).await;
+            }
+        } else if !self.is_before_horizon(payment) {
             self.check_recorded(payment)?;
             let encrypted = self.encrypt_payment(payment).await?;
             let transaction = encrypted.sign_payment(self.create_attempt(deadline_ms), key)?;
@@ -227,6 +254,11 @@ impl Sender {
         payment: &Payment,
         key: Option<&impl MessageSigner>,
     ) -> Result<Option<Decision>, SendError> {
+        let is_before_horizon = self.is_before_horizon(payment);
+        let date = payment.details.business_date.filter(|_| is_before_horizon);
+        if let Some(date) = date {
+            Box::pin(self.confirm_horizon(date)).await?;
+        }
         let _permit = self.lookup_permits.acquire().await;
         let key = key.filter(|_| {
             !self
@@ -237,8 +269,7 @@ impl Sender {
         // It has expired, so it can have no effect.
         let key_proof =
             key.and_then(|key| sign_cancellation(payment, self.create_attempt(0), key).ok());
-        let (is_before_horizon, mut receipts) = (self.is_before_horizon(payment), Vec::new());
-        let date = payment.details.business_date.filter(|_| is_before_horizon);
+        let mut receipts = Vec::new();
         for claim in Vec::from_iter(payment.iter_claims()) {
             let Some(mut settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await?
             else {
@@ -296,6 +327,10 @@ impl Sender {
                     return self.decide_payment(payment, &settled, Some(&transaction));
                 }
                 // The day has ended, or the client has learned of a change.
+                Err(error) if error.may_be_sent() && self.is_before_horizon(payment) => {
+                    let result = Box::pin(self.look_up_past_payment(payment, key)).await;
+                    return result.map_err(|error| SendError::Unconfirmed(error.into()));
+                }
                 Err(_) if self.is_before_horizon(payment) => {}
                 Err(error) => return Err(error),
             }
@@ -308,6 +343,9 @@ impl Sender {
         payment: &Payment,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
+        if let Some(date) = payment.details.business_date {
+            Box::pin(self.confirm_horizon(date)).await?;
+        }
         let decision = match self.look_up_recent_payment(payment, Some(key)).await {
             Err(SendError::Read(error)) if error.is_access_denied() => None,
             result => result?,

@@ -159,11 +159,16 @@ class Oracle:
             self._findings.check_condition(condition, promise, f"{sending}; the log has {summary}")
 
         if status is Status.SETTLED:
+            is_single_payment = sending.instruction.channel in (Channel.PAY, Channel.PYTHON)
+            may_omit_remittance = is_single_payment and not sending.row.remittance
             check_status(
                 any(
                     _is_own_payment(sending, item)
-                    and self.history.keyring.read_remittance(item.transaction)
-                    == sending.row.remittance.encode()
+                    and (
+                        may_omit_remittance
+                        or self.history.keyring.read_remittance(item.transaction)
+                        == sending.row.remittance.encode()
+                    )
                     and self._get_time(item) <= sending.end_time
                     for item in payments
                 ),

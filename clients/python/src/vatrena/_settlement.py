@@ -6,9 +6,10 @@ import itertools
 import time
 import uuid
 from collections.abc import Callable, Iterable, Sequence
-from datetime import date
+from datetime import date, datetime, tzinfo
 
 from ._arguments import check_key, check_type
+from ._details_codec import convert_to_day
 from ._encryption import recognize_answer
 from ._input import (
     list_payment_ids,
@@ -38,17 +39,23 @@ from .status import (
     Settlement,
     compute_past_status,
     compute_status,
+    compute_stored_status,
     is_cancellation,
     may_be_unrecorded,
 )
 from .transaction import (
+    Accept,
     Operation,
+    Reject,
     RevokeCredential,
     RotateKey,
     Transaction,
+    Void,
 )
 
 _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
+# The time between two reads of the head, while this machine's date is later than the network's.
+_HEAD_READ_INTERVAL_S = 0.1
 
 # The results that concern one transaction, and say nothing about the others.
 _INDIVIDUAL_RESULTS = Settlement | NoEffectError | WithheldError | QuotaExceededError | FormatError
@@ -62,14 +69,16 @@ def _unwrap_result(result: Settlement | VatrenaError) -> Settlement:
 
 def check_not_cancelled(submitted: Transaction, settlement: Settlement) -> Settlement:
     first = settlement.receipt.transaction
-    if is_cancellation(first) and first.body.payer == submitted.body.payer:
-        claim = submitted.list_claims()[0]
+    is_own = settlement.outcome is Outcome.VOIDED or first.body.payer == submitted.body.payer
+    if is_cancellation(first) and is_own:
+        claim = first.list_claims()[0]
         raise ExpiredError(f"{claim} is cancelled, so a new attempt needs another sequence or id")
     return settlement
 
 
 class SettlementCalls(SigningCalls):
     _is_unpaid_before_upgrade: bool
+    _time_zone: tzinfo | None
 
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Settlement]:
         """Submit `transactions` and return their outcomes. They execute in no particular order.
@@ -89,13 +98,14 @@ class SettlementCalls(SigningCalls):
         errors = [result for result in results if isinstance(result, VatrenaError)]
         if not errors:
             return [result for result in results if isinstance(result, Settlement)]
-        if all(isinstance(result, AccessDeniedError) for result in results):
-            raise errors[0]
         unsent_count = len(transactions) - len(results)
-        error = OutcomeUnknownError(
+        error: OutcomeUnknownError | AccessDeniedError = OutcomeUnknownError(
             f"{len(errors) + unsent_count} of {len(transactions)} transactions have no outcome; "
             f"the first: {errors[0]}"
         )
+        denials = [result for result in results if isinstance(result, AccessDeniedError)]
+        if len(denials) == len(results):
+            error = denials[0]
         error.results = results + [NotSentError("not sent: an earlier group failed")] * unsent_count
         raise error
 
@@ -152,14 +162,20 @@ class SettlementCalls(SigningCalls):
         """Return the receipt for a payment id of the payer's `member`, or `None`.
 
         If only a duplicate has the id, it is the receipt that decides the duplicate's status.
+        It raises `WithheldError` if no receipt shows whether the payment was made.
         An instant payment has the outcome `RESERVED` only while it has no final state.
         """
         member_index = self._find_member_index(member)
         claims = (PaymentClaim(member_index, id_) for id_ in list_payment_ids(payment_id))
         answer = next(filter(None, (find_claim(self._pool, claim) for claim in claims)), None)
-        if answer is None or not answer.own.proof.outcome.is_duplicate():
-            return resolve_reservation(self._pool, answer.own) if answer else None
-        settlement = _unwrap_result(self._compute_status(answer.own.transaction, answer))
+        if answer is None:
+            return None
+        if answer.own.proof.outcome.is_duplicate():
+            result = self._compute_status(answer.own.transaction, answer)
+        else:
+            answer = Answer(resolve_reservation(self._pool, answer.own))
+            result = compute_stored_status(answer, self.genesis.version)
+        settlement = _unwrap_result(result)
         return answer.own if settlement.outcome is Outcome.ID_USED else settlement.receipt
 
     def _send_operation(
@@ -189,7 +205,7 @@ class SettlementCalls(SigningCalls):
         expires_at_s = transaction.body.expires_at_ms / 1000
         while (started_at_s := time.time()) < expires_at_s:
             (result,) = self._settle_group([transaction])
-            if isinstance(result, Settlement | AccessDeniedError | WithheldError):
+            if isinstance(result, Settlement | AccessDeniedError | WithheldError | FormatError):
                 return _unwrap_result(result)
             time.sleep(max(min(started_at_s + self.timeout_s, expires_at_s) - time.time(), 0))
         return None
@@ -216,7 +232,7 @@ class SettlementCalls(SigningCalls):
         """Return the status of each transaction, or of each of the `payments` that they cancel."""
         if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
             self._check_activation(transactions)
-        refusals = list(map(self._check_recorded, transactions))
+        refusals = [self._check_is_due(each) or self._check_recorded(each) for each in transactions]
         sendable = list(itertools.compress(transactions, (not error for error in refusals)))
         sent_answers = iter(submit_group(self._pool, sendable) if sendable else ())
         answers = [error or next(sent_answers) for error in refusals]
@@ -227,6 +243,43 @@ class SettlementCalls(SigningCalls):
         results = list(map(self._compute_status, payments or transactions, answers))
         self._wait_for_revocations(results)
         return results
+
+    def _check_is_due(self, transaction: Transaction) -> VatrenaError | None:
+        """Refuse a future business date, unless an id is used, so that no money can move."""
+        day, operation = transaction.business_date, transaction.body.operation
+        if day is None or isinstance(operation, Void | Accept | Reject):
+            return None
+        today = datetime.fromtimestamp(self._pool.get_log_time_ms() / 1000, self._time_zone).date()
+        if day <= today:
+            return None
+        try:
+            # An activation can put the horizon after today, and only that date can then be paid.
+            self._refresh_genesis()
+            if day <= self._pool.compute_id_horizon() or any(
+                find_claim(self._pool, claim, submitted=transaction)
+                for claim in transaction.list_claims()
+            ):
+                return None
+        except UnavailableError as error:
+            return NotSentError(str(error))
+        except AccessDeniedError:
+            pass
+        return FormatError(
+            f"business_date {day} is after today, {today}, and a payment settles when it is sent; "
+            "nothing was sent"
+        )
+
+    def _confirm_horizon(self, day: date) -> None:
+        """Wait for a block whose horizon is after `day`. Until then, it can be paid."""
+        deadline_s = time.monotonic() + self.timeout_s
+        while self.genesis.compute_id_horizon(convert_to_day(self._pool.log_timestamp_ms)) <= day:
+            if time.monotonic() >= deadline_s:
+                raise UnavailableError(
+                    f"business date {day} is before the horizon by this machine's clock, "
+                    "and no block has confirmed that in time"
+                )
+            time.sleep(_HEAD_READ_INTERVAL_S)
+            self.get_head_height()
 
     def _check_recorded(self, transaction: Transaction) -> WithheldError | None:
         if self._is_unpaid_before_upgrade or not may_be_unrecorded(
@@ -256,7 +309,7 @@ class SettlementCalls(SigningCalls):
     ) -> Settlement | VatrenaError:
         try:
             return self._apply_status_table(payment, answer)
-        except UnavailableError as error:
+        except (UnavailableError, AccessDeniedError) as error:
             return OutcomeUnknownError(str(error))
 
     def _resolve_reservations(self, payment: Transaction, answer: Answer) -> Answer:
@@ -276,12 +329,13 @@ class SettlementCalls(SigningCalls):
         if payment.has_unreadable_payload():
             payment = self._pool.keyring.decrypt_transaction(payment)
         horizon = self._pool.compute_id_horizon()
-        if (payment.business_date or date.max) >= horizon:
+        if (day := payment.business_date or date.max) >= horizon:
             if isinstance(answer, Answer):
                 answer = self._resolve_reservations(payment, answer)
                 answer = recognize_answer(self._pool, payment, answer)
                 return compute_status(payment, answer, self.genesis.version)
             return self._find_date_error(payment) or answer
+        self._confirm_horizon(day)
         # An own receipt proves no rejection now, since its ids may have paid under a later date.
         try:
             answers = [

@@ -105,19 +105,8 @@ class SigningCalls(ReadCalls):
         return transaction
 
     def _sign_cancellation(self, key: SigningKey, transaction: Transaction) -> Transaction:
-        expires_at_ms = int(
-            self._pool.get_log_time_ms() + self._compute_default_validity_s() * 1000
-        )
-        body = replace(transaction.body, key=key.public_key, expires_at_ms=expires_at_ms)
-        if (own := transaction.details) and transaction.has_payment_id():
-            ids = PaymentDetails(
-                own.member, own.uetr, own.reference, instruction_id=own.instruction_id
-            )
-            body = replace(body, sequence=0, operation=Void())
-            return Transaction.sign_body(body, b"", key, ids, transaction.business_date)
-        currency = body.operation.currency if isinstance(body.operation, Pay) else _NO_CURRENCY
-        body = replace(body, operation=Pay(body.payer, currency, 0))
-        return Transaction.sign_body(body, CANCELLATION_REMITTANCE, key)
+        validity_ms = self._compute_default_validity_s() * 1000
+        return sign_cancellation(key, transaction, int(self._pool.get_log_time_ms() + validity_ms))
 
     def _parse_amount(self, amount: Decimal | str, currency: str) -> int:
         if all(entry.code != currency for entry in self.genesis.currencies):
@@ -185,6 +174,24 @@ class SigningCalls(ReadCalls):
     def _compute_default_validity_s(self) -> float:
         timeout_s = DEFAULT_TIMEOUT_S if self.timeout_s == math.inf else self.timeout_s
         return timeout_s + _EXPIRY_MARGIN_S
+
+
+def sign_cancellation(key: SigningKey, transaction: Transaction, expires_at_ms: int) -> Transaction:
+    """Sign a transaction that has the claims of `transaction`, and moves nothing."""
+    body = replace(transaction.body, key=key.public_key, expires_at_ms=expires_at_ms)
+    if (own := transaction.details) and transaction.has_payment_id():
+        ids = PaymentDetails(
+            own.member,
+            own.uetr,
+            own.reference,
+            instruction_id=own.instruction_id,
+            namespace=own.namespace,
+        )
+        body = replace(body, sequence=0, operation=Void())
+        return Transaction.sign_body(body, b"", key, ids, transaction.business_date)
+    currency = body.operation.currency if isinstance(body.operation, Pay) else _NO_CURRENCY
+    body = replace(body, operation=Pay(body.payer, currency, 0))
+    return Transaction.sign_body(body, CANCELLATION_REMITTANCE, key)
 
 
 def _select_namespace(details: PaymentDetails, operation: Operation) -> PaymentDetails:

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import os
-from datetime import date, datetime
+from datetime import date, datetime, tzinfo
 from decimal import Decimal
 from pathlib import Path
 from typing import Self
@@ -65,6 +65,9 @@ class Client(ClearingCalls):
     for that. The default is those in the credential or, without one, those in the directory `keys`
     beside the genesis file, where a devnet has them.
 
+    A payment settles when it is sent, so one whose business date is after today in `time_zone`, by
+    default the system's, raises `FormatError` unless an earlier attempt has an outcome.
+
     Releases 0.1.0 and 0.2.0 recorded too few ids. On a network that they launched, a payment that
     they may have made raises `WithheldError` and is not sent, unless `unpaid_before_upgrade` states
     that no release before 0.6.0 has made any payment that this client is given.
@@ -81,12 +84,15 @@ class Client(ClearingCalls):
         max_answer_age_s: float | None = None,
         preferred_validator: str | None = None,
         unpaid_before_upgrade: bool = False,
+        time_zone: tzinfo | None = None,
     ) -> None:
         check_duration("timeout_s", timeout_s, allows_infinity=True)
         check_duration("max_answer_age_s", max_answer_age_s or 0, allows_infinity=True)
         encode_value(high_water_mark, U64)
         check_type("unpaid_before_upgrade", unpaid_before_upgrade, bool)
         check_type("keyring", keyring, Keyring | None)
+        check_type("time_zone", time_zone, tzinfo | None)
+        self._time_zone = time_zone
         self._is_unpaid_before_upgrade = unpaid_before_upgrade
         self._pool = ValidatorPool(
             genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis),

@@ -37,6 +37,9 @@ class AccessDeniedError(VatrenaError):
     A validator that has received a signed transaction can still order it until it expires.
     """
 
+    results: "Sequence[Settlement | VatrenaError]" = ()
+    """Like `OutcomeUnknownError.results`."""
+
 
 class QuotaExceededError(AccessDeniedError):
     """The validators expect the ledger to reject the transaction, and that quota is exhausted."""

@@ -15,7 +15,7 @@ from .errors import VerificationError, WithheldError
 from .outcome import Outcome
 from .payment import PaymentDetails, PaymentId, canonicalize_id
 from .receipt import SettlementReceipt
-from .transaction import Pay, Reserve, Transaction, Void
+from .transaction import Pay, Reserve, ReserveId, Transaction, Void
 
 # With a payment of zero, this remittance cancels a sequence.
 CANCELLATION_REMITTANCE = b"cancelled after its deadline"
@@ -147,13 +147,9 @@ def compute_status(
     holders = answer.holders if own.proof.outcome.is_duplicate() else [own]
     # The receipt of a reservation does not show whether its payee has accepted it.
     paying_holders = [holder for holder in holders if holder.proof.outcome in _PAYING_OUTCOMES]
-    is_instant = isinstance(submitted.body.operation, Reserve)
     for holder in paying_holders:
-        if (
-            (is_instant or holder.proof.outcome is Outcome.SETTLED)
-            and _list_ids(holder.transaction).issuperset(answer.list_used_ids())
-            and _is_same_payment(submitted, holder, genesis_version)
-        ):
+        has_used_ids = _list_ids(holder.transaction).issuperset(answer.list_used_ids())
+        if has_used_ids and _is_same_payment(submitted, holder, genesis_version):
             return _report_receipt(submitted, holder)
     for holder in paying_holders:
         if isinstance(submitted.body.operation, Void) or may_be_paid_by(
@@ -172,6 +168,17 @@ def compute_status(
         if has_same_content(submitted, holder.transaction):
             return _report_receipt(submitted, holder)
     return Settlement(Outcome.ID_USED, False, holders[0])
+
+
+def compute_stored_status(answer: Answer, genesis_version: int) -> Settlement | WithheldError:
+    """Return the status of the transaction that a lookup has returned."""
+    stored = answer.own.transaction
+    if isinstance(stored.body.operation, ReserveId):
+        return WithheldError(
+            f"a version before 0.6.0 has reserved {stored.list_claims()[0]} and moved no money "
+            "under it, but may have made the payment under another id"
+        )
+    return compute_status(stored, answer, genesis_version)
 
 
 def compute_past_status(

@@ -42,7 +42,7 @@ pub struct Arguments {
         visible_alias = "transaction-id",
         value_name = "TEXT",
         group = "identity",
-        value_parser = ReferenceArgument::parse
+        value_parser = ReferenceArgument::parse_for_lookup
     )]
     reference: Option<ReferenceArgument>,
     /// The payer's member bank, to which the id belongs [default: every member for a UETR, and

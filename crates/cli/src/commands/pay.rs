@@ -82,7 +82,13 @@ pub struct ReferenceArgument {
 
 impl ReferenceArgument {
     pub fn parse(text: &str) -> Result<Self, NameError> {
-        let normal = Reference::parse_input(text)?;
+        Reference::parse_input(text)?;
+        Self::parse_for_lookup(text)
+    }
+
+    /// See [`Reference::parse_lookup_input`].
+    pub fn parse_for_lookup(text: &str) -> Result<Self, NameError> {
+        let normal = Reference::parse_lookup_input(text)?;
         let verbatim = text.parse().ok().filter(|verbatim| *verbatim != normal);
         Ok(Self { normal, verbatim })
     }
@@ -251,6 +257,11 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
             send_payment(&session, &sender, &arguments.transaction, &payment, &key).await?;
         return Ok(print_status(output, arguments.transaction.json));
     }
+    let claim = (arguments.transaction.sequence).map(|sequence| Claim::Sequence {
+        payer: arguments.from,
+        sequence,
+    });
+    (session.check_is_due(arguments.date.business_date, claim)).await?;
     let instruction = Instruction {
         details: details.as_ref(),
         payer: arguments.from,
@@ -296,6 +307,7 @@ pub async fn send_payment(
         Err(
             error @ (SendError::WrongKey { .. }
             | SendError::MaybeUnrecorded
+            | SendError::Deferred(_)
             | SendError::Encryption(EncryptionError::Payload(_))),
         ) => bail!(error),
         Err(SendError::Submit(SubmitError::Invalid(error))) => match error {
@@ -313,7 +325,9 @@ pub async fn send_payment(
             ));
         }
     };
-    if let Some((path, receipt)) = arguments.receipt.as_ref().zip(decision.receipt.as_ref()) {
+    if let Some((path, receipt)) = arguments.receipt.as_ref().zip(decision.receipt.as_ref())
+        && decision.status.is_own_outcome()
+    {
         warn_on_error(write_receipt(path, receipt, &session.genesis));
     }
     let mut output = describe_decision(&session.genesis, &decision);

@@ -7,12 +7,14 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use encoding_rs::Encoding;
 use vatrena_client::SubmitError;
 use vatrena_node::signals::StopSignals;
-use vatrena_payment_file::{Decimal, DecimalSeparator, MAX_FILE_BYTES, PaymentFile, ReadOptions};
+use vatrena_payment_file::{
+    Decimal, DecimalSeparator, MAX_FILE_BYTES, PaymentFile, ReadOptions, compute_last_due_date,
+};
 use vatrena_payments::{FileOptions, PlannedRow, RowStatus};
 use vatrena_sender::output_file::replace_file;
 use vatrena_sender::{PreparedFile, SendError};
 use vatrena_storage::read_bounded;
-use vatrena_types::{IdField, Reference};
+use vatrena_types::{Day, IdField, Reference};
 
 use crate::client_config::{IdFieldName, SettlementMode};
 use crate::output::{
@@ -79,7 +81,7 @@ pub struct Arguments {
 
 /// Refuses another spelling than the normal one, under which an earlier version may have paid the file.
 fn parse_batch_id(text: &str) -> Result<String> {
-    let normal = Reference::parse_input(text)?.to_string();
+    let normal = Reference::parse_lookup_input(text)?.to_string();
     ensure!(
         normal == text,
         "it has outer spaces or decomposed letters; if no run has used it in that spelling, pass {normal:?}"
@@ -163,12 +165,13 @@ async fn prepare_file(session: &Session, arguments: &Arguments) -> Result<Prepar
 /// Returns the last date that is due. An activation can put the horizon after today, and a sender that states
 /// the horizon as its business date can then pay under it.
 fn select_due_date(session: &Session, arguments: &Arguments) -> jiff::civil::Date {
-    let today = session.time_zone.to_datetime(jiff::Timestamp::now()).date();
     let horizon = session.genesis.get_rules().min_id_horizon;
-    let stated_date = arguments.date.business_date.filter(|&date| date == horizon);
-    stated_date
-        .and_then(|date| date.to_string().parse().ok())
-        .map_or(today, |date| today.max(date))
+    let stated_horizon = arguments.date.business_date.filter(|&date| date == horizon);
+    compute_last_due_date(
+        &session.time_zone,
+        session.get_reader().get_ledger_time_ms(),
+        stated_horizon.unwrap_or(Day::MIN),
+    )
 }
 
 fn convert_id_fields(names: &[IdFieldName]) -> Vec<IdField> {
@@ -244,8 +247,10 @@ fn report_rows(session: &Session, arguments: &Arguments, file: &PreparedFile) ->
             .plan
             .rows
             .iter()
-            .any(|row| row.is_undecided() && !row.refusals.is_empty())
+            .any(|row| row.is_undecided() && row.is_deferred())
         {
+            Exit::Unknown
+        } else if (rows.iter()).any(|row| row.is_undecided() && !row.refusals.is_empty()) {
             Exit::Rejected
         } else {
             Exit::Success
@@ -263,7 +268,10 @@ fn report_rows(session: &Session, arguments: &Arguments, file: &PreparedFile) ->
 
 fn is_network_failure(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<SendError>() {
-        Some(SendError::Submit(SubmitError::Invalid(_) | SubmitError::AccessDenied(_))) => false,
+        Some(
+            SendError::Submit(SubmitError::Invalid(_) | SubmitError::AccessDenied(_))
+            | SendError::Deferred(_),
+        ) => false,
         Some(SendError::Read(error)) => !error.is_access_denied(),
         Some(_) => true,
         None => is_transient_error(error),
@@ -284,14 +292,13 @@ fn check_report_path(report_path: &Path, input_path: &Path) -> Result<()> {
 fn print_unpaid_rows(rows: &[PlannedRow]) {
     let mut reasons = rows.iter().filter_map(|row| Some((row, row.get_reason()?)));
     for (PlannedRow { line, status, .. }, reason) in reasons.by_ref().take(MAX_PRINTED_ROWS) {
-        print_diagnostic(format_args!(
-            "line {line}: {} ({reason})",
-            status.get_name()
-        ));
+        let name = status.get_name();
+        let cause = reason.message.trim_start_matches("withheld: ");
+        print_diagnostic(format_args!("line {line}: {name} ({cause})"));
     }
     if let omitted_count @ 1.. = reasons.count() {
         print_diagnostic(format_args!(
-            "{omitted_count} more rows are invalid, rejected or duplicates; --report lists all"
+            "{omitted_count} more rows are not settled; --report lists all"
         ));
     }
 }

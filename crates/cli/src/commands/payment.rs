@@ -13,7 +13,7 @@ use vatrena_types::{
 
 use super::pay::send_payment;
 use crate::describe::describe_settlement;
-use crate::output::{Exit, check_output_path};
+use crate::output::{Exit, UsageError, check_output_path};
 use crate::payment_status::{StatusOutput, describe_failure, print_status};
 use crate::session::{
     BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax, parse_amount_argument,
@@ -44,7 +44,7 @@ struct IdArguments {
     #[arg(long, value_name = "UUID", value_parser = Uetr::parse_input)]
     uetr: Option<Uetr>,
     /// The payment's reference
-    #[arg(long, value_name = "TEXT", value_parser = Reference::parse_input)]
+    #[arg(long, value_name = "TEXT", value_parser = Reference::parse_lookup_input)]
     reference: Option<Reference>,
 }
 
@@ -175,6 +175,10 @@ pub async fn run_command(command: Command) -> Result<Exit> {
 
 async fn reserve_funds(session: &Session, arguments: &ReserveArguments) -> Result<StatusOutput> {
     let PaymentArguments { from, id, .. } = &arguments.payment;
+    if let Some(reference) = &id.reference {
+        Reference::parse_input(reference.as_str())
+            .map_err(|error| UsageError(error.to_string()))?;
+    }
     let (account, key) = session.load_signer(*from).await?;
     let currency = session.get_currency(&account)?;
     let transfer = Transfer {

@@ -121,10 +121,11 @@ fn a_resending_is_the_same_payment_after_a_rotation_and_another_payload_is_not()
             network
                 .run_as(client, &format!("{payment} --remittance Confidential-1"))
                 .assert_exit(0);
-            for other_payload in ["", " --remittance Confidential-2"] {
-                let output = network.run_as(client, &format!("{payment}{other_payload}"));
-                assert!(matches!(output.exit_code, Some(3 | 4)), "{}", output.stdout);
-            }
+            let output = network.run_as(client, &format!("{payment} --remittance Confidential-2"));
+            assert!(matches!(output.exit_code, Some(3 | 4)), "{}", output.stdout);
+            // Only a client that reads the first payment knows that this one merely omits its remittance.
+            let is_repetition = client == "own" && payment.contains("--reference");
+            (network.run_as(client, payment)).assert_exit(if is_repetition { 0 } else { 4 });
         }
     };
     send_all(&network);

@@ -24,12 +24,12 @@ impl Network {
 fn a_row_is_paid_once_and_never_settled_on_the_receipt_of_another() {
     let mut network = Network::start();
     network.assert_runs(
-        &[("payroll-january.csv", 0), ("payroll-february.csv", 3)],
+        &[("payroll-january.csv", 0), ("payroll-february.csv", 4)],
         "",
         49,
     );
     network.assert_runs(
-        &[("dated-1.csv", 0), ("dated-2.csv", 3), ("dated-1.csv", 0)],
+        &[("dated-1.csv", 0), ("dated-2.csv", 4), ("dated-1.csv", 0)],
         "--batch-id payroll",
         45,
     );
@@ -128,12 +128,12 @@ fn transactions_are_told_apart_by_their_ids() {
     network.pay_text(&counted, "").assert_exit(0);
     network
         .pay_text(&counted.replace(">2024-", ">2023-"), "")
-        .assert_exit(3);
+        .assert_exit(4);
     network.assert_statuses(&["PDNG"], &["AM05"]);
     network.assert_credits(&[("emma", 34)]);
     let runs = [
         ("daily-counter-1.xml", 0),
-        ("daily-counter-2.xml", 3),
+        ("daily-counter-2.xml", 4),
         ("shared-end-to-end-id.xml", 0),
     ];
     network
@@ -194,8 +194,8 @@ fn a_settled_transaction_stays_settled_when_it_would_no_longer_be_sent() {
     pay_in_zone(&network, "EAST-14", ["ACSC"; 2]);
     let mut command = create_command(network.devnet.get_directory(), "pay-file input");
     Output::capture_command(command.env("TZ", "WEST+12"))
-        .assert_exit(1)
-        .assert_contains("after today");
+        .assert_exit(0)
+        .assert_contains("this run moved nothing");
 
     let directory = network.devnet.run_command("member directory").stdout;
     network
@@ -205,8 +205,8 @@ fn a_settled_transaction_stays_settled_when_it_would_no_longer_be_sent() {
         let arguments = format!("member approve directory.toml --member member-{index}");
         network.devnet.run_command(&arguments).assert_exit(0);
     }
-    // The first message has no creditor account, and so no known payee any more.
-    pay_in_zone(&network, "EAST-14", ["PDNG", "ACSC"]);
+    // The first message has no creditor account, so only its creditor agent names its payee.
+    pay_in_zone(&network, "EAST-14", ["ACSC"; 2]);
     network
         .pay_text(&read_message("no-accounts.xml", 3), "")
         .assert_exit(3);
@@ -227,7 +227,7 @@ fn a_sequence_that_a_spreadsheet_has_rounded_is_not_paid() {
     let arguments = "pay --from acme --to emma --amount 1 --sequence 20270109093000001";
     network.devnet.run_command(arguments).assert_exit(0);
     // A used sequence is still looked up.
-    (pay_row("20270109093000001").assert_exit(3)).assert_contains("may be this one");
+    (pay_row("20270109093000001").assert_exit(4)).assert_contains("may be this one");
     (pay_row("20270109093000000").assert_exit(1)).assert_contains("has more than 15 digits");
     network.assert_credits(&[("emma", 2)]);
 }
@@ -258,7 +258,7 @@ fn a_file_with_sequences_is_settled_only_under_the_business_date_of_its_payment(
         (4, "--batch-id undated", ""),
     ] {
         let text = format!("payer,payee,amount,sequence\nacme,emma,1,{sequence}");
-        for (date, exit_code) in [(first_date, 0), (february, 3), (first_date, 0)] {
+        for (date, exit_code) in [(first_date, 0), (february, 4), (first_date, 0)] {
             let output = network.pay_text(&text, &format!("{batch} {date}"));
             output.assert_exit(exit_code);
         }

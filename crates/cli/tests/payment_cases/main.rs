@@ -1,12 +1,14 @@
 //! The files of `data/payments`, each of which once moved money wrongly or was wrongly refused.
 
 mod confidentiality;
+mod due_dates;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
 mod messages;
 mod other_members;
 mod reports;
+mod statuses;
 mod titles;
 mod upgrade;
 
@@ -221,13 +223,9 @@ fn race_two_versions_of_a_batch(network: &mut Network) {
 fn reuse_sequences(network: &mut Network) {
     network.pay_case("sequence-january.csv", "").assert_exit(0);
     for _ in 0..2 {
-        (network.pay_case("sequence-february.csv", "").assert_exit(3))
-            .assert_contains(
-                "1 settled (50.00 EUR), 0 rejected, 0 unknown, 0 not sent, 2 duplicate",
-            )
-            .assert_contains(
-                "line 2: duplicate (withheld: already used by a payment that may be this one",
-            );
+        (network.pay_case("sequence-february.csv", "").assert_exit(4))
+            .assert_contains("1 settled (50.00 EUR), 0 rejected, 0 unknown, 0 not sent, 2 withheld")
+            .assert_contains("line 2: withheld (already used by a payment that may be this one");
     }
     network
         .pay_case("sequence-january.csv", "")
@@ -250,19 +248,30 @@ fn edit_rows_with_ids(network: &mut Network) {
         .pay_text(&format!("{rows}P-0,acme,zoe,50"), "--batch-id ids")
         .assert_exit(0))
     .assert_contains("this run moved 50.00 EUR");
-    for (edited, options) in [
-        (rows.replace("acme", "acme2"), "--batch-id ids"),
-        (rows.replace("00\n", "01\n"), "--batch-id ids"),
-        (rows.to_owned(), "--batch-id other-ids"),
-        (rows.to_owned(), ""),
+    for (edited, options, exit_code, status) in [
+        (
+            rows.replace("acme", "acme2"),
+            "--batch-id ids",
+            3,
+            "duplicate",
+        ),
+        (
+            rows.replace("00\n", "01\n"),
+            "--batch-id ids",
+            3,
+            "duplicate",
+        ),
+        (rows.to_owned(), "--batch-id other-ids", 4, "withheld"),
+        (rows.to_owned(), "", 4, "withheld"),
     ] {
-        (network.pay_text(&edited, options).assert_exit(3))
-            .assert_contains("0 settled, 0 rejected, 0 unknown, 0 not sent, 2 duplicate");
+        (network.pay_text(&edited, options).assert_exit(exit_code)).assert_contains(&format!(
+            "0 settled, 0 rejected, 0 unknown, 0 not sent, 2 {status}"
+        ));
     }
     let numbered = "sequence,payment_id,payer,payee,amount\n71,P-1,acme,emma,100\n";
     network
         .pay_text(numbered, "--ignore-column sequence")
-        .assert_exit(3);
+        .assert_exit(4);
     network
         .pay_text(&rows.replace("P-2", "P-1"), "")
         .assert_exit(1)
@@ -324,10 +333,11 @@ fn resend_messages(network: &mut Network) {
         (original.replace(SHARED_UETR, &create_uetr(1)), "PDNG"),
         (original.replace("Test Debtor", "TEST DEBTOR"), "PDNG"),
     ] {
-        network.pay_text(&edited, "").assert_exit(3);
+        let exit_code = if status == "RJCT" { 3 } else { 4 };
+        network.pay_text(&edited, "").assert_exit(exit_code);
         network.assert_statuses(&[status], &["AM05"]);
     }
-    network.pay_text(&without_uetr, "").assert_exit(3);
+    network.pay_text(&without_uetr, "").assert_exit(4);
     network.assert_statuses(&["PDNG"], &["AM05"]);
     network
         .pay_text(&original.replace("<NbOfTxs>1", "<NbOfTxs>2"), "")
@@ -359,7 +369,7 @@ fn resend_messages(network: &mut Network) {
     }
     network
         .pay_text(&first_day.replace("2024-01-07", "2024-01-08"), "")
-        .assert_exit(3);
+        .assert_exit(4);
     network.assert_statuses(&["PDNG"], &["AM05"]);
     network.assert_credits(&[("finn", 107)]);
 }

@@ -6,7 +6,7 @@ use crate::messages::{create_message, format_ids};
 use crate::{Network, read_message};
 
 impl Network {
-    pub fn change_directory(&self, edit_text: fn(&str) -> String) {
+    pub fn change_directory(&self, edit_text: impl Fn(&str) -> String) {
         let directory = self.devnet.run_command("member directory").stdout;
         self.devnet
             .write_file("directory.toml", edit_text(&directory));

@@ -8,7 +8,7 @@ const ROWS_WITH_IDS: &str = "payment_id,payer,payee,amount\n1,acme,emma,1";
 fn an_ignored_title_tells_the_files_of_two_months_apart() {
     let mut network = Network::start();
     for (rows, options, exit_code) in [
-        (ROWS_WITH_IDS, "--ignore-title", 3),
+        (ROWS_WITH_IDS, "--ignore-title", 4),
         (
             "payer,payee,amount\nacme,emma,1",
             "--ignore-title --batch-id allowances",
@@ -33,7 +33,7 @@ fn a_row_with_an_id_stays_settled_when_its_title_is_ignored() {
         network.pay_text(&titled, options).assert_exit(0);
     }
     // Only a batch id shows that a payment which was recorded without a title is this file's.
-    for (id, options, exit_code) in [("A,", "--batch-id january", 0), ("B,", "", 3)] {
+    for (id, options, exit_code) in [("A,", "--batch-id january", 0), ("B,", "", 4)] {
         (network.pay_text(&ROWS_WITH_IDS.replace("1,", id), options)).assert_exit(0);
         let options = format!("{options} --ignore-title");
         (network.pay_text(&titled.replace("1,", id), &options)).assert_exit(exit_code);
@@ -68,7 +68,7 @@ fn an_ignored_column_tells_the_files_of_two_months_apart() {
     for rows in [january, "1,B,acme,emma,2,January\n2,A,acme,emma,1,January"] {
         pay_rows(rows).assert_exit(0);
     }
-    (pay_rows(&january.replace("January", "February")).assert_exit(3)).assert_contains("0 settled");
+    (pay_rows(&january.replace("January", "February")).assert_exit(4)).assert_contains("0 settled");
     network.assert_credits(&[("emma", 3)]);
 }
 
@@ -80,7 +80,7 @@ fn a_file_with_a_comment_is_not_settled_by_one_without() {
         network.pay_text(&text, "")
     };
     pay_row("").assert_exit(0);
-    (pay_row("February").assert_exit(3)).assert_contains("withheld");
+    (pay_row("February").assert_exit(4)).assert_contains("withheld");
     pay_row("").assert_exit(0);
     network.assert_credits(&[("emma", 1)]);
 }
@@ -88,7 +88,7 @@ fn a_file_with_a_comment_is_not_settled_by_one_without() {
 #[test]
 fn a_note_in_the_header_row_tells_the_files_of_two_months_apart() {
     let mut network = Network::start();
-    for (month, exit_code) in [("November", 0), ("November", 0), ("December", 3)] {
+    for (month, exit_code) in [("November", 0), ("November", 0), ("December", 4)] {
         let text = format!("payment_id,payer,payee,amount,Payroll {month}\n1,acme,emma,1,");
         network.pay_text(&text, "").assert_exit(exit_code);
     }
@@ -132,7 +132,7 @@ fn a_batch_with_ids_is_not_settled_by_one_with_another_title_or_batch_id() {
             .assert_exit(exit_code);
     }
     let dated_row = "payment_id,payer,payee,amount,date\n7,acme,emma,1,2024-01-02";
-    for (batch_id, exit_code) in [("sales", 0), ("support", 3), ("sales", 0)] {
+    for (batch_id, exit_code) in [("sales", 0), ("support", 4), ("sales", 0)] {
         network
             .pay_text(dated_row, &format!("--batch-id {batch_id}"))
             .assert_exit(exit_code);

@@ -45,7 +45,7 @@ fn what_version_0_1_0_may_have_paid_is_neither_paid_nor_settled_nor_rejected() {
         "upgrade-next-day.xml",
     ] {
         let renamed = read_case(name).replace("<MsgId>", "<MsgId>RESENT-");
-        network.pay_text(&renamed, UNPAID).assert_exit(3);
+        network.pay_text(&renamed, UNPAID).assert_exit(4);
         network.assert_statuses(&["PDNG"], &["AM05"]);
     }
     // The statement does not lift the refusal of a name that has been paid.
@@ -63,7 +63,7 @@ fn what_version_0_1_0_may_have_paid_is_neither_paid_nor_settled_nor_rejected() {
     }
     network
         .pay_case("sequence-january.csv", "")
-        .assert_exit(3)
+        .assert_exit(4)
         .assert_contains("0 settled, 0 rejected");
     let payment = "pay --from acme --to emma --amount 1 --reference INV-1";
     let output = network.devnet.run_command(payment);
@@ -85,12 +85,12 @@ fn what_version_0_2_0_paid_is_not_paid_again_despite_a_wrong_statement() {
     let mut network = start_fixture("0.2.0", 2);
     let runs = [
         ("end-to-end-id.xml", 4),
-        ("end-to-end-id-with-txid.xml", 3),
+        ("end-to-end-id-with-txid.xml", 4),
         ("reused-txid-1.xml", 0),
         ("reused-txid-2.xml", 0),
-        ("reused-txid-2-resent.xml", 3),
-        ("upgrade-payment-id.csv", 3),
-        ("dated-1.csv", 3),
+        ("reused-txid-2-resent.xml", 4),
+        ("upgrade-payment-id.csv", 4),
+        ("dated-1.csv", 4),
     ];
     network.assert_runs(&runs, UNPAID, 0);
     network.assert_runs(&[("reference-column.csv", 1)], "", 0);

@@ -3,14 +3,15 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
-use jiff::tz::Offset;
-use vatrena_types::CurrencyCode;
+use jiff::tz::{Offset, TimeZone};
+use vatrena_types::{CurrencyCode, Day};
 
 use super::Message;
 use super::transaction::{SharedFields, parse_amount, parse_transaction};
 use crate::amount::Decimal;
-use crate::document::{check_document_size, encode_document};
-use crate::problems::{ReasonCode, Refusals, quote_cell};
+use crate::dates::{check_is_due, compute_last_due_date};
+use crate::document::{check_document_size, encode_document, parse_time_ms};
+use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
 use crate::row::{RowList, sum_amounts};
 use crate::xml::{Element, Leaf, Leaves, XmlReader};
 use crate::{Document, MessageType, ReadOptions};
@@ -56,7 +57,12 @@ pub fn read_message(
     let creation_date = created_at
         .as_ref()
         .and_then(|text| text.get(.."YYYY-MM-DD".len())?.parse().ok());
-    shared_fields.business_date = shared_fields.business_date.or(creation_date);
+    if shared_fields.business_date.is_none() {
+        shared_fields.business_date = creation_date;
+        shared_fields.deferral = created_at
+            .as_deref()
+            .and_then(|text| check_creation_time(text, options).err());
+    }
     leaves.take_subtrees(IGNORED_ELEMENTS);
     leaves.refuse_remainder("GrpHdr", &mut refusals);
 
@@ -148,6 +154,15 @@ fn append_supplement(supplement: &Element, list: &mut RowList, first_index: usiz
         }
     }
     Ok(())
+}
+
+/// Fails if the `CreDtTm` in `text` is on a day after today in the sender's zone, whatever its own offset.
+fn check_creation_time(text: &str, options: &ReadOptions) -> Result<(), Refusal> {
+    let time_zone = options.time_zone.clone().unwrap_or(TimeZone::UTC);
+    parse_time_ms(text, Some(&time_zone)).map_or(Ok(()), |time_ms| {
+        let date = compute_last_due_date(&time_zone, time_ms, Day::MIN);
+        check_is_due("the day of CreDtTm", &date.to_string(), options.today)
+    })
 }
 
 fn parse_earliest_instant(text: &str) -> Option<Timestamp> {

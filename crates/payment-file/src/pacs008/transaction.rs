@@ -1,6 +1,6 @@
 //! One `CdtTrfTxInf`. Paths are relative to it, and cover versions 2 to 13 of the message.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result};
 use jiff::civil::Date;
 use vatrena_types::{AccountId, CurrencyCode, Day, IdField, RoutingId};
 
@@ -9,13 +9,13 @@ use super::{SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
 use crate::ReadOptions;
 use crate::agents::Agents;
 use crate::amount::{AmountError, Decimal, DecimalSeparator};
-use crate::dates::{check_is_due, is_date, normalize_date};
+use crate::dates::{check_is_due, normalize_date};
 use crate::document::parse_time_ms;
 use crate::problems::ReasonCode::{
     IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDebtorAccount,
     InvalidFormat, NotAllowedCurrency,
 };
-use crate::problems::{ReasonCode, Refusals, quote_cell};
+use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
 use crate::row::{
     InstantTerms, Row, Transfer, describe_invalid_iban, normalize_text, parse_account,
     parse_currency,
@@ -81,21 +81,21 @@ pub struct SharedFields {
     settlement_date: Option<String>,
     /// The day of `IntrBkSttlmDt` or, in the group header, else that of `CreDtTm`.
     pub business_date: Option<Day>,
+    /// Present if `business_date` is not yet due.
+    pub deferral: Option<Refusal>,
     instructing_agent: Vec<RoutingId>,
     instructed_agent: Vec<RoutingId>,
     payment_type: Vec<(String, String)>,
 }
 
 impl SharedFields {
-    /// Fails for a date that is not yet due, under which no id can be claimed.
     pub fn take_fields(leaves: &mut Leaves, today: Date, refusals: &mut Refusals) -> Result<Self> {
         let date_text = leaves.take_text("IntrBkSttlmDt", refusals);
-        if let Some(text) = &date_text {
-            match check_is_due("IntrBkSttlmDt", text, today) {
-                Err(error) if is_date(text) => bail!("{error}; nothing was sent"),
-                result => _ = refusals.check_result(ReasonCode::InvalidDate, result),
-            }
-        }
+        let mut refusal = date_text
+            .as_ref()
+            .and_then(|text| check_is_due("IntrBkSttlmDt", text, today).err());
+        let deferral = refusal.take_if(|refusal| refusal.is_deferral());
+        refusals.0.extend(refusal);
         let settlement_date = date_text.as_deref().map(normalize_date);
         let mut payment_type = convert_to_attributes(leaves.take_subtrees(&["PmtTpInf"]));
         let sizes = payment_type
@@ -111,8 +111,10 @@ impl SharedFields {
                 .as_deref()
                 .filter(|text| !text.is_empty())
                 .map(str::parse)
-                .transpose()?,
+                .transpose()
+                .map_err(|error| deferral.clone().map_or(Error::from(error), Error::from))?,
             settlement_date,
+            deferral,
             instructing_agent: take_agent(leaves, "InstgAgt", refusals),
             instructed_agent: take_agent(leaves, "InstdAgt", refusals),
             payment_type,
@@ -149,6 +151,10 @@ pub fn parse_transaction(
     });
     let fields = SharedFields::take_fields(&mut leaves, options.today, refusals)?;
     details.business_date = fields.business_date.or(group_fields.business_date);
+    let is_group_date_used =
+        group_fields.settlement_date.is_some() || fields.business_date.is_none();
+    let group_deferral = group_fields.deferral.clone().filter(|_| is_group_date_used);
+    refusals.0.extend(fields.deferral.or(group_deferral));
     let date = fields
         .settlement_date
         .as_ref()

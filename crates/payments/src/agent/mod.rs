@@ -81,7 +81,7 @@ impl Agent<'_> {
                     row.line,
                     format_args!("DbtrAgt is not this bank, {}", self.get_name()),
                 );
-            } else if !row.has_claims() || !row.is_sendable() && !lacks_key {
+            } else if !row.has_claims() || !row.is_sendable() && !row.is_deferred() && !lacks_key {
                 row.refusals
                     .iter()
                     .for_each(|refusal| problems.add_problem(row.line, refusal));

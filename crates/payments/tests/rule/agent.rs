@@ -79,6 +79,7 @@ impl Banks {
         let options = ReadOptions {
             settles_between_agents: true,
             id_fields: Some(IdField::ALL.to_vec()),
+            today: "2027-01-08".parse()?,
             ..ReadOptions::default()
         };
         let Request::Transfers(file) = Request::parse(xml.into(), &options)? else {
@@ -507,14 +508,20 @@ fn quoted_date_selects_no_undated_payment_of_the_asking_bank() {
 }
 
 #[test]
-#[should_panic(expected = "the resending has another reason")]
 fn a_resending_keeps_its_reason_at_a_gateway_that_lacks_its_creditor_agent() {
     let banks = Banks::new();
     let outcome = Outcome::InsufficientFunds;
     let own = execute_payment(&banks.create_payment(), outcome, true);
-    // A gateway whose directory lacks the creditor agent derives no transfer from the same message.
+    // A gateway whose directory lacks the creditor agent derives no payee from the same message.
+    let transfer = banks.create_payment().transfer.unwrap();
     let resending = Payment {
         transfer: None,
+        unresolved_transfer: Some(Box::new(vatrena_payments::UnresolvedTransfer {
+            payer: Some(transfer.payer),
+            payee: None,
+            currency: transfer.currency,
+            amount: transfer.amount,
+        })),
         ..banks.create_payment()
     };
     let context = StatusContext {

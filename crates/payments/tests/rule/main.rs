@@ -5,6 +5,7 @@
 
 mod agent;
 mod cases;
+mod comparisons;
 mod files;
 mod instant;
 mod legacy;

@@ -3,13 +3,15 @@
 //! `UPDATE_VECTORS=1` rewrites the file.
 
 use std::collections::BTreeSet;
+use std::mem::discriminant;
 
 use serde_json::{Value, json};
-use vatrena_payments::{Payment, Rejection, Status, Withholding};
+use vatrena_payments::{Decision, Payment, Rejection, Status, StatusContext, Withholding};
 use vatrena_types::testing::parse_account;
-use vatrena_types::{ReasonCode, SettlementReceipt};
+use vatrena_types::{Day, ReasonCode, SettlementReceipt, Transaction};
 
 use crate::cases::replay_cases;
+use crate::comparisons::{Comparison, create_settled_receipt, list_comparisons, sign_payment};
 use crate::network::get_key;
 use crate::world::{Answer, World, format_status};
 
@@ -20,18 +22,26 @@ const PATH: &str = concat!(
 const DESCRIPTION: &str = "The status table of docs/payment-ids.md. `payment` and `transaction` are indexes into `transactions`; \
     a payment whose transfer is unparsable is a Void. `own` is the own receipt, or null if the payment is dated before `horizon` \
     and was looked up. `receipts` are what the node offers as holders, and a client ignores those that are none. Each receipt has \
-    a block of its own. `status` is settled (ACSC); rejected, voided or duplicate (RJCT); or withheld (PDNG).";
+    a block of its own. `status` is settled (ACSC); rejected, voided or duplicate (RJCT); or withheld (PDNG). `lookups` have the status of a receipt that a lookup of an id \
+    returns. In `cancellations`, `cancellation` has the claims and the business date that one of `transaction` must have.";
+
+const CONTEXT: StatusContext = StatusContext {
+    horizon: Day::MIN,
+    genesis_version: 5,
+};
 
 #[derive(Default)]
 struct Vectors {
     transactions: Vec<Value>,
     cases: Vec<Value>,
-    /// The cases without their names.
+    lookups: Vec<Value>,
+    cancellations: Vec<Value>,
+    /// The cases without their names, and the kinds of the lookups.
     known_cases: BTreeSet<String>,
 }
 
 impl Vectors {
-    fn add_transaction(&mut self, transaction: &vatrena_types::Transaction) -> usize {
+    fn add_transaction(&mut self, transaction: &Transaction) -> usize {
         let text = json!(hex::encode(transaction.get_bytes()));
         self.transactions
             .iter()
@@ -83,6 +93,60 @@ impl Vectors {
             self.cases.push(case);
         }
     }
+
+    fn add_comparison(&mut self, (name, first, resending, expected): Comparison) {
+        let own = create_settled_receipt(sign_payment(&first, 1));
+        let status = resending.compute_status(&own, &[], CONTEXT).unwrap().status;
+        assert_eq!(format_status(Some(status)), expected, "{name}");
+        let case = json!({
+            "name": name,
+            "payment": self.add_transaction(&sign_payment(&resending, 2)),
+            "own": self.convert_receipt(&own),
+            "receipts": [],
+            "horizon": CONTEXT.horizon.0,
+            "genesis_version": CONTEXT.genesis_version,
+            "status": expected,
+            "reason": format_reason(status),
+        });
+        self.cases.push(case);
+        self.add_cancellation(&own.transaction);
+    }
+
+    fn add_cancellation(&mut self, transaction: &Transaction) {
+        let key = get_key(transaction.get_body().payer);
+        let cancellation = transaction
+            .sign_cancellation(u64::MAX, [1; 16], key)
+            .unwrap();
+        assert!(cancellation.get_claims().eq(transaction.get_claims()));
+        let vector = json!({
+            "transaction": self.add_transaction(transaction),
+            "cancellation": self.add_transaction(&cancellation),
+        });
+        if !self.cancellations.contains(&vector) {
+            self.cancellations.push(vector);
+        }
+    }
+
+    /// Adds the lookups of the executed transactions of `world` that have a new kind of operation or outcome.
+    fn add_lookups(&mut self, world: &World) {
+        for receipt in &world.network.log {
+            let operation = discriminant(&receipt.transaction.get_body().operation);
+            let kind = (
+                operation,
+                receipt.transaction.is_version_6(),
+                receipt.proof.outcome,
+            );
+            if !receipt.proof.outcome.is_duplicate() && self.known_cases.insert(format!("{kind:?}"))
+            {
+                let status = Decision::from_lookup(receipt, &[], CONTEXT).status;
+                let lookup = json!({
+                    "receipt": self.convert_receipt(receipt),
+                    "status": format_status(Some(status)),
+                });
+                self.lookups.push(lookup);
+            }
+        }
+    }
 }
 
 fn format_reason(status: Status) -> Option<String> {
@@ -105,14 +169,21 @@ fn the_status_vectors_are_current() {
         for answer in world.list_possible_answers(&payment) {
             vectors.add_case(name, world, &payment, &answer);
         }
+        vectors.add_lookups(world);
     });
+    for comparison in list_comparisons() {
+        vectors.add_comparison(comparison);
+    }
     let format_lines =
         |values: &[Value]| Vec::from_iter(values.iter().map(Value::to_string)).join(",\n");
     let text = format!(
-        "{{\n\"description\": {},\n\"transactions\": [\n{}\n],\n\"cases\": [\n{}\n]\n}}\n",
+        "{{\n\"description\": {},\n\"transactions\": [\n{}\n],\n\"cases\": [\n{}\n],\n\
+         \"lookups\": [\n{}\n],\n\"cancellations\": [\n{}\n]\n}}\n",
         json!(DESCRIPTION),
         format_lines(&vectors.transactions),
         format_lines(&vectors.cases),
+        format_lines(&vectors.lookups),
+        format_lines(&vectors.cancellations),
     );
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(PATH, &text).unwrap();
