@@ -132,21 +132,30 @@ pub(crate) fn approve_change(
     member: ValidatorIndex,
     transaction: &Transaction,
 ) -> OperationResult {
-    let change: Change =
-        decode(transaction.get_remittance()).map_err(|_| Outcome::InvalidChange)?;
+    let (body, encoding) = (transaction.get_body(), transaction.get_remittance());
+    let decode_change = || {
+        (decode::<Change>(encoding).ok())
+            .filter(|change| body.operation == change.select_operation())
+            .ok_or(Outcome::InvalidChange)
+    };
+    // Decoding can take a hundred times as long as a payment of the same size, so it needs a majority.
+    let digest = match ledger.rules.has_version_3() {
+        true => Change::hash_encoding(encoding),
+        false => decode_change()?.compute_digest(),
+    };
+    let (epoch, expires_at_ms) = Change::decode_validity(encoding).ok_or(Outcome::InvalidChange)?;
     let genesis = (ledger.network.genesis.clone()).ok_or(Outcome::InvalidChange)?;
     check_condition(
-        transaction.get_body().operation == change.select_operation()
-            && change.epoch == genesis.get_epoch() + 1
-            && transaction.get_body().expires_at_ms <= change.expires_at_ms,
+        epoch == genesis.get_epoch() + 1 && body.expires_at_ms <= expires_at_ms,
         Outcome::InvalidChange,
     )?;
     if let Some(approved) = ledger.get_approved_change() {
-        return check_condition(*approved == change, Outcome::InvalidChange);
+        return check_condition(approved.compute_digest() == digest, Outcome::InvalidChange);
     }
-    if !members::record_approval(ledger, member, change.compute_digest()) {
+    if !members::record_approval(ledger, member, digest) {
         return Ok(());
     }
+    let change = decode_change()?;
     let has_free_names = (change.iter_new_accounts())
         .all(|name| change.substitutes_name(name) || ledger.find_account(&name).is_none());
     check_condition(has_free_names, Outcome::AccountExists)?;
@@ -161,7 +170,7 @@ pub(crate) fn approve_change(
     check_condition(has_only_needed_substitutes, Outcome::InvalidChange)?;
     readiness::check_activation(ledger, &change, &next)?;
     // Only now do the accounts show a majority, by which a download recognizes this state.
-    members::store_approval(ledger, member, change.compute_digest());
+    members::store_approval(ledger, member, digest);
     ledger.network.approved = Some(Arc::new((change, next)));
     Ok(())
 }

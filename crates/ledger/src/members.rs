@@ -154,15 +154,21 @@ pub(crate) fn approve_directory(
     member: ValidatorIndex,
     encoding: &[u8],
 ) -> OperationResult {
-    let directory: Directory = decode(encoding).map_err(|_| Outcome::InvalidDirectory)?;
+    let decode_directory = || decode::<Directory>(encoding).map_err(|_| Outcome::InvalidDirectory);
+    // As for a change, a single member must not be able to cause the decoding.
+    let digest = match ledger.rules.has_version_3() {
+        true => Directory::hash_encoding(encoding),
+        false => decode_directory()?.compute_digest(),
+    };
     // The approvals of that change stay in the accounts until its epoch begins.
     check_condition(
         ledger.get_approved_change().is_none(),
         Outcome::InvalidDirectory,
     )?;
-    if !record_approval(ledger, member, directory.compute_digest()) {
+    if !record_approval(ledger, member, digest) {
         return Ok(());
     }
+    let directory = decode_directory()?;
     // This takes quadratic time, so a single member must not be able to cause it.
     let is_valid = directory.validate_profiles(&ledger.members.names).is_ok();
     check_condition(is_valid, Outcome::InvalidDirectory)?;

@@ -204,7 +204,19 @@ pub struct Change {
 impl Change {
     /// Returns the value that a member's approval and the boundary block record.
     pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value("vatrena/4/change", self)
+        Self::hash_encoding(&encode(self))
+    }
+
+    /// Returns the digest of the change that `encoding` is, if it is one.
+    pub fn hash_encoding(encoding: &[u8]) -> Digest {
+        Digest::hash_bytes("vatrena/4/change", encoding)
+    }
+
+    /// Returns the `epoch` and the `expires_at_ms` at the start of `encoding`, without decoding its actions.
+    pub fn decode_validity(mut encoding: &[u8]) -> Option<(u64, u64)> {
+        let (_, epoch, expires_at_ms): (Digest, _, _) =
+            BorshDeserialize::deserialize(&mut encoding).ok()?;
+        Some((epoch, expires_at_ms))
     }
 
     /// Returns the only operation that can approve this change.

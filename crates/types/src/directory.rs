@@ -222,7 +222,12 @@ impl Directory {
 
     /// Returns the value that a member's approval records.
     pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value("vatrena/2/directory", self)
+        Self::hash_encoding(&crate::encode(self))
+    }
+
+    /// Returns the digest of the directory that `encoding` is, if it is one.
+    pub fn hash_encoding(encoding: &[u8]) -> Digest {
+        Digest::hash_bytes("vatrena/2/directory", encoding)
     }
 
     /// Returns the member that has the routing id `agent`.

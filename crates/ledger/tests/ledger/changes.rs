@@ -190,3 +190,34 @@ impl Network {
         }
     }
 }
+
+/// Only an approval that is decoded can be found malformed, so the outcomes show who can cause that work.
+#[test]
+fn approval_is_decoded_only_for_a_majority_from_version_3_on() {
+    use Outcome::{InvalidChange, InvalidDirectory, Settled};
+    for (operation, invalid) in [
+        (Operation::ApproveChange, InvalidChange),
+        (Operation::ApproveDirectory, InvalidDirectory),
+    ] {
+        for (genesis_version, expected) in [(5, [invalid; 3]), (6, [Settled, Settled, invalid])] {
+            let mut network = Network::new();
+            network.network.genesis.version = genesis_version;
+            network.ledger.set_network(&network.network.genesis);
+            let malformed = [encode(&network.create_suspension(1, "member-4")), vec![0]].concat();
+            let outcomes = ["member-0", "member-1", "member-2"].map(|payer| {
+                let body = TransactionBody {
+                    key: derive_key(payer).get_public_key(),
+                    expires_at_ms: 1_000,
+                    ..create_body(payer, 1, operation)
+                };
+                let transaction = Transaction::sign_body(body, &malformed, &SIGNING_KEY).unwrap();
+                let ledger = &mut network.ledger;
+                ledger
+                    .execute_transaction(&transaction, 1, &mut UsedIds::default())
+                    .outcome
+            });
+            assert_eq!(outcomes, expected, "genesis version {genesis_version}");
+            assert_eq!(network.ledger.get_approved_change(), None);
+        }
+    }
+}
