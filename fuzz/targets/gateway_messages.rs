@@ -6,7 +6,7 @@ use libfuzzer_sys::fuzz_target;
 use vatrena_fuzz::write_seeds;
 use vatrena_gateway::{GatewayConfig, InboxQuery};
 use vatrena_payment_file::{
-    Action, Document, MessageHeader, MessageType, PaymentSummary, ReadOptions, Request,
+    Action, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts, ReadOptions, Request,
     TransferStatus, format_status_report, validate_message,
 };
 
@@ -80,11 +80,20 @@ fn list_seeds() -> Vec<Vec<u8>> {
         .collect()
 }
 
-fn check_document(message_type: MessageType, document: &Document) {
+fn check_document(message_type: MessageType, document: Document) {
     validate_message(message_type, &document.format_xml()).unwrap();
-    match message_type {
-        MessageType::CreditTransfer => _ = document.read_transfer(),
-        _ => _ = document.read_reference(),
+    let payment = PaymentSummary::default();
+    let forwarded = match message_type {
+        MessageType::CreditTransfer => (document.read_transfer()).and_then(|_| document.write_transfer(&payment)),
+        _ => document.read_follow_up().and_then(|fields| {
+            let header = MessageHeader { id: "M".to_owned(), created_at_ms: 0 };
+            let original = Document::create_transfer(&header, &payment, false, &PaymentTexts::default());
+            let follow_up = FollowUpSummary { message_type, id: None, reason: fields.reason, amount: None, date: None };
+            document.write_follow_up(&follow_up, &payment, &original)
+        }),
+    };
+    if let Ok(forwarded) = forwarded {
+        validate_message(message_type, &forwarded.format_xml()).unwrap();
     }
 }
 
@@ -109,7 +118,7 @@ fn check_request(request: Request) {
                 let text = &row.transfer.as_ref().unwrap().document;
                 check_document(
                     MessageType::CreditTransfer,
-                    &Document::parse(MessageType::CreditTransfer, text).unwrap(),
+                    Document::parse(MessageType::CreditTransfer, text).unwrap(),
                 );
                 check_report(
                     (&message.id, &message.name),
@@ -125,7 +134,7 @@ fn check_request(request: Request) {
                 if let Action::FollowUp(fields) = &reference.action {
                     check_document(
                         message.message_type,
-                        &Document::parse(message.message_type, &fields.document).unwrap(),
+                        Document::parse(message.message_type, &fields.document).unwrap(),
                     );
                 }
                 check_report(
@@ -149,7 +158,7 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     let Ok(text) = str::from_utf8(input) else { return };
     for message_type in [MessageType::CreditTransfer, MessageType::Return, MessageType::Recall, MessageType::RecallRefusal] {
         if let Ok(document) = Document::parse(message_type, text) {
-            check_document(message_type, &document);
+            check_document(message_type, document);
         }
     }
     _ = (InboxQuery::parse(text), GatewayConfig::parse(text, "".as_ref()));

@@ -15,6 +15,11 @@ use crate::error::HttpError;
 const TRANSACTION_OVERHEAD_BYTES: usize = 8 << 10;
 /// The copies of a transaction's text: its attributes, its document, and those in its receipt.
 const TEXT_COPY_COUNT: usize = 4;
+/// Each instance rejects an unreadable instant payment, and all but one of those answers fail. Another bank chooses
+/// their number, so they must stay far below the credential's quota of failures. The other payments time out.
+const AUTOMATIC_REJECTION_LIMIT: RateLimit = RateLimit::per_second(2, 32);
+/// What the automatic rejections in progress may hold.
+const AUTOMATIC_REJECTION_BYTES: usize = 32 * TRANSACTION_OVERHEAD_BYTES;
 
 pub struct Admission {
     /// The bytes of the bodies that are not parsed yet.
@@ -22,6 +27,7 @@ pub struct Admission {
     payments: Class,
     /// Payments wait for other banks' answers, so they must not crowd out this bank's own.
     other_messages: Class,
+    automatic_rejections: Class,
     created_at: Instant,
 }
 
@@ -45,6 +51,10 @@ impl Admission {
             bodies: Semaphore::new(buffer_bytes / 4),
             payments: create_class(buffer_bytes / 2),
             other_messages: create_class(buffer_bytes / 4),
+            automatic_rejections: Class {
+                bytes: Semaphore::new(AUTOMATIC_REJECTION_BYTES),
+                rate: RateLimiter::new(AUTOMATIC_REJECTION_LIMIT).into(),
+            },
             created_at: Instant::now(),
         }
     }
@@ -63,6 +73,21 @@ impl Admission {
             MessageType::CreditTransfer => &self.payments,
             _ => &self.other_messages,
         };
+        self.admit_transactions(class, transaction_count, size_bytes)
+    }
+
+    /// Returns `None` if the payment must be left to time out.
+    pub fn admit_automatic_rejection(&self) -> Option<SemaphorePermit<'_>> {
+        self.admit_transactions(&self.automatic_rejections, 1, 0)
+            .ok()
+    }
+
+    fn admit_transactions<'a>(
+        &self,
+        class: &'a Class,
+        transaction_count: usize,
+        size_bytes: usize,
+    ) -> Result<SemaphorePermit<'a>, HttpError> {
         let permit = reserve_bytes(
             &class.bytes,
             TEXT_COPY_COUNT * size_bytes + TRANSACTION_OVERHEAD_BYTES * transaction_count,
@@ -85,6 +110,24 @@ fn reserve_bytes(pool: &Semaphore, size_bytes: usize) -> Result<SemaphorePermit<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn automatic_rejections_have_a_small_limit_of_their_own() {
+        let admission = Admission::new(&GatewayConfig {
+            max_transactions_per_s: 1_000,
+            ..GatewayConfig::default()
+        });
+        let count = (0..10_000)
+            .filter_map(|_| admission.admit_automatic_rejection())
+            .count();
+        let refill_count = 2 * (admission.created_at.elapsed().as_secs() as usize + 1);
+        assert!((32..=32 + refill_count).contains(&count), "{count}");
+        assert!(
+            admission
+                .admit_message(MessageType::StatusReport, 1_000, 0)
+                .is_ok()
+        );
+    }
 
     #[test]
     fn payments_that_exhaust_a_limit_do_not_block_answers() {

@@ -53,7 +53,9 @@ impl From<ReadError> for HttpError {
 impl From<SendError> for HttpError {
     fn from(error: SendError) -> Self {
         match error {
-            SendError::Submit(SubmitError::Invalid(TransactionError::TooLarge(_)))
+            SendError::Submit(SubmitError::Invalid(
+                TransactionError::TooLarge(_) | TransactionError::FollowUpTooLarge(_),
+            ))
             | SendError::Deferred(_)
             | SendError::Encryption(EncryptionError::Payload(_)) => Self::create_invalid(error),
             SendError::Submit(SubmitError::QuotaExceeded(_)) => Self::create_overloaded(error),

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use vatrena_client::FeedPage;
 use vatrena_payments::Delivery;
@@ -23,6 +24,15 @@ const MAX_ENTRY_AGE_MS: u64 = 2_000;
 const MAX_QUEUED_PAGES: usize = 4;
 /// One task writes the messages of this many entries.
 const TASK_ENTRY_COUNT: usize = 32;
+
+/// Returns `None` if a task was cancelled, as all are when the runtime shuts down.
+async fn join_tasks<T>(tasks: Vec<JoinHandle<T>>) -> Option<Vec<T>> {
+    match try_join_all(tasks).await {
+        Ok(results) => Some(results),
+        Err(error) if error.is_cancelled() => None,
+        Err(error) => std::panic::resume_unwind(error.into_panic()),
+    }
+}
 
 impl Gateway {
     pub(crate) async fn follow_feed(self: Arc<Self>) -> Result<()> {
@@ -91,8 +101,10 @@ impl Gateway {
                     )
                 }));
             }
-            let groups = join_all(tasks).await.into_iter();
-            let entries = groups.flat_map(|group| group.expect("the task is not cancelled"));
+            let Some(groups) = join_tasks(tasks).await else {
+                return;
+            };
+            let entries = groups.into_iter().flatten();
             self.recent_messages
                 .append_entries(entries.collect(), end, is_current);
         }
@@ -134,12 +146,10 @@ impl Gateway {
     ) {
         let rejection =
             Some(ReasonCode::from_bytes(b"FF01").expect("the code has four characters"));
+        let Some(_permit) = self.admission.admit_automatic_rejection() else {
+            return;
+        };
         let send_rejection = async {
-            let _permit = self.admission.admit_message(
-                vatrena_payment_file::MessageType::StatusReport,
-                1,
-                0,
-            )?;
             let answer = Answer {
                 member: self.member,
                 payee,
@@ -158,5 +168,20 @@ impl Gateway {
                 error.message
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_cancelled_task_ends_the_join_without_a_panic() {
+        let task = tokio::spawn(std::future::pending());
+        task.abort();
+        assert_eq!(
+            join_tasks(vec![tokio::spawn(async { 1 }), task]).await,
+            None
+        );
     }
 }

@@ -78,7 +78,8 @@ impl Gateway {
             validator
                 .encryption_key
                 .is_none_or(|expected| keys.any(|key| key == expected)),
-            "neither the credential nor the key directory has the current decryption key of {}; issue a new credential",
+            "neither the credential nor the key directory has the current decryption key of {0}; issue a new credential \
+             or, if the keyring was lost, copy an earlier credential to keys/{0}.keyring",
             validator.name
         );
         Ok(())

@@ -15,8 +15,8 @@ pub struct OpenPayments(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// Under the key of each id of a payment.
-    payments: HashMap<ReservationKey, Transaction>,
+    /// Under the key of each id of a payment, with the timestamp of its block.
+    payments: HashMap<ReservationKey, (Transaction, u64)>,
     size_bytes: usize,
 }
 
@@ -40,11 +40,11 @@ impl OpenPayments {
                 && table.size_bytes + size_bytes <= MAX_CACHED_BYTES
             {
                 table.size_bytes += size_bytes;
-                table
-                    .payments
-                    .extend(keys.map(|key| (key, transaction.clone())));
+                table.payments.extend(
+                    keys.map(|key| (key, (transaction.clone(), entry.proof.header.timestamp_ms))),
+                );
             } else if entry.is_resolution()
-                && let Some(removed) =
+                && let Some((removed, _)) =
                     keys.fold(None, |removed, key| table.payments.remove(&key).or(removed))
             {
                 table.size_bytes -= estimate_size_bytes(&removed);
@@ -53,7 +53,7 @@ impl OpenPayments {
     }
 
     /// The payment may have ended meanwhile.
-    pub fn find_payment(&self, key: ReservationKey) -> Option<Transaction> {
+    pub fn find_payment(&self, key: ReservationKey) -> Option<(Transaction, u64)> {
         self.0.lock().payments.get(&key).cloned()
     }
 }

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use vatrena_payment_file::MessageType;
 use vatrena_payments::OutgoingMessage;
 use vatrena_types::{FeedCursor, FeedPartition, Genesis, PartitionKey, SettlementReceipt};
 
@@ -32,7 +33,9 @@ impl Entry {
                 separator,
                 r#"{"type":""#,
                 message.message_type.get_name(),
-                if receipt.transaction.is_instant_payment() {
+                if receipt.transaction.is_instant_payment()
+                    || message.message_type == MessageType::StatusReport
+                {
                     r#"","is_instant":true"#
                 } else {
                     r#"","is_instant":false"#

@@ -4,14 +4,15 @@ use encoding_rs::Encoding;
 use futures_util::future::join_all;
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
-use vatrena_client::Settled;
 use vatrena_payment_file::{
     Action, FollowUpFields, MessageHeader, MessageType, PaymentFile, PaymentSummary, ReadOptions,
     ReasonCode, ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
 };
-use vatrena_payments::{Agent, Decision, FileOptions, Finding, Inquiry, PlannedRow, Status};
+use vatrena_payments::{
+    Agent, Decision, FileOptions, Finding, Inquiry, PlannedRow, Status, StoredPayment,
+};
 use vatrena_sender::Answer;
-use vatrena_types::{self as types, Outcome};
+use vatrena_types::{self as types, Claim, Outcome, ReservationKey};
 
 use crate::Gateway;
 use crate::accounts::AccountSnapshot;
@@ -183,27 +184,23 @@ impl Submission<'_> {
         inquiry: &Inquiry,
         rejection: Option<types::ReasonCode>,
     ) -> Result<Report, HttpError> {
-        let cached = self
-            .gateway
-            .open_payments
-            .find_payment(inquiry.get_reservation_key());
-        let transaction = match cached.filter(|transaction| inquiry.is_about(transaction)) {
-            Some(transaction) => transaction,
-            None => match Box::pin(self.find_payment(inquiry)).await? {
-                Finding::Found(Settled { receipt, .. })
+        let open_payments = &self.gateway.open_payments;
+        let cached = (inquiry.get_reservation_key())
+            .and_then(|key| open_payments.find_payment(key))
+            .filter(|(transaction, timestamp_ms)| {
+                self.agent.is_answer_to(inquiry, transaction, *timestamp_ms)
+            });
+        let transaction = match cached {
+            Some((transaction, _)) => transaction,
+            None => match Box::pin(self.select_payment(inquiry)).await? {
+                Finding::Found(StoredPayment { receipt, .. })
                     if receipt.proof.outcome == Outcome::Reserved =>
                 {
                     receipt.transaction
                 }
-                finding => return Ok(self.report_finding(inquiry, finding)),
+                finding => return Ok(self.agent.report_finding(inquiry, finding)),
             },
         };
-        if let Err(refusal) = self.agent.check_quotation(inquiry, &transaction) {
-            return Ok((
-                inquiry.summarize_reference(),
-                TransferStatus::Pending(Some(refusal)),
-            ));
-        }
         let payee = *transaction
             .get_body()
             .operation
@@ -212,7 +209,7 @@ impl Submission<'_> {
         let answer = Answer {
             member: self.agent.member,
             payee,
-            payment: inquiry.get_reservation_key(),
+            payment: ReservationKey::from_transaction(&transaction).expect("a Reserve has an id"),
             rejection,
         };
         match self
@@ -230,16 +227,9 @@ impl Submission<'_> {
     }
 
     async fn report_status(self, inquiry: &Inquiry) -> Result<Report, HttpError> {
-        Ok(self.report_finding(inquiry, self.find_payment(inquiry).await?))
-    }
-
-    fn report_finding(self, inquiry: &Inquiry, finding: Finding<Settled>) -> Report {
-        let decide_payment = |settled: Settled| {
-            let decision = self.gateway.sender.decide_stored_transaction(&settled);
-            (settled.receipt.transaction, decision)
-        };
-        self.agent
-            .report_finding(inquiry, finding.map_found(decide_payment))
+        Ok(self
+            .agent
+            .report_finding(inquiry, self.select_payment(inquiry).await?))
     }
 
     async fn send_follow_up(
@@ -248,24 +238,32 @@ impl Submission<'_> {
         inquiry: &Inquiry,
         fields: &FollowUpFields,
     ) -> Result<TransferStatus, HttpError> {
-        // A duplicate that has settled under other ids stands for that payment.
-        let original = self.find_payment(inquiry).await?.map_found(|settled| {
-            let decision = self.gateway.sender.decide_stored_transaction(&settled);
-            decision
-                .receipt
-                .filter(|_| decision.status == Status::Settled)
-                .unwrap_or(settled.receipt)
-        });
+        let original = self
+            .select_payment(inquiry)
+            .await?
+            .map_found(StoredPayment::into_holder);
         let mut row = self.agent.plan_follow_up(
             message_type,
             (inquiry, fields),
             original,
             self.snapshot.get_void_signer(),
         );
-        let decision = self.decide_row(&mut row).await?;
-        let holder = decision
-            .receipt
-            .filter(|_| decision.status != Status::Settled);
+        let holder = match row.signer {
+            Some(_) => {
+                let decision = self.decide_row(&mut row).await?;
+                decision
+                    .receipt
+                    .filter(|_| decision.status != Status::Settled)
+            }
+            // Nothing is sent, but an earlier sending may have found the original.
+            None => match self
+                .look_up_claim(self.agent.get_own_claim(message_type, fields))
+                .await?
+            {
+                Finding::Found(payment) => Some(payment.receipt),
+                _ => None,
+            },
+        };
         let resent_row = holder.and_then(|holder| {
             self.agent
                 .recognize_resending(message_type, (inquiry, fields), &holder)
@@ -273,27 +271,27 @@ impl Submission<'_> {
         Ok(resent_row.unwrap_or(row).get_iso_status())
     }
 
-    async fn find_payment(self, inquiry: &Inquiry) -> Result<Finding<Settled>, HttpError> {
-        let client = &self.gateway.bank.client;
-        for (index, claim) in Vec::from_iter(inquiry.iter_claims())
-            .into_iter()
-            .enumerate()
-        {
-            match self.gateway.sender.look_up_current_claim(claim).await {
-                Ok(None) if index == 0 => return Ok(Finding::Absent),
-                Ok(Some(settled))
-                    if inquiry.is_about(&settled.receipt.transaction)
-                        && self.agent.is_concerned(inquiry, &settled.receipt) =>
-                {
-                    return Ok(Finding::Found(settled));
-                }
-                Ok(_) => {}
-                // The denial concerns the payment only if the credential itself is valid.
-                Err(error) if error.is_access_denied() => _ = client.get_head_height().await?,
-                Err(error) => return Err(error.into()),
+    async fn select_payment(self, inquiry: &Inquiry) -> Result<Finding<StoredPayment>, HttpError> {
+        self.agent
+            .select_payment(inquiry, |claim| self.look_up_claim(claim))
+            .await
+    }
+
+    async fn look_up_claim(self, claim: Claim) -> Result<Finding<StoredPayment>, HttpError> {
+        let sender = &self.gateway.sender;
+        match sender.look_up_current_claim(claim).await {
+            Ok(None) => Ok(Finding::Absent),
+            Ok(Some(settled)) => Ok(Finding::Found(StoredPayment {
+                decision: sender.decide_stored_transaction(&settled),
+                receipt: settled.receipt,
+            })),
+            // The denial concerns the claim only if the credential itself is valid.
+            Err(error) if error.is_access_denied() => {
+                self.gateway.bank.client.get_head_height().await?;
+                Ok(Finding::Foreign)
             }
+            Err(error) => Err(error.into()),
         }
-        Ok(Finding::Foreign)
     }
 }
 

@@ -11,6 +11,8 @@ pub struct Agents {
     pub creditor: Vec<RoutingId>,
     pub instructing: Vec<RoutingId>,
     pub instructed: Vec<RoutingId>,
+    /// Those ids of the first two that have the shape of a BIC, and are stated as another kind of id.
+    pub proprietary: Vec<RoutingId>,
 }
 
 /// The name of the member that each agent is, and the id by which the directory knows it.
@@ -57,7 +59,9 @@ impl Agents {
             if let Some((name, id)) = &first
                 && let Some(profile) = directory.find_agent(id)
                 && profile.routing_ids.iter().any(is_bic)
-                && let Some(bic) = ids.iter().find(|id| is_bic(id) && !profile.is_agent(id))
+                && let Some(bic) = ids.iter().find(|id| {
+                    is_bic(id) && !self.proprietary.contains(id) && !profile.is_agent(id)
+                })
             {
                 return Err(
                     ReasonCode::IncorrectBankIdentifier.with_message(format_args!(

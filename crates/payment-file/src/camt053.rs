@@ -11,7 +11,7 @@ use vatrena_types::{
 };
 
 use crate::pacs002::{MAX_ID_CHARS, write_field, write_group};
-use crate::{INSTRUCTION_ID_ATTRIBUTE, get_sender_reference};
+use crate::{INSTRUCTION_ID_ATTRIBUTE, TransferIds, get_sender_reference};
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
 /// The length of `Max140Text`, the type of names and remittance lines.
@@ -325,12 +325,18 @@ fn write_details<W: Write>(
         ""
     });
 
+    // An id that does not fit has the short form that the gateway delivers.
+    let delivered = TransferIds::from_transaction(payment);
     let ids = [
-        ("InstrId", instruction_id),
-        ("EndToEndId", end_to_end_id),
-        ("UETR", uetr),
-        ("TxId", reference),
-    ];
+        ("InstrId", instruction_id, &delivered.instruction_id),
+        ("EndToEndId", end_to_end_id, &None),
+        ("UETR", uetr, &delivered.uetr),
+        ("TxId", reference, &delivered.transaction_id),
+    ]
+    .map(|(name, id, short_form)| match short_form {
+        Some(text) if id.is_empty() => (name, &**text),
+        _ => (name, id),
+    });
     if ids.iter().any(|(_, id)| !id.is_empty()) {
         write_group(writer, "Refs", |writer| {
             (ids.iter()).try_for_each(|(name, id)| write_nested(writer, name, id))

@@ -4,12 +4,12 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::tz::TimeZone;
-use vatrena_types::{CurrencyCode, IdField};
+use vatrena_types::CurrencyCode;
 
 use crate::pacs008::{is_instant, parse_amount, read_agent};
-use crate::references::{Reference, read_references};
-use crate::xml::{Element, XmlReader, check_message, convert_message};
-use crate::{Agents, Decimal, ID_ATTRIBUTES, MessageType, TransferIds};
+use crate::references::{FollowUpFields, read_accounts, read_only_follow_up};
+use crate::xml::{Element, XmlReader, check_message, convert_message, sort_message};
+use crate::{Agents, Decimal, MessageType, TransferIds};
 
 /// With its original, a return must fit into one transaction of the ledger.
 pub const MAX_DOCUMENT_BYTES: usize = 32 << 10;
@@ -29,6 +29,8 @@ pub struct StatedTransfer {
     pub ids: TransferIds,
     pub amount: (Decimal, CurrencyCode),
     pub agents: Agents,
+    /// See [`crate::Reference::accounts`].
+    pub accounts: Vec<(&'static str, String)>,
     pub is_instant: bool,
 }
 
@@ -47,8 +49,19 @@ pub(crate) fn encode_document(
     adjust_totals(&mut root, message_type);
     let mut text = String::with_capacity(2_048);
     root.write_children(&mut text);
-    check_document_size(&text)?;
+    check_round_trip(message_type, &text)?;
     Ok(text)
+}
+
+/// Fails if the other bank's gateway would refuse `text`, which was written from a valid tree. The grammar
+/// bounds all but the content of an `Envlp`, which can exceed a limit of the reader once it is written.
+pub(crate) fn check_round_trip(message_type: MessageType, text: &str) -> Result<()> {
+    check_document_size(text)?;
+    if text.contains("<Envlp>") {
+        Document::parse(message_type, text)
+            .context("the other bank could not read the SplmtryData as it is forwarded")?;
+    }
+    Ok(())
 }
 
 pub(crate) fn check_document_size(text: &str) -> Result<()> {
@@ -127,23 +140,45 @@ impl Document {
     pub fn parse(message_type: MessageType, text: &str) -> Result<Self> {
         check_document_size(text)?;
         let root_name = message_type.get_root_name();
-        let xml = format!("<{root_name}>{text}</{root_name}>");
+        let definition = message_type.get_definition();
+        let xml =
+            format!(r#"<{root_name} xmlns="{NAMESPACE_PREFIX}{definition}">{text}</{root_name}>"#);
         let mut reader = XmlReader::new(&xml);
         let tag = reader.read_child()?.context("there is no element")?;
         let mut root = reader.read_tree(&tag)?;
         ensure!(reader.read_child()?.is_none(), "there is a second message");
-        check_message(&mut root, message_type.get_definition())?;
+        check_message(&mut root, definition)?;
         adjust_totals(&mut root, message_type);
         Ok(Self { message_type, root })
     }
 
-    /// Returns the document of a follow-up as a payload has it, without the original's ids among `fields`.
-    pub fn omit_original_ids(mut self, fields: &[IdField]) -> Result<String> {
+    /// The result is valid unless an amount has more digits than ISO 20022 allows.
+    pub(crate) fn from_children(
+        message_type: MessageType,
+        children: impl IntoIterator<Item = Element>,
+    ) -> Self {
+        let root = Element::create_group(message_type.get_root_name(), children);
+        let mut document = Self { message_type, root };
+        document.sort_elements();
+        document
+    }
+
+    pub(crate) fn sort_elements(&mut self) {
+        sort_message(&mut self.root, self.message_type.get_definition());
+    }
+
+    pub(crate) fn adjust_totals(&mut self) {
+        adjust_totals(&mut self.root, self.message_type);
+    }
+
+    /// Returns the document of a follow-up as a payload has it, with `ids` as those of its original.
+    pub fn replace_original_ids(mut self, ids: &TransferIds) -> Result<String> {
         let transaction = self.find_transaction()?;
-        for &field in fields {
-            let name = ID_ATTRIBUTES[field as usize].replace("PmtId/", "Orgnl");
-            transaction.children.retain(|child| !child.has_name(&name));
+        for name in ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"] {
+            transaction.take_child(name);
         }
+        transaction.children.extend(ids.create_elements("Orgnl"));
+        self.sort_elements();
         encode_document(
             self.root,
             self.message_type,
@@ -192,19 +227,16 @@ impl Document {
                 creditor: read_agent(transaction, "CdtrAgt")?,
                 instructing: read_relay("InstgAgt")?,
                 instructed: read_relay("InstdAgt")?,
+                ..Agents::default()
             },
+            accounts: read_accounts(transaction),
             is_instant: is_instant(header, transaction),
         })
     }
 
     /// Reads the only transaction of a pacs.004, a camt.056 or a camt.029.
-    pub fn read_reference(&self) -> Result<Reference> {
-        let mut references = read_references(&self.root, self.message_type, None)?;
-        ensure!(
-            references.len() == 1,
-            "the document does not have exactly one transaction"
-        );
-        Ok(references.remove(0))
+    pub fn read_follow_up(&self) -> Result<FollowUpFields> {
+        read_only_follow_up(&self.root, self.message_type)
     }
 }
 

@@ -19,6 +19,7 @@ mod csv_words;
 mod dates;
 mod document;
 mod envelope;
+mod forwarding;
 mod message_type;
 mod pacs002;
 mod pacs008;

@@ -15,7 +15,7 @@ const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 /// The length of `Max35Text`, the type of every identifier.
 pub(crate) const MAX_ID_CHARS: usize = 35;
 /// The length of `Max105Text`, the type of `AddtlInf`, which may be repeated.
-const MAX_INFORMATION_CHARS: usize = 105;
+pub(crate) const MAX_INFORMATION_CHARS: usize = 105;
 
 /// The status of one transaction.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -187,11 +187,14 @@ pub(crate) fn write_group<W: Write>(
         .map(drop)
 }
 
+pub(crate) fn is_illegal_character(character: char) -> bool {
+    character.is_control() && !matches!(character, '\t' | '\n' | '\r')
+        || matches!(character, '\u{fffe}' | '\u{ffff}')
+}
+
 pub(crate) fn replace_illegal_characters(text: String) -> String {
-    let is_illegal =
-        |character: char| character.is_control() || matches!(character, '\u{fffe}' | '\u{ffff}');
-    match text.contains(is_illegal) {
-        true => text.replace(is_illegal, "?"),
+    match text.contains(is_illegal_character) {
+        true => text.replace(is_illegal_character, "?"),
         false => text,
     }
 }

@@ -1,13 +1,16 @@
 //! Reads the messages that refer to a payment: pacs.002, pacs.004, camt.056, camt.029 and pacs.028.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use vatrena_types::{self as types, CurrencyCode, Day, RoutingId};
+use vatrena_types::{self as types, AccountId, CurrencyCode, Day, RoutingId};
 
 use crate::dates::normalize_date;
 use crate::document::{encode_document, read_amount};
 use crate::pacs008::{Totals, check_settlement_method, convert_to_attributes, read_agent};
 use crate::problems::{Refusals, quote_cell};
 use crate::row::parse_reference;
+use crate::synthesis::get_follow_up_names;
 use crate::xml::{Element, Leaves};
 use crate::{Agents, Decimal, MessageType, TransferIds};
 
@@ -42,21 +45,35 @@ pub struct Reference {
     pub ids: TransferIds,
     /// `OrgnlMsgId` and `OrgnlMsgNmId`.
     pub message: Option<(String, String)>,
-    pub amount: Option<(Decimal, CurrencyCode)>,
-    pub date: Option<Day>,
+    /// The type that `OrgnlMsgNmId` names, by default a pacs.008.
+    pub original_type: MessageType,
+    /// A transaction can quote the amount and the date both by itself and in `OrgnlTxRef`.
+    pub amounts: Vec<(Decimal, CurrencyCode)>,
+    pub dates: Vec<Day>,
     /// The customers' accounts in `OrgnlTxRef`, each with its path in a pacs.008 transaction.
     pub accounts: Vec<(&'static str, String)>,
     /// The message's own sender and receiver are among the `instructing` and the `instructed` ids.
     pub agents: Agents,
+    /// The name in a `DbtrAgt` without an id, as the gateway writes it for a member without a routing id.
+    pub debtor_member: Option<AccountId>,
+    /// The receiver of a status request, which may be either bank of the payment.
+    pub counterparty: Vec<RoutingId>,
     pub action: Action,
 }
 
-const ACCOUNT_PATHS: [&str; 4] = [
+const ACCOUNT_PATHS: [&str; 6] = [
     "DbtrAcct/Id/IBAN",
     "DbtrAcct/Id/Othr/Id",
+    "DbtrAcct/Prxy/Id",
     "CdtrAcct/Id/IBAN",
     "CdtrAcct/Id/Othr/Id",
+    "CdtrAcct/Prxy/Id",
 ];
+
+pub(crate) fn read_accounts(parent: &Element) -> Vec<(&'static str, String)> {
+    let read_account = |path| Some((path, parent.find_text(path)?.to_owned()));
+    ACCOUNT_PATHS.into_iter().filter_map(read_account).collect()
+}
 
 #[derive(Debug)]
 pub enum Action {
@@ -102,7 +119,12 @@ impl ReferringMessage {
         let id = root
             .find_text("GrpHdr/MsgId")
             .or(root.find_text("Assgnmt/Id"));
-        let references = read_references(root, message_type, Some(&definition))?;
+        let (_, name) = message_type.get_transaction_names();
+        let read_reference = |(index, scope): (usize, Scope)| {
+            (scope.read_reference(&definition)).with_context(|| format!("{name} {}", index + 1))
+        };
+        let scopes = list_scopes(root, message_type)?.into_iter().enumerate();
+        let references = scopes.map(read_reference).collect::<Result<Vec<_>>>()?;
         if message_type == MessageType::Return {
             check_return_header(root, &references)?;
         }
@@ -115,6 +137,24 @@ impl ReferringMessage {
             references,
         })
     }
+}
+
+/// Parses an `OrgnlMsgNmId` in any spelling. A text that names no message between banks, such as `MT103`, stands for a payment.
+fn parse_original_type(definition: &str) -> Result<MessageType> {
+    let text = definition
+        .to_ascii_lowercase()
+        .replace(['.', '_', '-', ' '], "");
+    let mut types = MessageType::ALL.into_iter();
+    match types.find(|message_type| text.contains(&message_type.get_name().replace('.', ""))) {
+        Some(MessageType::StatusReport | MessageType::StatusRequest) => {}
+        Some(message_type) => return Ok(message_type),
+        None => ensure!(
+            !text.contains("pacs") && !text.contains("camt"),
+            "OrgnlMsgNmId is {}, a type of message that this network does not carry",
+            quote_cell(definition)
+        ),
+    }
+    Ok(MessageType::CreditTransfer)
 }
 
 fn check_return_header(root: &Element, references: &[Reference]) -> Result<()> {
@@ -136,12 +176,18 @@ fn check_return_header(root: &Element, references: &[Reference]) -> Result<()> {
         .map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
-/// Reads the transactions of `root`. With its `definition`, each follow-up gets its document.
-pub(crate) fn read_references(
+/// Reads the own fields of the follow-up in a payload.
+pub(crate) fn read_only_follow_up(
     root: &Element,
     message_type: MessageType,
-    definition: Option<&str>,
-) -> Result<Vec<Reference>> {
+) -> Result<FollowUpFields> {
+    match list_scopes(root, message_type)?[..] {
+        [scope] => scope.read_follow_up(None),
+        _ => bail!("the document does not have exactly one transaction"),
+    }
+}
+
+fn list_scopes(root: &Element, message_type: MessageType) -> Result<Vec<Scope<'_>>> {
     let (group_name, name) = message_type.get_transaction_names();
     let header_name = group_name.map_or("GrpHdr", |_| "Assgnmt");
     let header = root
@@ -167,24 +213,15 @@ pub(crate) fn read_references(
         (1..=MAX_MESSAGE_TRANSACTIONS).contains(&count),
         "the message has {count} transactions, expected 1 to {MAX_MESSAGE_TRANSACTIONS}"
     );
-    let read_transaction = |(index, &(group, transaction))| {
-        let scope = Scope {
-            message_type,
-            root,
-            header,
-            group,
-            transaction,
-            is_only_transaction: count == 1,
-        };
-        scope
-            .read_reference(definition)
-            .with_context(|| format!("{name} {}", index + 1))
+    let create_scope = |(group, transaction)| Scope {
+        message_type,
+        root,
+        header,
+        group,
+        transaction,
+        is_only_transaction: count == 1,
     };
-    transactions
-        .iter()
-        .enumerate()
-        .map(read_transaction)
-        .collect()
+    Ok(transactions.into_iter().map(create_scope).collect())
 }
 
 impl<'a> Scope<'a> {
@@ -192,17 +229,68 @@ impl<'a> Scope<'a> {
         self.transaction.find_text(path)
     }
 
-    /// Returns the element of the group that describes the original message, unless there are several.
-    fn find_original_group(self) -> Option<&'a Element> {
-        let mut groups = self
-            .group
-            .children
-            .iter()
-            .filter(|child| child.name.starts_with("OrgnlGrpInf"));
-        groups.next().filter(|_| groups.next().is_none())
+    /// Lists the elements of the group that may describe the original message.
+    fn list_original_groups(self) -> Vec<&'a Element> {
+        let children = self.group.children.iter();
+        let mut groups =
+            Vec::from_iter(children.filter(|child| child.name.starts_with("OrgnlGrpInf")));
+        if let Some(id) = self
+            .find_text("OrgnlGrpInf/OrgnlMsgId")
+            .filter(|_| groups.len() > 1)
+        {
+            groups.retain(|group| group.find_text("OrgnlMsgId") == Some(id));
+        }
+        groups
     }
 
-    fn read_reference(self, definition: Option<&str>) -> Result<Reference> {
+    /// Returns the element of the group that describes the original message, unless several may.
+    fn find_original_group(self) -> Option<&'a Element> {
+        let groups = self.list_original_groups();
+        groups.first().copied().filter(|_| groups.len() == 1)
+    }
+
+    fn read_original_type(self) -> Result<MessageType> {
+        let definitions = match self.find_text("OrgnlGrpInf/OrgnlMsgNmId") {
+            Some(definition) => vec![definition],
+            None => (self.list_original_groups().into_iter())
+                .filter_map(|group| group.find_text("OrgnlMsgNmId"))
+                .collect(),
+        };
+        let types = definitions
+            .into_iter()
+            .map(parse_original_type)
+            .collect::<Result<Vec<_>>>()?;
+        ensure!(
+            types.iter().all(|message_type| *message_type == types[0]),
+            "the original groups name several types of message; give the transaction its own OrgnlGrpInf"
+        );
+        Ok(types
+            .first()
+            .copied()
+            .unwrap_or(MessageType::CreditTransfer))
+    }
+
+    /// Fails if a quoted element is repeated, since only the first one would be compared.
+    fn check_single_quotations(self) -> Result<()> {
+        let own = self.transaction.children.iter();
+        let nested =
+            (self.transaction.iter_children("OrgnlTxRef")).flat_map(|parent| &parent.children);
+        let mut names = BTreeSet::new();
+        for Element { name, .. } in own
+            .filter(|child| child.name.starts_with("Orgnl"))
+            .chain(nested)
+        {
+            ensure!(
+                names.insert(name),
+                "{} is given more than once",
+                quote_cell(name)
+            );
+        }
+        Ok(())
+    }
+
+    fn read_reference(self, definition: &str) -> Result<Reference> {
+        self.check_single_quotations()?;
         let read_id = |name| self.find_text(name).map(Box::from);
         let ids = TransferIds {
             instruction_id: read_id("OrgnlInstrId"),
@@ -224,43 +312,55 @@ impl<'a> Scope<'a> {
                 group.find_text("OrgnlMsgNmId")?.to_owned(),
             ))
         };
-        let amount = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"]
+        let amounts = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"]
             .into_iter()
-            .find_map(|path| self.transaction.find_element(path));
-        let date = self
-            .find_text("OrgnlIntrBkSttlmDt")
-            .or(self.find_text("OrgnlTxRef/IntrBkSttlmDt"));
+            .filter_map(|path| self.transaction.find_element(path));
+        let dates = ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"]
+            .into_iter()
+            .filter_map(|path| self.find_text(path));
         let parse_date = |text| {
             normalize_date(text)
                 .parse()
                 .ok()
                 .with_context(|| format!("the original's date {} is invalid", quote_cell(text)))
         };
-        let read_account = |path| {
-            Some((
-                path,
-                self.transaction
-                    .find_element("OrgnlTxRef")?
-                    .find_text(path)?
-                    .to_owned(),
-            ))
-        };
+        let debtor_member = self.find_debtor_member();
+        let mut agents = self.read_agents(debtor_member.is_some())?;
+        let mut counterparty = Vec::new();
+        if self.message_type == MessageType::StatusRequest {
+            counterparty = std::mem::take(&mut agents.instructing);
+            agents.instructed.clear();
+        }
+        let quotation = self.transaction.find_element("OrgnlTxRef");
         Ok(Reference {
-            accounts: ACCOUNT_PATHS.into_iter().filter_map(read_account).collect(),
-            date: date.map(parse_date).transpose()?,
+            accounts: quotation.map(read_accounts).unwrap_or_default(),
+            dates: dates.map(parse_date).collect::<Result<_>>()?,
             ids,
             message: group.and_then(read_message),
-            amount: amount.map(read_amount).transpose()?,
-            agents: self.read_agents()?,
+            original_type: self.read_original_type()?,
+            amounts: amounts.map(read_amount).collect::<Result<_>>()?,
+            agents,
+            debtor_member,
+            counterparty,
             action: match self.message_type {
                 MessageType::StatusReport => self.read_answer()?,
                 MessageType::StatusRequest => Action::RequestStatus,
-                _ => Action::FollowUp(self.read_follow_up(definition)?),
+                _ => Action::FollowUp(self.read_follow_up(Some(definition))?),
             },
         })
     }
 
-    fn read_agents(self) -> Result<Agents> {
+    fn find_debtor_member(self) -> Option<AccountId> {
+        let institution = self
+            .transaction
+            .find_element("OrgnlTxRef/DbtrAgt/FinInstnId")?;
+        let name = institution
+            .find_text("Nm")
+            .filter(|_| institution.children.len() == 1);
+        name?.parse().ok()
+    }
+
+    fn read_agents(self, has_debtor_member: bool) -> Result<Agents> {
         let read_relay = |paths: [&str; 3]| -> Result<Vec<RoutingId>> {
             let mut ids = Vec::new();
             for (parent, path) in [self.transaction, self.header]
@@ -275,11 +375,12 @@ impl<'a> Scope<'a> {
         let receiver = read_relay(["InstdAgt", "Assgne/Agt", "Assgne"])?;
         let (mut instructing, instructed) = match self.message_type {
             MessageType::Recall => (sender, receiver),
-            // Either bank of the payment may ask.
-            MessageType::StatusRequest => Default::default(),
             _ => (receiver, sender),
         };
-        let debtor = read_agent(self.transaction, "OrgnlTxRef/DbtrAgt")?;
+        let debtor = match has_debtor_member {
+            true => Vec::new(),
+            false => read_agent(self.transaction, "OrgnlTxRef/DbtrAgt")?,
+        };
         if debtor.is_empty() && instructing.is_empty() {
             instructing = read_agent(self.transaction, "RtrChain/CdtrAgt")?;
         }
@@ -288,6 +389,7 @@ impl<'a> Scope<'a> {
             creditor: read_agent(self.transaction, "OrgnlTxRef/CdtrAgt")?,
             instructing,
             instructed,
+            ..Agents::default()
         })
     }
 
@@ -311,16 +413,18 @@ impl<'a> Scope<'a> {
             self.transaction.iter_children("TxSts").nth(1).is_none(),
             "TxSts is given more than once"
         );
-        let group_status = self
-            .find_original_group()
-            .and_then(|group| group.find_text("GrpSts"));
-        match self.find_text("TxSts").or(group_status) {
-            Some(status)
-                if matches!(group_status, Some("ACCP" | "RJCT"))
-                    && group_status != Some(status) =>
-            {
-                bail!("TxSts contradicts GrpSts")
-            }
+        let groups = self.list_original_groups().into_iter();
+        let mut group_statuses = Vec::from_iter(groups.map(|group| group.find_text("GrpSts")));
+        group_statuses.dedup();
+        let is_contradicted = |status| {
+            let contradicts = |other: &Option<&str>| {
+                matches!(other, Some("ACCP" | "RJCT")) && *other != Some(status)
+            };
+            !group_statuses.is_empty() && group_statuses.iter().all(contradicts)
+        };
+        let group_status = group_statuses.first().filter(|_| group_statuses.len() == 1);
+        match self.find_text("TxSts").or(group_status.copied().flatten()) {
+            Some(status) if is_contradicted(status) => bail!("TxSts contradicts GrpSts"),
             Some("ACCP") => Ok(Action::Accept),
             Some("RJCT") => Ok(Action::Reject(self.read_reason("StsRsnInf"))),
             status => bail!(
@@ -331,11 +435,7 @@ impl<'a> Scope<'a> {
     }
 
     fn read_follow_up(self, definition: Option<&str>) -> Result<FollowUpFields> {
-        let (id_name, reason_name) = match self.message_type {
-            MessageType::Return => ("RtrId", "RtrRsnInf"),
-            MessageType::Recall => ("CxlId", "CxlRsnInf"),
-            _ => ("CxlStsId", "CxlStsRsnInf"),
-        };
+        let (id_name, reason_name) = get_follow_up_names(self.message_type);
         if self.message_type == MessageType::RecallRefusal {
             self.check_refusal()?;
         }

@@ -1,12 +1,11 @@
 //! Writes the message for a transaction that carries no usable document, such as one of `vatrena pay`.
 
-use anyhow::Result;
 use jiff::Timestamp;
-use vatrena_types::{self as types, CurrencyCode, Day, RoutingId, Uetr};
+use vatrena_types::{self as types, AccountId, CurrencyCode, Day, RoutingId, Uetr};
 
-use crate::pacs002::{MAX_ID_CHARS, replace_illegal_characters};
-use crate::pacs008::NOT_PROVIDED;
-use crate::xml::{Element, sort_message};
+use crate::pacs002::{MAX_ID_CHARS, MAX_INFORMATION_CHARS, replace_illegal_characters};
+use crate::pacs008::{NOT_PROVIDED, fits_id_element};
+use crate::xml::Element;
 use crate::{Document, MessageType, TransferIds};
 
 /// The length of `Max140Text`, the type of a name and of a line of remittance.
@@ -23,6 +22,8 @@ pub struct PaymentSummary {
     pub date: Option<Day>,
     pub debtor_agent: Option<RoutingId>,
     pub creditor_agent: Option<RoutingId>,
+    /// The name of the payer's member, which is written if there is no `debtor_agent`.
+    pub debtor_member: Option<AccountId>,
 }
 
 /// The header of a message that Vatrena creates.
@@ -39,7 +40,10 @@ pub struct PaymentTexts<'a> {
     pub debtor_name: &'a str,
     pub creditor_name: &'a str,
     pub remittance: &'a str,
-    pub attributes: &'a [(String, String)],
+    /// The accounts of the debtor and of the creditor.
+    pub accounts: [Option<&'a str>; 2],
+    /// The attributes, and the ids that no element states unchanged, each with its name.
+    pub supplements: Vec<(&'a str, &'a str)>,
 }
 
 /// A return, a recall or the refusal of a recall.
@@ -67,7 +71,49 @@ pub(crate) fn split_text(name: &str, text: &str, max_chars: usize) -> Vec<Elemen
         .collect()
 }
 
-fn create_agent(name: &str, id: Option<&RoutingId>) -> Element {
+/// Returns the names of the own id and of the reason in the transaction of a follow-up.
+pub(crate) fn get_follow_up_names(message_type: MessageType) -> (&'static str, &'static str) {
+    match message_type {
+        MessageType::Return => ("RtrId", "RtrRsnInf"),
+        MessageType::Recall => ("CxlId", "CxlRsnInf"),
+        _ => ("CxlStsId", "CxlStsRsnInf"),
+    }
+}
+
+/// Returns a `SplmtryData` with all of `text`, unless that is empty.
+pub(crate) fn create_supplement(name: &str, text: &str) -> Option<Element> {
+    let value = create_text("Envlp/Value", text, usize::MAX)?;
+    let location = create_text("PlcAndNm", name, MAX_LINE_CHARS);
+    Some(create_group("SplmtryData", [location, Some(value)]))
+}
+
+impl PaymentTexts<'_> {
+    fn iter_supplements(&self) -> impl Iterator<Item = Element> {
+        let names = [
+            ("Dbtr/Nm", self.debtor_name),
+            ("Cdtr/Nm", self.creditor_name),
+        ];
+        let long_names =
+            (names.into_iter()).filter(|(_, text)| text.chars().count() > MAX_LINE_CHARS);
+        (long_names.chain(self.supplements.iter().copied()))
+            .filter_map(|(name, text)| create_supplement(name, text))
+    }
+}
+
+/// An account that its element cannot state unchanged is omitted.
+fn create_account(name: &str, text: Option<&str>) -> Option<Element> {
+    let text = text.filter(|text| fits_id_element(text) && text.chars().count() < MAX_ID_CHARS)?;
+    let path = match AccountId::parse_iban(text).is_ok_and(|iban| iban.as_str() == text) {
+        true => "Id/IBAN",
+        false => "Id/Othr/Id",
+    };
+    Some(Element::create_group(
+        name,
+        [Element::create_leaf(path, text)],
+    ))
+}
+
+pub(crate) fn create_agent(name: &str, id: Option<&RoutingId>) -> Element {
     let (path, text) = match id.map(RoutingId::as_str) {
         Some(id) if RoutingId::parse_bic(id).is_ok() => ("FinInstnId/BICFI", id),
         Some(id) => ("FinInstnId/ClrSysMmbId/MmbId", id),
@@ -76,7 +122,10 @@ fn create_agent(name: &str, id: Option<&RoutingId>) -> Element {
     Element::create_group(name, [Element::create_leaf(path, text)])
 }
 
-fn create_amount(name: &str, amount: &Option<(String, CurrencyCode)>) -> Option<Element> {
+pub(crate) fn create_amount(
+    name: &str,
+    amount: &Option<(String, CurrencyCode)>,
+) -> Option<Element> {
     let (number, currency) = amount.as_ref()?;
     Some(Element::create_amount(
         name,
@@ -85,8 +134,8 @@ fn create_amount(name: &str, amount: &Option<(String, CurrencyCode)>) -> Option<
     ))
 }
 
-fn create_date(date: Option<Day>) -> Option<Element> {
-    Some(Element::create_leaf("IntrBkSttlmDt", date?.to_string()))
+pub(crate) fn create_date(name: &str, date: Option<Day>) -> Option<Element> {
+    Some(Element::create_leaf(name, date?.to_string()))
 }
 
 fn create_group<const N: usize>(name: &str, children: [Option<Element>; N]) -> Element {
@@ -116,12 +165,9 @@ impl MessageHeader {
         header
     }
 
-    fn create_assignment(
-        &self,
-        sender: Option<&RoutingId>,
-        receiver: Option<&RoutingId>,
-    ) -> Element {
-        let create_party = |name, id| Element::create_group(name, [create_agent("Agt", id)]);
+    fn create_assignment(&self, [sender, receiver]: [&Element; 2]) -> Element {
+        let create_party =
+            |name, agent: &Element| Element::create_group(name, [agent.copy_as("Agt")]);
         let id = Element::create_leaf("Id", &*self.id);
         Element::create_group(
             "Assgnmt",
@@ -137,7 +183,7 @@ impl MessageHeader {
 
 impl TransferIds {
     /// Returns the elements of `PmtId`, each with `prefix` before its name.
-    fn create_elements(&self, prefix: &str) -> impl Iterator<Item = Element> + use<> {
+    pub(crate) fn create_elements(&self, prefix: &str) -> impl Iterator<Item = Element> + use<> {
         let create_id = |name, id: &Option<Box<str>>| {
             create_text(&[prefix, name].concat(), id.as_deref()?, MAX_ID_CHARS)
         };
@@ -176,34 +222,33 @@ impl PaymentSummary {
         group.into_iter().chain(self.ids.create_elements("Orgnl"))
     }
 
+    /// Returns `DbtrAgt` and `CdtrAgt`.
+    pub(crate) fn create_agents(&self) -> [Element; 2] {
+        let debtor = match (&self.debtor_agent, self.debtor_member) {
+            (None, Some(name)) => Element::create_leaf("DbtrAgt/FinInstnId/Nm", name.as_str()),
+            (id, _) => create_agent("DbtrAgt", id.as_ref()),
+        };
+        [
+            debtor,
+            create_agent("CdtrAgt", self.creditor_agent.as_ref()),
+        ]
+    }
+
     /// Returns `OrgnlTxRef`, unless it would be empty.
     pub(crate) fn create_original_reference(&self) -> Option<Element> {
+        let [debtor, creditor] = self.create_agents();
         let children = [
             create_amount("IntrBkSttlmAmt", &self.amount),
-            create_date(self.date),
-            self.debtor_agent
-                .as_ref()
-                .map(|id| create_agent("DbtrAgt", Some(id))),
-            self.creditor_agent
-                .as_ref()
-                .map(|id| create_agent("CdtrAgt", Some(id))),
+            create_date("IntrBkSttlmDt", self.date),
+            (self.debtor_agent.is_some() || self.debtor_member.is_some()).then_some(debtor),
+            self.creditor_agent.is_some().then_some(creditor),
         ];
         Some(create_group("OrgnlTxRef", children)).filter(|element| !element.children.is_empty())
     }
 }
 
 impl Document {
-    /// The result is valid unless an amount has more digits than ISO 20022 allows.
-    fn from_children(
-        message_type: MessageType,
-        children: impl IntoIterator<Item = Element>,
-    ) -> Self {
-        let mut root = Element::create_group(message_type.get_root_name(), children);
-        sort_message(&mut root, message_type.get_definition());
-        Self { message_type, root }
-    }
-
-    /// Creates a pacs.008. Each attribute becomes a `SplmtryData`.
+    /// Creates a pacs.008.
     pub fn create_transfer(
         header: &MessageHeader,
         payment: &PaymentSummary,
@@ -219,77 +264,67 @@ impl Document {
             ))
         };
         let lines = split_text("Ustrd", texts.remittance, MAX_LINE_CHARS);
+        let [debtor_agent, creditor_agent] = payment.create_agents();
         let mut transaction = create_group(
             "CdtTrfTxInf",
             [
                 Some(Element::create_group("PmtId", ids.create_elements(""))),
                 is_instant.then(|| Element::create_leaf("PmtTpInf/LclInstrm/Cd", "INST")),
                 create_amount("IntrBkSttlmAmt", &payment.amount),
-                create_date(payment.date),
+                create_date("IntrBkSttlmDt", payment.date),
                 Some(Element::create_leaf("ChrgBr", "SLEV")),
                 create_party("Dbtr", texts.debtor_name),
-                Some(create_agent("DbtrAgt", payment.debtor_agent.as_ref())),
-                Some(create_agent("CdtrAgt", payment.creditor_agent.as_ref())),
+                create_account("DbtrAcct", texts.accounts[0]),
+                Some(debtor_agent),
+                Some(creditor_agent),
                 create_party("Cdtr", texts.creditor_name),
+                create_account("CdtrAcct", texts.accounts[1]),
                 (!lines.is_empty()).then(|| Element::create_group("RmtInf", lines)),
             ],
         );
-        transaction
-            .children
-            .extend(texts.attributes.iter().filter_map(|(name, text)| {
-                let value = create_text("Envlp/Value", text, usize::MAX)?;
-                Some(create_group(
-                    "SplmtryData",
-                    [create_text("PlcAndNm", name, MAX_LINE_CHARS), Some(value)],
-                ))
-            }));
+        transaction.children.extend(texts.iter_supplements());
         Self::from_children(
             MessageType::CreditTransfer,
             [header.create_settlement_header(), transaction],
         )
     }
 
-    /// Creates a pacs.004, a camt.056 or a camt.029.
+    /// Creates a pacs.004, a camt.056 or a camt.029. The remittance in `texts` explains its reason.
     pub fn create_follow_up(
         header: &MessageHeader,
         follow_up: &FollowUpSummary,
         original: &PaymentSummary,
+        texts: &PaymentTexts,
     ) -> Self {
         let message_type = follow_up.message_type;
-        let (debtor_agent, creditor_agent) = (
-            original.debtor_agent.as_ref(),
-            original.creditor_agent.as_ref(),
-        );
+        let [debtor_agent, creditor_agent] = &original.create_agents();
         let refusal = |path| Some(Element::create_leaf(path, "RJCR"));
-        let (id_name, reason_name, headers, fields) = match message_type {
+        let (headers, fields) = match message_type {
             MessageType::Return => (
-                "RtrId",
-                "RtrRsnInf",
                 [Some(header.create_settlement_header()), None],
                 [
                     create_amount("RtrdIntrBkSttlmAmt", &follow_up.amount),
-                    create_date(follow_up.date),
+                    create_date("IntrBkSttlmDt", follow_up.date),
                 ],
             ),
             MessageType::Recall => (
-                "CxlId",
-                "CxlRsnInf",
                 [
-                    Some(header.create_assignment(debtor_agent, creditor_agent)),
+                    Some(header.create_assignment([debtor_agent, creditor_agent])),
                     None,
                 ],
                 [None, None],
             ),
             _ => (
-                "CxlStsId",
-                "CxlStsRsnInf",
                 [
-                    Some(header.create_assignment(creditor_agent, debtor_agent)),
+                    Some(header.create_assignment([creditor_agent, debtor_agent])),
                     refusal("Sts/Conf"),
                 ],
                 [refusal("TxCxlSts"), None],
             ),
         };
+        let (id_name, reason_name) = get_follow_up_names(message_type);
+        let mut reason = split_text("AddtlInf", texts.remittance, MAX_INFORMATION_CHARS);
+        reason.push(Element::create_leaf("Rsn/Cd", follow_up.reason.as_str()));
         let (group_name, name) = message_type.get_transaction_names();
         let mut transaction = create_group(
             name,
@@ -299,10 +334,7 @@ impl Document {
                     follow_up.id.as_deref().unwrap_or(&header.id),
                     MAX_ID_CHARS,
                 ),
-                Some(Element::create_leaf(
-                    &format!("{reason_name}/Rsn/Cd"),
-                    follow_up.reason.as_str(),
-                )),
+                Some(Element::create_group(reason_name, reason)),
                 original.create_original_reference(),
             ],
         );
@@ -314,31 +346,7 @@ impl Document {
         if let Some(group_name) = group_name {
             transaction = Element::create_group(group_name, [transaction]);
         }
-        Self::from_children(
-            message_type,
-            headers.into_iter().flatten().chain([transaction]),
-        )
-    }
-
-    /// Adds what the sender has omitted of the ids and of the `OrgnlTxRef` of `original`.
-    pub fn complete_original(mut self, original: &PaymentSummary) -> Result<Self> {
-        let additions = original
-            .ids
-            .create_elements("Orgnl")
-            .chain(original.create_original_reference());
-        add_missing_children(self.find_transaction()?, additions);
-        Ok(Self::from_children(self.message_type, self.root.children))
-    }
-}
-
-fn add_missing_children(parent: &mut Element, additions: impl IntoIterator<Item = Element>) {
-    for addition in additions {
-        match parent.find_element_mut(&addition.name) {
-            Some(present) if present.name == "OrgnlTxRef" => {
-                add_missing_children(present, addition.children)
-            }
-            Some(_) => {}
-            None => parent.children.push(addition),
-        }
+        let children = headers.into_iter().flatten().chain([transaction]);
+        Self::from_children(message_type, children.chain(texts.iter_supplements()))
     }
 }

@@ -302,6 +302,8 @@ impl NamedRow {
             document: stated.document,
         };
         row.refusals.extend(check_payload_size(&row.payment).err());
+        row.refusals
+            .extend(row.payment.check_round_trip(genesis).err());
         row
     }
 }

@@ -17,7 +17,7 @@ mod row;
 mod status;
 
 pub use accounts::{Accounts, NamedRows, Payer, PayerError, check_settlement_account};
-pub use agent::{Agent, Delivery, Finding, Inquiry, OutgoingMessage};
+pub use agent::{Agent, Delivery, Finding, Inquiry, Mismatch, OutgoingMessage, StoredPayment};
 pub use binding::{Binding, BindingState};
 pub use kind::PaymentKind;
 pub use marker::RowsMarker;

@@ -16,6 +16,9 @@ pub(crate) const SOURCE_ATTRIBUTE: &str = "source";
 /// What precedes the `MsgId` in that attribute.
 pub(crate) const MESSAGE_SOURCE_PREFIX: &str = "message ";
 
+/// The clear attribute by which a `Void` records that it stands for an instant payment.
+const INSTANT_ATTRIBUTE: (&str, &str) = ("PmtTpInf/LclInstrm/Cd", "INST");
+
 /// The accounts and the amount of a payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Transfer {
@@ -266,7 +269,10 @@ impl Payment {
         attempt: Attempt,
         key: &impl MessageSigner,
     ) -> Result<Transaction, TransactionError> {
+        let (name, value) = INSTANT_ATTRIBUTE;
+        let is_instant = matches!(self.kind, PaymentKind::Instant { .. });
         let details = PaymentDetails {
+            attributes: Vec::from_iter(is_instant.then(|| (name.to_owned(), value.to_owned()))),
             member: self.details.member,
             namespace: self.details.namespace,
             uetr: self.details.uetr,
@@ -458,6 +464,14 @@ fn find_batch_source(details: &PaymentDetails) -> Option<&str> {
 fn iter_row_dates(details: &PaymentDetails) -> impl Iterator<Item = &str> {
     let attributes = details.attributes.iter();
     attributes.filter_map(|(name, text)| (name == CSV_DATE_ATTRIBUTE).then_some(text.as_str()))
+}
+
+/// Returns whether `transaction` is the `Void` of an instant payment.
+pub(crate) fn is_instant_void(transaction: &Transaction) -> bool {
+    let (name, value) = INSTANT_ATTRIBUTE;
+    matches!(transaction.get_body().operation, Operation::Void { .. })
+        && (transaction.get_details())
+            .is_some_and(|details| get_attribute(details, name) == Some(value))
 }
 
 /// Returns whether `transaction` has one of `ids`, whichever member it is of.

@@ -158,6 +158,12 @@ impl Sender {
         Ok(answer)
     }
 
+    /// Returns the earliest business date from today on that the network accepts.
+    pub(crate) fn compute_first_date(&self) -> Day {
+        let now_ms = self.client.get_ledger_time_ms();
+        Day::from_timestamp_ms(now_ms).max(self.get_genesis().get_rules().compute_horizon(now_ms))
+    }
+
     /// Sends `answer`, signed with the payee's `key`. Returns whether it has ended the reservation as it asks.
     /// If not, only a lookup shows the payment's state.
     pub async fn send_answer(
@@ -165,9 +171,7 @@ impl Sender {
         answer: Answer,
         key: &impl MessageSigner,
     ) -> Result<bool, SendError> {
-        let now_ms = self.client.get_ledger_time_ms();
-        let date = Day::from_timestamp_ms(now_ms)
-            .max(self.get_genesis().get_rules().compute_horizon(now_ms));
+        let date = self.compute_first_date();
         let Answer {
             member,
             payee,

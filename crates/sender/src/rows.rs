@@ -95,9 +95,23 @@ impl Sender {
         void_reason: Option<ReasonCode>,
         (signer, key): (AccountId, &impl MessageSigner),
     ) -> Result<Decision, SendError> {
-        let Some(reason) = void_reason else {
-            return self.encrypt_and_send(payment, key).await;
+        let decision = match void_reason {
+            None => self.encrypt_and_send(payment, key).await?,
+            Some(reason) => self.send_void(payment, reason, (signer, key)).await?,
         };
+        for marker in payment.list_reuse_markers(&decision, self.compute_first_date()) {
+            self.send_void(&marker, ReasonCode::NARRATIVE, (signer, key))
+                .await?;
+        }
+        Ok(decision)
+    }
+
+    async fn send_void(
+        &self,
+        payment: &Payment,
+        reason: ReasonCode,
+        (signer, key): (AccountId, &impl MessageSigner),
+    ) -> Result<Decision, SendError> {
         let sign_void = |attempt| payment.sign_void(signer, (reason, ""), attempt, key);
         Box::pin(self.send_transaction(payment, key, sign_void)).await
     }

@@ -146,14 +146,15 @@ class HubTraffic:
         calls = [
             (debtor, messages.format_payment(transfer), transfer),
             (debtor, messages.format_payment(other), other),
-            (debtor, messages.format_status_request(transfer), transfer),
+            (debtor, messages.format_status_request(transfer, is_complete=True), transfer),
+            (debtor, messages.format_status_request(other, is_complete=True), other),
             (debtor, messages.format_payment(different), different),
             (debtor, messages.format_status_request(different), different),
         ]
         self._post_concurrently(self._random.sample(calls, 3))
 
     def _recall_payment(self, transfer: Transfer) -> None:
-        recall = messages.format_recall(transfer, transfer.tx_id)
+        recall = messages.format_recall(transfer, transfer.tx_id, is_complete=True)
         self._post_concurrently([(transfer.debtor_bank, recall, transfer)] * 2)
         if self._random.randrange(2):
             refusal = messages.format_recall_refusal(transfer, f"R-{transfer.amount}")

@@ -123,13 +123,15 @@ def format_answer(transfer: Transfer, reason: str = "") -> str:
     return _format_document(MessageType.STATUS, _format_group_header(), transaction)
 
 
-def format_status_request(transfer: Transfer, message_name: str = "") -> str:
+def format_status_request(
+    transfer: Transfer, message_name: str = "", *, is_complete: bool = False
+) -> str:
     """With a `message_name` such as `pacs.004.001.09`, ask about that message under these ids."""
     group = format_element("OrgnlMsgId", "UNKNOWN"), format_element("OrgnlMsgNmId", message_name)
     contents = (
         message_name and format_element("OrgnlGrpInf", *group),
         _format_original_ids(transfer),
-        _format_original_reference(transfer),
+        _format_original_reference(transfer, is_complete=is_complete),
     )
     transaction = format_element("TxInf", *contents)
     return _format_document(MessageType.STATUS_REQUEST, _format_group_header(), transaction)
@@ -150,7 +152,7 @@ def format_return(transfer: Transfer, return_id: str, amount: Decimal, reason: s
     return _format_document(MessageType.RETURN, header, transaction)
 
 
-def format_recall(transfer: Transfer, recall_id: str) -> str:
+def format_recall(transfer: Transfer, recall_id: str, *, is_complete: bool = False) -> str:
     transaction = format_element(
         "Undrlyg/TxInf",
         format_element("CxlId", recall_id),
@@ -158,7 +160,7 @@ def format_recall(transfer: Transfer, recall_id: str) -> str:
         _format_amount("OrgnlIntrBkSttlmAmt", transfer.amount),
         format_element("OrgnlIntrBkSttlmDt", transfer.date),
         _format_reason("CxlRsnInf", "DUPL"),
-        _format_original_reference(transfer),
+        _format_original_reference(transfer, is_complete=is_complete),
     )
     assignment = _format_assignment(transfer.debtor_bank, transfer.creditor_bank)
     return _format_document(MessageType.RECALL, assignment, transaction)
@@ -235,9 +237,16 @@ def _format_original_ids(transfer: Transfer) -> str:
     return _format_ids(transfer, "Orgnl")
 
 
-def _format_original_reference(transfer: Transfer) -> str:
-    date = format_element("IntrBkSttlmDt", transfer.date)
-    return format_element("OrgnlTxRef", date, _format_agents(transfer))
+def _format_original_reference(transfer: Transfer, *, is_complete: bool = False) -> str:
+    """A complete one also tells apart two payments with equal ids, date and `EndToEndId`."""
+    return format_element(
+        "OrgnlTxRef",
+        _format_amount("IntrBkSttlmAmt", transfer.amount) * is_complete,
+        format_element("IntrBkSttlmDt", transfer.date),
+        format_element("DbtrAcct/Id/IBAN", CUSTOMER_IBANS[0] * is_complete),
+        _format_agents(transfer),
+        format_element("CdtrAcct/Id/IBAN", transfer.creditor_iban * is_complete),
+    )
 
 
 def _format_transfer(transfer: Transfer) -> str:

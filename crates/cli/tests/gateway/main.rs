@@ -4,6 +4,7 @@ mod connections;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod hub;
+mod round_trips;
 
 use harness::changes::{prepare_change, submit_change};
 use harness::{Devnet, Process, Signal, send_signal};

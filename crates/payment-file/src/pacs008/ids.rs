@@ -3,6 +3,7 @@
 use anyhow::{Error, Result, bail};
 use vatrena_types::{IdField, PaymentDetails, PaymentId, Reference, Uetr};
 
+use super::short_ids::parse_quoted_reference;
 use super::{INSTRUCTION_ID_ATTRIBUTE, TRANSACTION_ID_ATTRIBUTE};
 use crate::problems::{ReasonCode::InvalidFormat, Refusals, quote_cell};
 use crate::row::{normalize_text, parse_reference, parse_uetr};
@@ -19,7 +20,7 @@ pub const ID_ATTRIBUTES: [&str; 3] = [
 ];
 
 /// The identifiers of a transaction, as the file has them.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct TransferIds {
     pub instruction_id: Option<Box<str>>,
     pub end_to_end_id: Option<Box<str>>,
@@ -76,10 +77,16 @@ impl TransferIds {
         (ids, details)
     }
 
+    /// Returns the `EndToEndId`, unless it is absent or `NOTPROVIDED`.
+    pub fn get_end_to_end_id(&self) -> Option<&str> {
+        get_provided(&self.end_to_end_id)
+    }
+
+    /// Returns the id in `field`. A short form yields the id that it stands for.
     pub fn parse_id(&self, field: IdField) -> Result<Option<PaymentId>> {
         let id = self.get_text(field).map(|text| match field {
             IdField::Uetr => parse_uetr(text).map(PaymentId::Uetr),
-            _ => parse_reference(get_element_name(field), text).map(PaymentId::Reference),
+            _ => parse_quoted_reference(get_element_name(field), text).map(PaymentId::Reference),
         });
         id.transpose().map_err(Error::msg)
     }
@@ -98,7 +105,8 @@ impl TransferIds {
         )
     }
 
-    fn get_text(&self, field: IdField) -> Option<&str> {
+    /// Returns the text in `field`, unless it is absent or `NOTPROVIDED`.
+    pub fn get_text(&self, field: IdField) -> Option<&str> {
         get_provided(match field {
             IdField::Uetr => &self.uetr,
             IdField::Reference => &self.transaction_id,

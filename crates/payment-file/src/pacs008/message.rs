@@ -10,11 +10,11 @@ use super::Message;
 use super::transaction::{SharedFields, parse_amount, parse_transaction};
 use crate::amount::Decimal;
 use crate::dates::{check_is_due, compute_last_due_date};
-use crate::document::{check_document_size, encode_document, parse_time_ms};
+use crate::document::{check_document_size, check_round_trip, encode_document, parse_time_ms};
 use crate::problems::{ReasonCode, Refusal, Refusals, quote_cell};
 use crate::row::{RowList, sum_amounts};
 use crate::xml::{Element, Leaf, Leaves, XmlReader};
-use crate::{Document, MessageType, ReadOptions};
+use crate::{MessageType, ReadOptions};
 
 /// The offset of the earliest time zone.
 const MAX_UTC_OFFSET_HOURS: i8 = 14;
@@ -110,6 +110,11 @@ pub fn read_message(
     ensure!(!transfers.is_empty(), "the message has no transactions");
     transfers.shrink_to_fit();
     let rows = &mut list.rows[first_index..];
+    if has_supplement {
+        for transfer in rows.iter().flat_map(|row| &row.transfer) {
+            check_round_trip(MessageType::CreditTransfer, &transfer.document)?;
+        }
+    }
     totals
         .check_amounts(rows.iter().map(|row| {
             (
@@ -146,12 +151,9 @@ fn append_supplement(supplement: &Element, list: &mut RowList, first_index: usiz
     let transfers = list.rows[first_index..]
         .iter_mut()
         .flat_map(|row| &mut row.transfer);
-    for (index, transfer) in transfers.enumerate() {
+    for transfer in transfers {
         transfer.document = [&*transfer.document, &text].concat().into();
         check_document_size(&transfer.document)?;
-        if index == 0 {
-            Document::parse(MessageType::CreditTransfer, &transfer.document)?;
-        }
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod ids;
 mod message;
+mod short_ids;
 mod transaction;
 
 use jiff::Timestamp;
@@ -10,6 +11,7 @@ use vatrena_types::PaymentDetails;
 pub(crate) use ids::NOT_PROVIDED;
 pub use ids::{ID_ATTRIBUTES, TransferIds};
 pub(crate) use message::{Totals, check_settlement_method, read_message};
+pub(crate) use short_ids::fits_id_element;
 pub(crate) use transaction::{convert_to_attributes, is_instant, parse_amount, read_agent};
 
 /// The attribute with a transaction's settlement date: its own, that of its message, or else empty.

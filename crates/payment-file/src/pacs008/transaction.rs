@@ -172,6 +172,7 @@ pub fn parse_transaction(
         ]
         .concat(),
         instructed: [&fields.instructed_agent[..], &group_fields.instructed_agent].concat(),
+        proprietary: list_proprietary_ids(tree),
     };
     let mut take_name =
         |path| normalize_text(&leaves.take_text(path, refusals).unwrap_or_default());
@@ -353,6 +354,23 @@ pub fn read_agent(parent: &Element, path: &str) -> Result<Vec<RoutingId>> {
         .0
         .pop()
         .map_or(Ok(ids), |refusal| Err(refusal.into()))
+}
+
+/// Lists the ids of the debtor agent and of the creditor agent of `transaction` that are not stated as a BIC.
+fn list_proprietary_ids(transaction: &Element) -> Vec<RoutingId> {
+    let institutions = ["DbtrAgt/FinInstnId", "CdtrAgt/FinInstnId"].into_iter();
+    let institutions = institutions.filter_map(|path| transaction.find_element(path));
+    let parse_ids = |institution: &Element, paths: [&str; 2]| {
+        paths.map(|path| RoutingId::parse_bic(institution.find_text(path)?).ok())
+    };
+    let bics = Vec::from_iter(
+        (institutions.clone()).flat_map(|institution| parse_ids(institution, ["BICFI", "BIC"])),
+    );
+    institutions
+        .flat_map(|institution| parse_ids(institution, ["ClrSysMmbId/MmbId", "Othr/Id"]))
+        .filter(|id| !bics.contains(id))
+        .flatten()
+        .collect()
 }
 
 /// Returns the ids of an agent. Its name, address and branch only describe the same bank.

@@ -2,13 +2,17 @@
 //!
 //! What that version cannot express moves to a `SplmtryData` of the message, whose `PlcAndNm` is its former path.
 
+use std::collections::BTreeMap;
+
 use super::Element;
 use super::grammar::{Field, Type, TypeIndex, Violation, check_element, check_message};
 
 /// The former name of an element, and the present one.
-const RENAMED_ELEMENTS: [(&str, &str); 4] = [
+const RENAMED_ELEMENTS: [(&str, &str); 5] = [
     ("BIC", "BICFI"),
     ("BICOrBEI", "AnyBIC"),
+    // The agent that takes a charge.
+    ("Pty", "Agt"),
     ("PrvsInstgAgt", "PrvsInstgAgt1"),
     ("PrvsInstgAgtAcct", "PrvsInstgAgt1Acct"),
 ];
@@ -31,18 +35,19 @@ const ESSENTIAL_PARENTS: [&str; 10] = [
 pub fn convert_message(root: &Element, message_name: &str) -> Result<Element, Violation> {
     let mut supplements = Vec::new();
     let type_index = TypeIndex::from_message_name(message_name);
-    let mut converted = convert_element(root, &root.name, type_index, "", &mut supplements)?;
+    let path = format!("/{}", root.name);
+    let mut converted = convert_element(root, &root.name, type_index, &path, &mut supplements)?;
     converted.children.extend(supplements);
     check_message(&mut converted, message_name)?;
     Ok(converted)
 }
 
-/// Returns the content of `element` under `name`. `parent_path` is empty for the root.
+/// Returns the content of `element` under `name`. `path` is that of `element`.
 fn convert_element(
     element: &Element,
     name: &str,
     type_index: TypeIndex,
-    parent_path: &str,
+    path: &str,
     supplements: &mut Vec<Element>,
 ) -> Result<Element, Violation> {
     let element_type = type_index.get_type();
@@ -52,20 +57,13 @@ fn convert_element(
         ..Element::new(name)
     };
     if let Some(field) = find_omitted_alternative(element, element_type) {
-        let child = convert_element(
-            element,
-            field.name,
-            field.type_index,
-            parent_path,
-            supplements,
-        );
+        let child = convert_element(element, field.name, field.type_index, path, supplements);
         converted = Element::create_group(name, [child?]);
     } else if element_type.get_fields().is_empty() {
         converted.children = element.children.clone();
     } else {
-        let path = format!("{parent_path}/{}", element.name);
         converted.children =
-            convert_children(element, element_type.get_fields(), &path, supplements)
+            convert_children(element, element_type.get_fields(), path, supplements)
                 .map_err(|error| error.add_parent(name))?;
     }
     check_element(&mut converted, type_index)?;
@@ -108,7 +106,15 @@ fn convert_children(
     let is_essential =
         ESSENTIAL_PARENTS.contains(&parent.name.as_str()) || path.matches('/').count() == 1;
     let mut groups = vec![Vec::new(); fields.len()];
+    let mut counts = BTreeMap::<_, usize>::new();
     for child in &parent.children {
+        // As in XPath, the first element with a name needs no position.
+        let count = counts.entry(&child.name).or_default();
+        *count += 1;
+        let path = &match count {
+            1 => format!("{path}/{}", child.name),
+            _ => format!("{path}/{}[{count}]", child.name),
+        };
         let supplement_count = supplements.len();
         if let Some(index) = find_field(fields, child)
             && let field = &fields[index]
@@ -123,7 +129,7 @@ fn convert_children(
                 Err(_) => supplements.truncate(supplement_count),
             }
         }
-        let location = Element::create_leaf("PlcAndNm", format!("{path}/{}", child.name));
+        let location = Element::create_leaf("PlcAndNm", path);
         let envelope = Element::create_group("Envlp", [child.clone()]);
         supplements.push(Element::create_group("SplmtryData", [location, envelope]));
     }

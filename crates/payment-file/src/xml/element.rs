@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quick_xml::escape::{escape, partial_escape};
 
 /// Only the prefix `xml` may be bound to it.
-const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
+pub(super) const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Element {
@@ -98,6 +98,23 @@ impl Element {
         })
     }
 
+    /// Removes the first child with `name`.
+    pub fn take_child(&mut self, name: &str) -> Option<Self> {
+        let index = self
+            .children
+            .iter()
+            .position(|child| child.has_name(name))?;
+        Some(self.children.remove(index))
+    }
+
+    /// Returns a copy with another `name`.
+    pub fn copy_as(&self, name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            ..self.clone()
+        }
+    }
+
     /// Returns the trimmed text at `path`, unless it is empty.
     pub fn find_text(&self, path: &str) -> Option<&str> {
         Some(self.find_element(path)?.text.trim()).filter(|text| !text.is_empty())
@@ -144,5 +161,7 @@ impl Element {
 }
 
 fn write_attribute(output: &mut String, name: &str, value: &str) {
-    output.extend([" ", name, "=\"", &escape(value), "\""]);
+    // A parser reads a literal tab or line feed in an attribute as a space.
+    let value = escape(value).replace('\t', "&#9;").replace('\n', "&#10;");
+    output.extend([" ", name, "=\"", &value, "\""]);
 }

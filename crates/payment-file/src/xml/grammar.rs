@@ -1,6 +1,6 @@
 //! Checks a message against the types in `grammar.txt`, as a validator of its XSD would.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt::{self, Display};
 use std::sync::LazyLock;
 
@@ -8,6 +8,7 @@ use jiff::civil::Date;
 use regex::Regex;
 
 use super::Element;
+use super::element::{Attribute, XML_NAMESPACE};
 use crate::pacs002::MAX_ID_CHARS;
 use crate::problems::quote_cell;
 use crate::row::normalize_text;
@@ -15,6 +16,9 @@ use crate::row::normalize_text;
 const TIME_PATTERN: &str = r"([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9](\.[0-9]+)?";
 const DATE_PATTERN: &str = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
 const OFFSET_PATTERN: &str = "(Z|[+-]((0[0-9]|1[0-3]):[0-5][0-9]|14:00))?";
+
+/// The elements that a hub selects as the transactions of a message.
+const TRANSACTION_NAMES: [&str; 3] = ["CdtTrfTxInf", "TxInf", "TxInfAndSts"];
 
 static GRAMMAR: LazyLock<Grammar> = LazyLock::new(|| Grammar::parse(include_str!("grammar.txt")));
 
@@ -58,6 +62,7 @@ struct Grammar {
     types: Vec<Type>,
     indexes: HashMap<&'static str, TypeIndex>,
     name_pattern: Regex,
+    namespace_pattern: Regex,
 }
 
 /// The first place at which a message differs from its grammar.
@@ -93,6 +98,17 @@ fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(&format!("^(?:{pattern})$")).expect("the patterns of the grammar are valid")
 }
 
+/// Returns the pattern of a URI reference of RFC 3986 that needs no escaping.
+fn create_namespace_pattern() -> String {
+    let plain = "-A-Za-z0-9._~!$()*+,;=";
+    let path = format!("[{plain}:@/]*");
+    let authority = format!("//([{plain}:]*@)?[{plain}]*(:[0-9]{{1,5}})?");
+    let absolute =
+        format!("[A-Za-z][-A-Za-z0-9+.]*:({authority}(/{path})?|/?([{plain}:@]{path})?)");
+    let suffix = format!("[{plain}:@/?]*");
+    format!(r"({absolute}|/?([{plain}@]+(/{path})?)?)(\?{suffix})?(#{suffix})?")
+}
+
 impl Grammar {
     fn parse(text: &'static str) -> Self {
         let lines = text.lines().filter(|line| !line.starts_with('#'));
@@ -106,6 +122,7 @@ impl Grammar {
                 .collect(),
             indexes,
             name_pattern: compile_pattern("[A-Za-z_À-ÖØ-öø-ÿ][-.0-9A-Za-z_À-ÖØ-öø-ÿ]*"),
+            namespace_pattern: compile_pattern(&create_namespace_pattern()),
         }
     }
 }
@@ -238,7 +255,7 @@ fn check_content(element: &mut Element, element_type: &Type) -> Result<(), Viola
             }
         }
         Type::Any => match &element.children[..] {
-            [child] => check_free_content(child),
+            [child] => check_free_content(child, None),
             _ => Err(Violation::new("needs exactly one element")),
         },
         _ if !element.children.is_empty() => Err(Violation::new("has elements, expected text")),
@@ -299,12 +316,28 @@ fn check_children(children: &mut [Element], fields: &[Field]) -> Result<(), Viol
 }
 
 /// Checks that `element` is well-formed when it is written, and that a lax validator finds no type for it.
-fn check_free_content(element: &Element) -> Result<(), Violation> {
+/// `parent_namespace` is `None` for that of the message.
+fn check_free_content(element: &Element, parent_namespace: Option<&str>) -> Result<(), Violation> {
     let is_name = |name: &str| GRAMMAR.name_pattern.is_match(name);
     let is_namespace = |namespace: &str| {
-        let is_valid =
-            |byte: u8| byte.is_ascii_alphanumeric() || b"-._~:/?#@!$()*+,;=".contains(&byte);
-        namespace.bytes().all(is_valid) && !namespace.starts_with("http://www.w3.org/2000/xmlns")
+        GRAMMAR.namespace_pattern.is_match(namespace)
+            && !namespace.starts_with("http://www.w3.org/2000/xmlns")
+    };
+    let mut attribute_names = BTreeSet::new();
+    let is_valid_attribute = |attribute: &Attribute| {
+        let Attribute {
+            namespace,
+            name,
+            value,
+        } = attribute;
+        is_name(name)
+            && is_namespace(namespace)
+            && value.chars().all(is_xml_character)
+            && (namespace != XML_NAMESPACE
+                || matches!(
+                    (&**name, &**value),
+                    ("lang", _) | ("space", "default" | "preserve")
+                ))
     };
     let namespace = element.namespace.as_deref();
     let is_valid = is_name(&element.name)
@@ -313,21 +346,29 @@ fn check_free_content(element: &Element) -> Result<(), Violation> {
         })
         && element.text.chars().all(is_xml_character)
         && element.attributes.iter().all(|attribute| {
-            is_name(&attribute.name)
-                && is_namespace(&attribute.namespace)
-                && attribute.value.chars().all(is_xml_character)
+            is_valid_attribute(attribute)
+                && attribute_names.insert((&attribute.namespace, &attribute.name))
         });
     if !is_valid {
         let name = quote_cell(&element.name);
         return Err(Violation::new(format_args!(
-            "has an invalid name, namespace or character in {name}"
+            "has an invalid name, namespace, attribute or character in {name}"
         )));
     }
-    let is_nested_message = element.name == "Document"
-        && namespace
-            .is_none_or(|namespace| namespace.contains(":pacs.") || namespace.contains(":camt."));
-    require(!is_nested_message, "has a Document of a payment message")?;
-    element.children.iter().try_for_each(check_free_content)
+    let may_be_payment = |namespace: Option<&str>| {
+        namespace.is_none_or(|namespace| {
+            namespace.is_empty() || namespace.contains(":pacs.") || namespace.contains(":camt.")
+        })
+    };
+    let is_nested_message = element.name == "Document" && may_be_payment(namespace);
+    let namespace = namespace.or(parent_namespace);
+    let is_nested_transaction =
+        TRANSACTION_NAMES.contains(&element.name.as_str()) && may_be_payment(namespace);
+    require(
+        !is_nested_message && !is_nested_transaction,
+        format_args!("has a {} of a payment message", element.name),
+    )?;
+    (element.children.iter()).try_for_each(|child| check_free_content(child, namespace))
 }
 
 fn is_xml_character(character: char) -> bool {

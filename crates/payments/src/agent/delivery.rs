@@ -1,20 +1,22 @@
 //! The messages that an entry of a member's feed yields.
 //!
-//! The sender of a payload is not trusted. A document is forwarded only if it is valid and agrees with what
-//! the ledger has enforced. Any other entry gets a message that is built from the ledger's fields.
+//! The sender of a payload is not trusted. If its document is valid and is about the entry, the customer data in it
+//! is forwarded under the ledger's fields. Any other entry gets a message that has only the ledger's fields.
+//! Neither choice depends on the directory, so a later reader of the entry makes the same one.
 
 use anyhow::{Context, Result, ensure};
 use vatrena_payment_file::{
-    Action, Decimal, Document, FollowUpSummary, MessageHeader, MessageType, PaymentTexts,
-    format_status_report,
+    Decimal, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts,
+    ReasonCode, Refusal, TransferIds, format_status_report,
 };
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Digest, IdField, Outcome, PaymentId, ReservationKey, RoutingId,
-    SettlementReceipt, Transaction, ValidatorIndex,
+    AccountId, CurrencyCode, Day, Digest, Genesis, IdField, Operation, Outcome, PaymentDetails,
+    PaymentId, ReservationKey, SettlementProof, SettlementReceipt, Transaction,
 };
 
-use super::Agent;
-use crate::{Decision, PaymentKind, Transfer};
+use super::{Agent, Side};
+use crate::payment::is_instant_void;
+use crate::{Decision, Payment, PaymentKind, Transfer};
 
 /// The hexadecimal digits of a generated `MsgId`.
 const MESSAGE_ID_DIGITS: usize = 32;
@@ -35,148 +37,236 @@ pub struct Delivery {
     pub unreadable_reservation: Option<(AccountId, ReservationKey)>,
 }
 
+/// A payment or a follow-up that has executed.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    transaction: &'a Transaction,
+    kind: PaymentKind,
+    transfer: Transfer,
+    timestamp_ms: u64,
+}
+
+impl<'a> Entry<'a> {
+    fn new(transaction: &'a Transaction, proof: &SettlementProof) -> Option<Self> {
+        let (kind, transfer) = PaymentKind::from_transaction(transaction)?;
+        Some(Self {
+            transaction,
+            kind,
+            transfer,
+            timestamp_ms: proof.header.timestamp_ms,
+        })
+    }
+
+    fn get_original(self) -> Option<Self> {
+        let original = self.transaction.get_original()?;
+        Self::new(&original.transaction, &original.proof)
+    }
+
+    /// Returns the business date, or else the day of the block.
+    fn get_date(self) -> Day {
+        (self.transaction.get_business_date()).unwrap_or(Day::from_timestamp_ms(self.timestamp_ms))
+    }
+
+    fn create_header(self) -> MessageHeader {
+        create_header(
+            self.transaction,
+            self.kind.get_message_type(),
+            self.timestamp_ms,
+        )
+    }
+}
+
+impl Payment {
+    /// Fails if the payee is a settlement account, and the ids would not reach the hub of that bank in a form
+    /// by which it can answer or return the payment.
+    pub fn check_round_trip(&self, genesis: &Genesis) -> Result<(), Refusal> {
+        let is_delivered = self.has_ids()
+            && self.details.original.is_none()
+            && (self.transfer)
+                .is_some_and(|transfer| genesis.find_settling_member(transfer.payee).is_some());
+        if !is_delivered {
+            return Ok(());
+        }
+        let ids = TransferIds::from_claims(&self.details, None, true);
+        // A document is forwarded with the ids that it has.
+        let has_other_text = !self.document.is_empty()
+            && [
+                (&self.details.reference, &ids.transaction_id),
+                (&self.details.instruction_id, &ids.instruction_id),
+            ]
+            .into_iter()
+            .any(|(claim, text)| claim.is_some() && text.is_none());
+        (ids.has_lookup_id() && !has_other_text).then_some(()).ok_or_else(|| {
+            ReasonCode::InvalidFormat.with_message(
+                "the payee is a settlement account, and its bank could not quote the payment's id in ISO 20022: \
+                 expected a UUID, or at most 35 characters that are neither NOTPROVIDED nor a reserved short form",
+            )
+        })
+    }
+}
+
 impl Agent<'_> {
-    pub fn deliver_entry(self, entry: &SettlementReceipt) -> Delivery {
+    pub fn deliver_entry(self, receipt: &SettlementReceipt) -> Delivery {
         let mut delivery = Delivery::default();
-        let (transaction, outcome) = (&entry.transaction, entry.proof.outcome);
-        let Some((kind, transfer)) = PaymentKind::from_transaction(transaction) else {
-            return delivery;
-        };
-        let is_receiver = self.is_own_account(transfer.payee, transfer.currency);
-        if is_receiver && matches!(outcome, Outcome::Settled | Outcome::Reserved) {
-            let document = match self.read_document(entry, kind, transfer) {
-                // Its pacs.008 was delivered with the reservation.
-                Ok(_) if entry.is_resolution() => None,
-                Ok(document) => Some(document),
-                Err(error) => {
-                    delivery.payload_error = Some(error);
-                    let key = ReservationKey::from_transaction(transaction)
-                        .filter(|_| outcome == Outcome::Reserved);
-                    delivery.unreadable_reservation = key.map(|key| (transfer.payee, key));
-                    key.is_none().then(|| {
-                        self.synthesize_document(entry, kind, transfer, &PaymentTexts::default())
-                    })
-                }
-            };
+        let (transaction, outcome) = (&receipt.transaction, receipt.proof.outcome);
+        // The pacs.008 of a resolution belongs to its reservation.
+        if let Some(entry) = Entry::new(transaction, &receipt.proof)
+            && self.is_payee(transaction)
+            && matches!(outcome, Outcome::Settled | Outcome::Reserved)
+            && !receipt.is_resolution()
+        {
+            let document = self
+                .read_document(entry)
+                .map_err(|error| delivery.payload_error = Some(error));
+            let key = ReservationKey::from_transaction(transaction).filter(|_| document.is_err());
+            delivery.unreadable_reservation = key.map(|key| (entry.transfer.payee, key));
+            if key.is_none() {
+                let document = document
+                    .unwrap_or_else(|()| self.synthesize_document(entry, &PaymentTexts::default()));
+                delivery.messages.push(OutgoingMessage {
+                    message_type: entry.kind.get_message_type(),
+                    xml: document.format_xml(),
+                });
+            }
+        }
+        // The ids of a duplicate name another payment, to which a hub would apply the status.
+        if self.is_own_instant_payment(transaction)
+            && outcome != Outcome::Reserved
+            && !outcome.is_duplicate()
+        {
+            let message_type = MessageType::StatusReport;
+            let header =
+                create_header(transaction, message_type, receipt.proof.header.timestamp_ms);
+            let status = Decision::from_outcome(receipt).get_iso_status(self.genesis);
+            let xml = format_status_report(
+                &header,
+                None,
+                &[(self.summarize_payment(transaction), status)],
+            );
             delivery
                 .messages
-                .extend(document.map(|document| OutgoingMessage {
-                    message_type: kind.get_message_type(),
-                    xml: document.format_xml(),
-                }));
-        }
-        let is_final = outcome != Outcome::Reserved && !outcome.is_duplicate();
-        if transaction.is_instant_payment()
-            && is_final
-            && (is_receiver || self.is_own_account(transfer.payer, transfer.currency))
-        {
-            let status = Decision::from_outcome(entry).get_iso_status(self.genesis);
-            let header = create_header(entry, MessageType::StatusReport);
-            delivery.messages.push(OutgoingMessage {
-                message_type: MessageType::StatusReport,
-                xml: format_status_report(
-                    &header,
-                    None,
-                    &[(self.summarize_payment(transaction), status)],
-                ),
-            });
+                .push(OutgoingMessage { message_type, xml });
         }
         delivery
     }
 
-    fn read_document(
-        self,
-        entry: &SettlementReceipt,
-        kind: PaymentKind,
-        transfer: Transfer,
-    ) -> Result<Document> {
-        let transaction = &entry.transaction;
-        ensure!(
-            !transaction.has_unreadable_payload(),
-            "the payload cannot be decrypted"
-        );
-        let text = transaction.get_document();
-        if text.is_empty() {
-            return self.convert_details(entry, kind, transfer);
-        }
-        let document = Document::parse(kind.get_message_type(), text)?;
-        match transaction.get_original() {
-            None => self
-                .check_transfer(&document, transaction, transfer)
-                .map(|()| document),
-            Some(original) => {
-                self.check_follow_up(
-                    &document,
-                    transaction,
-                    (kind, transfer),
-                    &original.transaction,
-                )?;
-                document.complete_original(&self.summarize_payment(&original.transaction))
+    /// Returns whether `transaction` is an instant payment of a settlement account of this bank, or its `Void`.
+    fn is_own_instant_payment(self, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
+        match (body.operation, Transfer::from_transaction(transaction)) {
+            (Operation::Reserve { .. }, Some(transfer)) => self.is_party(transfer),
+            _ => {
+                is_instant_void(transaction)
+                    && self.genesis.find_settling_member(body.payer) == Some(self.member)
             }
         }
     }
 
-    /// Creates the message for a readable payload without a document.
-    fn convert_details(
-        self,
-        entry: &SettlementReceipt,
-        kind: PaymentKind,
-        transfer: Transfer,
-    ) -> Result<Document> {
-        let transaction = &entry.transaction;
-        if transaction.is_instant_payment() {
-            let summary = self.summarize_payment(transaction);
-            let has_id = summary.ids.uetr.is_some() || summary.ids.transaction_id.is_some();
-            ensure!(
-                has_id && summary.debtor_agent.is_some(),
-                "no answer could name the payment in ISO 20022"
-            );
+    fn read_document(self, entry: Entry) -> Result<Document> {
+        let transaction = entry.transaction;
+        ensure!(
+            !transaction.has_unreadable_payload(),
+            "the payload cannot be decrypted"
+        );
+        ensure!(
+            !transaction.is_instant_payment()
+                || TransferIds::from_transaction(transaction).has_lookup_id(),
+            "no answer could name the payment in ISO 20022"
+        );
+        let text = transaction.get_document();
+        if text.is_empty() {
+            return Ok(self.convert_details(entry));
         }
-        let remittance = String::from_utf8_lossy(transaction.get_remittance());
-        let mut texts = PaymentTexts {
-            remittance: &remittance,
-            ..PaymentTexts::default()
+        let mut document = Document::parse(entry.kind.get_message_type(), text)?;
+        let Some(original) = entry.get_original() else {
+            self.check_transfer(&document, entry)?;
+            if let PaymentKind::Instant { accepted_at_ms } = entry.kind {
+                document.write_acceptance_time(accepted_at_ms)?;
+            }
+            return document.write_transfer(&self.summarize_entry(entry));
         };
-        if let Some(details) = transaction.get_details() {
-            (texts.debtor_name, texts.creditor_name) =
-                (&details.debtor_name, &details.creditor_name);
-            texts.attributes = &details.attributes;
-        }
-        Ok(self.synthesize_document(entry, kind, transfer, &texts))
+        let follow_up = self
+            .summarize_follow_up(entry)
+            .context("there is no reason")?;
+        self.check_follow_up(&document, entry)?;
+        let original_message = (self.read_document(original))
+            .unwrap_or_else(|_| self.synthesize_document(original, &PaymentTexts::default()));
+        document.write_follow_up(
+            &follow_up,
+            &self.summarize_payment(original.transaction),
+            &original_message,
+        )
     }
 
-    fn synthesize_document(
-        self,
-        entry: &SettlementReceipt,
-        kind: PaymentKind,
-        transfer: Transfer,
-        texts: &PaymentTexts,
-    ) -> Document {
-        let (transaction, message_type) = (&entry.transaction, kind.get_message_type());
-        let (header, summary) = (
-            create_header(entry, message_type),
-            self.summarize_payment(transaction),
-        );
-        let Some((original, reason)) = transaction.get_original().zip(kind.get_reason()) else {
-            return Document::create_transfer(
+    /// Creates the message for a readable payload without a document.
+    fn convert_details(self, entry: Entry) -> Document {
+        let (transaction, no_details) = (entry.transaction, PaymentDetails::default());
+        let details = transaction.get_details().unwrap_or(&no_details);
+        let ids = TransferIds::from_transaction(transaction);
+        let altered_ids = [
+            (
+                "PmtId/InstrId",
+                details.instruction_id.as_ref().map(|id| id.as_str()),
+                &ids.instruction_id,
+            ),
+            (
+                "PmtId/EndToEndId",
+                Some(details.end_to_end_id.as_str()),
+                &ids.end_to_end_id,
+            ),
+            (
+                "PmtId/TxId",
+                details.reference.as_ref().map(|id| id.as_str()),
+                &ids.transaction_id,
+            ),
+        ]
+        .into_iter()
+        .filter_map(|(name, own, delivered)| {
+            Some((name, own.filter(|_| own != delivered.as_deref())?))
+        });
+        let attributes =
+            (details.attributes.iter()).map(|(name, text)| (name.as_str(), text.as_str()));
+        let texts = PaymentTexts {
+            debtor_name: &details.debtor_name,
+            creditor_name: &details.creditor_name,
+            remittance: &String::from_utf8_lossy(transaction.get_remittance()),
+            accounts: Side::BOTH.map(|side| self.find_customer_account(transaction, side)),
+            supplements: attributes.chain(altered_ids).collect(),
+        };
+        self.synthesize_document(entry, &texts)
+    }
+
+    fn synthesize_document(self, entry: Entry, texts: &PaymentTexts) -> Document {
+        let header = entry.create_header();
+        match self.summarize_follow_up(entry).zip(entry.get_original()) {
+            Some((follow_up, original)) => Document::create_follow_up(
                 &header,
-                &summary,
-                transaction.is_instant_payment(),
+                &follow_up,
+                &self.summarize_payment(original.transaction),
                 texts,
-            );
-        };
-        let follow_up = FollowUpSummary {
-            message_type,
-            id: summary.ids.transaction_id.map(String::from),
-            reason,
-            amount: self.format_transfer_amount(transfer),
-            date: summary.date,
-        };
-        Document::create_follow_up(
-            &header,
-            &follow_up,
-            &self.summarize_payment(&original.transaction),
-        )
+            ),
+            None => {
+                let is_instant = entry.transaction.is_instant_payment();
+                Document::create_transfer(&header, &self.summarize_entry(entry), is_instant, texts)
+            }
+        }
+    }
+
+    fn summarize_entry(self, entry: Entry) -> PaymentSummary {
+        PaymentSummary {
+            date: Some(entry.get_date()),
+            ..self.summarize_payment(entry.transaction)
+        }
+    }
+
+    fn summarize_follow_up(self, entry: Entry) -> Option<FollowUpSummary> {
+        Some(FollowUpSummary {
+            message_type: entry.kind.get_message_type(),
+            reason: entry.kind.get_reason()?,
+            id: (TransferIds::from_transaction(entry.transaction).transaction_id).map(String::from),
+            amount: self.format_transfer_amount(entry.transfer),
+            date: Some(entry.get_date()),
+        })
     }
 
     pub(super) fn is_same_amount(
@@ -193,40 +283,14 @@ impl Agent<'_> {
         })
     }
 
-    /// Fails if one of `ids` is a routing id of another member than `member`. The ledger has found `enforced_id` to be
-    /// that of `member`, so whoever has it in today's directory has taken it over since.
-    fn check_agent_ids(
-        self,
-        ids: [&[RoutingId]; 2],
-        member: ValidatorIndex,
-        enforced_id: Option<&RoutingId>,
-    ) -> Result<()> {
-        let find_owner = |id| {
-            self.genesis
-                .find_member(&self.directory.find_agent(id)?.name)
-        };
-        let successor = enforced_id.and_then(find_owner);
-        for id in ids.into_iter().flatten() {
-            ensure!(
-                find_owner(id).is_none_or(|owner| owner == member || Some(owner) == successor),
-                "agent {id} is another member"
-            );
-        }
-        Ok(())
-    }
-
-    fn check_transfer(
-        self,
-        document: &Document,
-        transaction: &Transaction,
-        transfer: Transfer,
-    ) -> Result<()> {
-        let stated = document.read_transfer()?;
+    /// Fails if `document` may be that of another payment, so that its customers are not those of `entry`.
+    fn check_transfer(self, document: &Document, entry: Entry) -> Result<()> {
+        let (stated, transaction) = (document.read_transfer()?, entry.transaction);
         let header = transaction
             .get_payment_header()
             .context("the transaction has no details")?;
         ensure!(
-            self.is_same_amount(stated.amount, transfer),
+            self.is_same_amount(stated.amount, entry.transfer),
             "the amount is not the ledger's"
         );
         ensure!(
@@ -239,101 +303,59 @@ impl Agent<'_> {
             && ids.parse_id(IdField::Reference)?
                 == header.reference.clone().map(PaymentId::Reference)
             && (instruction_id.is_none()
-                || ids.parse_id(IdField::InstructionId)? == instruction_id);
+                || ids.parse_id(IdField::InstructionId)? == instruction_id)
+            && ids.parse_sequence()?.is_none();
         ensure!(
             has_same_ids && transaction.has_ids(),
             "the ids are not the ledger's"
         );
         let agents = &stated.agents;
-        for (ids, relay_ids, enforced_id, member) in [
-            (
-                &agents.debtor,
-                &agents.instructing,
-                &header.debtor_agent,
-                header.member,
-            ),
-            (
-                &agents.creditor,
-                &agents.instructed,
-                &header.creditor_agent,
-                self.member,
-            ),
+        for (side, ids, relay_ids) in [
+            (Side::Debtor, &agents.debtor, &agents.instructing),
+            (Side::Creditor, &agents.creditor, &agents.instructed),
         ] {
             let named_ids = if ids.is_empty() { relay_ids } else { ids };
             ensure!(
-                enforced_id
-                    .as_ref()
-                    .is_some_and(|id| named_ids.contains(id)),
+                (side.get_signed_agent(transaction)).is_some_and(|id| named_ids.contains(id)),
                 "the agents are not the ledger's"
             );
-            self.check_agent_ids([ids, relay_ids], member, enforced_id.as_ref())?;
         }
-        Ok(())
+        // An answer or a return that quotes the delivered fields must select the payment.
+        self.compare_details(ids, &stated.accounts, transaction)
+            .map_err(|mismatch| mismatch.refusal)
+            .context("the document contradicts the payload's details")
     }
 
-    fn check_follow_up(
-        self,
-        document: &Document,
-        transaction: &Transaction,
-        (kind, transfer): (PaymentKind, Transfer),
-        original: &Transaction,
-    ) -> Result<()> {
-        let reference = document.read_reference()?;
-        let (Action::FollowUp(fields), Some(header), Some(original_header)) = (
-            &reference.action,
-            transaction.get_payment_header(),
-            original.get_payment_header(),
-        ) else {
-            anyhow::bail!("the original has no ids");
-        };
+    /// Fails if `document` may be that of another follow-up than `entry`.
+    fn check_follow_up(self, document: &Document, entry: Entry) -> Result<()> {
+        let fields = document.read_follow_up()?;
+        let header = entry.transaction.get_payment_header();
         ensure!(
-            header.reference.as_ref() == Some(&fields.id),
+            header.is_some_and(|header| header.reference.as_ref() == Some(&fields.id)),
             "the id is not the ledger's"
         );
         ensure!(
-            kind.get_reason() == Some(fields.reason),
+            entry.kind.get_reason() == Some(fields.reason),
             "the reason is not the ledger's"
         );
         ensure!(
-            fields
-                .amount
-                .is_none_or(|amount| self.is_same_amount(amount, transfer)),
+            (fields.amount).is_none_or(|amount| self.is_same_amount(amount, entry.transfer)),
             "the amount is not the ledger's"
         );
-        self.check_quoted_amount(&reference, original)?;
-        let member = original_header.member;
-        let mut ids = reference.ids.list_lookup_ids()?.into_iter();
-        ensure!(
-            ids.all(|id| original.has_claim(&Claim::Payment { member, id })),
-            "the original's ids are not the ledger's"
-        );
-        let creditor = match kind {
-            PaymentKind::Recall(_) => self.member,
-            _ => header.member,
-        };
-        let agents = &reference.agents;
-        self.check_agent_ids(
-            [&agents.debtor, &agents.instructing],
-            member,
-            original_header.debtor_agent.as_ref(),
-        )?;
-        self.check_agent_ids(
-            [&agents.creditor, &agents.instructed],
-            creditor,
-            original_header.creditor_agent.as_ref(),
-        )
+        Ok(())
     }
 }
 
-fn create_header(entry: &SettlementReceipt, message_type: MessageType) -> MessageHeader {
+fn create_header(
+    transaction: &Transaction,
+    message_type: MessageType,
+    created_at_ms: u64,
+) -> MessageHeader {
     let digest = Digest::hash_value(
         "vatrena/6/message-id",
-        &(entry.transaction.get_id(), message_type.get_name()),
+        &(transaction.get_id(), message_type.get_name()),
     );
     let mut id = digest.to_string();
     id.truncate(MESSAGE_ID_DIGITS);
-    MessageHeader {
-        id,
-        created_at_ms: entry.proof.header.timestamp_ms,
-    }
+    MessageHeader { id, created_at_ms }
 }

@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
-use vatrena_payment_file::{Action, Document, FollowUpFields, MessageType, ReasonCode, Refusal};
+use vatrena_payment_file::{
+    Action, Document, FollowUpFields, MessageType, ReasonCode, Refusal, TransferIds,
+};
 use vatrena_types::{
-    AccountId, BusinessDateError, IdField, Original, Outcome, PaymentDetails, PaymentId,
-    SettlementReceipt, Transaction,
+    AccountId, BusinessDateError, Claim, MemberStatus, Original, Outcome, PaymentDetails,
+    PaymentId, SettlementReceipt,
 };
 
-use super::{Agent, Finding, Inquiry};
+use super::{Agent, Finding, Inquiry, Side};
 use crate::{Payment, PaymentKind, PlannedRow, RowStatus, StatusContext, Transfer};
 
 impl Agent<'_> {
@@ -38,7 +40,7 @@ impl Agent<'_> {
     }
 
     /// Returns the row for `fields`, the action of `inquiry`. If it is invalid, `void_signer` claims its id, so
-    /// that its rejection is final.
+    /// that its rejection is final. If `original` is uncertain, the row is not sendable, and its id stays unused.
     pub fn plan_follow_up(
         self,
         message_type: MessageType,
@@ -47,7 +49,29 @@ impl Agent<'_> {
         void_signer: AccountId,
     ) -> PlannedRow {
         let original = original.map_found(|receipt| Original::from_receipt(&receipt));
-        self.plan_with_original(message_type, (inquiry, fields), original, void_signer)
+        let signer = Some(void_signer).filter(|_| original.find_uncertainty().is_none());
+        let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
+        // The ledger blocks a return to such a bank, but would record a recall that no gateway delivers.
+        if let Some(member) = (row.payment.transfer)
+            .and_then(|transfer| self.genesis.find_settling_member(transfer.payee))
+            && self.genesis.get_member_status(member) == MemberStatus::Removed
+        {
+            let name = self.genesis.validators[member].name;
+            let message = format_args!("{name} was removed from the network");
+            row.refusals
+                .push(ReasonCode::BlockedAccount.with_message(message));
+        }
+        row
+    }
+
+    /// Returns the claim of the follow-up with `fields` itself.
+    pub fn get_own_claim(self, message_type: MessageType, fields: &FollowUpFields) -> Claim {
+        let namespace = get_kind(message_type, fields).get_namespace();
+        Claim::from_id(
+            namespace,
+            self.member,
+            PaymentId::Reference(fields.id.clone()),
+        )
     }
 
     /// Returns the row for `fields` with the status `Settled`, if `holder` shows that this message was sent before.
@@ -66,7 +90,7 @@ impl Agent<'_> {
         })?;
         let (original, signer) = (
             Finding::Found(original.clone().into()),
-            holder.transaction.get_body().payer,
+            Some(holder.transaction.get_body().payer),
         );
         let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
         let context = StatusContext {
@@ -83,13 +107,9 @@ impl Agent<'_> {
         message_type: MessageType,
         (inquiry, fields): (&Inquiry, &FollowUpFields),
         original: Finding<Box<Original>>,
-        void_signer: AccountId,
+        void_signer: Option<AccountId>,
     ) -> PlannedRow {
-        let kind = match message_type {
-            MessageType::Return => PaymentKind::Return(fields.reason),
-            MessageType::Recall => PaymentKind::Recall(fields.reason),
-            _ => PaymentKind::RecallRefusal(fields.reason),
-        };
+        let kind = get_kind(message_type, fields);
         let details = PaymentDetails {
             member: self.member,
             namespace: kind.get_namespace(),
@@ -108,25 +128,27 @@ impl Agent<'_> {
             },
             refusals: Vec::new(),
             has_member: true,
-            signer: Some(void_signer),
+            signer: void_signer,
             status: RowStatus::NotSent,
         };
         match self.derive_transfer(kind, (inquiry, fields), original) {
             Ok((transfer, receipt)) => {
                 let payment = &mut row.payment;
                 payment.transfer = Some(transfer);
+                // A resending can add an id to a payment. The other bank knows only those of the holder.
                 if !inquiry.is_about(&receipt.transaction) {
-                    payment.document =
-                        omit_added_ids(kind, (inquiry, fields), &receipt.transaction)
-                            .unwrap_or_default()
-                            .into();
+                    let ids = TransferIds::from_transaction(&receipt.transaction);
+                    let document = Document::parse(message_type, &fields.document);
+                    match document.and_then(|document| document.replace_original_ids(&ids)) {
+                        Ok(text) => payment.document = text.into(),
+                        Err(error) => row
+                            .refusals
+                            .push(ReasonCode::InvalidFormat.with_message(error)),
+                    }
                 }
                 payment.payee_member = match kind {
                     PaymentKind::Recall(_) => self.genesis.find_settling_member(transfer.payee),
-                    _ => receipt
-                        .transaction
-                        .get_payment_header()
-                        .map(|header| header.member),
+                    _ => self.find_side_member(&receipt.transaction, Side::Debtor),
                 };
                 payment.details.original = Some(receipt);
                 row.signer = Some(transfer.payer);
@@ -143,13 +165,16 @@ impl Agent<'_> {
         original: Finding<Box<Original>>,
     ) -> Result<(Transfer, Box<Original>), Refusal> {
         let refuse_original = |cause: &str| ReasonCode::NoOriginal.with_message(cause);
-        let Finding::Found(receipt) = original else {
-            self.check_quoted_date(inquiry)?;
-            return Err(refuse_original(
-                "this bank has no payment with these ids within the id window",
-            ));
+        let receipt = match original {
+            Finding::Found(receipt) => receipt,
+            Finding::Mismatch(mismatch) => return Err(mismatch.refusal),
+            Finding::Absent | Finding::Foreign => {
+                self.check_quoted_dates(inquiry)?;
+                return Err(refuse_original(
+                    "this bank has no payment with these ids and this debtor agent within the id window",
+                ));
+            }
         };
-        self.check_quotation(inquiry, &receipt.transaction)?;
         let original = Transfer::from_transaction(&receipt.transaction)
             .filter(|_| receipt.proof.outcome == Outcome::Settled)
             .ok_or_else(|| refuse_original("the original payment is not known to have settled"))?;
@@ -189,22 +214,10 @@ impl Agent<'_> {
     }
 }
 
-/// A resending can add an id to a payment. The other bank knows only the ids of `original`, which has settled.
-fn omit_added_ids(
-    kind: PaymentKind,
-    (inquiry, fields): (&Inquiry, &FollowUpFields),
-    original: &Transaction,
-) -> Result<String> {
-    let mut added_fields = Vec::new();
-    for field in [IdField::Uetr, IdField::Reference] {
-        if inquiry
-            .reference
-            .ids
-            .parse_id(field)?
-            .is_some_and(|id| !original.has_claim(&inquiry.create_claim(id)))
-        {
-            added_fields.push(field);
-        }
+fn get_kind(message_type: MessageType, fields: &FollowUpFields) -> PaymentKind {
+    match message_type {
+        MessageType::Return => PaymentKind::Return(fields.reason),
+        MessageType::Recall => PaymentKind::Recall(fields.reason),
+        _ => PaymentKind::RecallRefusal(fields.reason),
     }
-    Document::parse(kind.get_message_type(), &fields.document)?.omit_original_ids(&added_fields)
 }

@@ -1,81 +1,69 @@
-//! Which payment a message refers to, and the status that it gets.
+//! The members at which the ids in a message are looked up, and the status that the message gets.
 
-use anyhow::{Context, Result, ensure};
-use vatrena_payment_file::{
-    Action, MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus, quote_cell,
-};
+use anyhow::{Context, Result, bail, ensure};
+use vatrena_payment_file::{MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus};
 use vatrena_types::{
-    Claim, IdNamespace, Outcome, PaymentId, ReservationKey, SettlementReceipt, Transaction,
+    AccountId, Claim, IdNamespace, Outcome, PaymentId, ReservationKey, RoutingId, Transaction,
     ValidatorIndex,
 };
 
-use super::Agent;
-use crate::payment::has_any_id;
-use crate::{Decision, PaymentKind};
+use super::{Agent, Finding, StoredPayment};
 
 /// A [`Reference`] whose agents are resolved.
 #[derive(Debug)]
 pub struct Inquiry {
     pub reference: Reference,
-    /// The member that owns the ids.
-    pub(super) member: ValidatorIndex,
+    pub(super) message_type: MessageType,
+    /// The members that may own the ids, the likeliest first. Never empty. Today's directory only proposes them:
+    /// an agent may have moved since the payment.
+    pub(super) owners: Vec<ValidatorIndex>,
     pub(super) namespace: IdNamespace,
-    /// The member that it names as the debtor agent.
-    pub(super) debtor: Option<ValidatorIndex>,
-    /// The member that it names as the creditor agent, or as the receiver of a recall.
-    pub(super) creditor: Option<ValidatorIndex>,
+    /// The payer and the sequence of a payment without ids.
+    sequence: Option<(AccountId, u64)>,
     /// Never empty.
     pub(super) ids: Vec<PaymentId>,
 }
 
-/// What the lookups of an inquiry have shown.
-#[derive(Debug)]
-pub enum Finding<T> {
-    /// A transaction has all of its ids.
-    Found(T),
-    /// Its first id is proven to be unused.
-    Absent,
-    /// Its ids are another payment's, or the bank may not read them.
-    Foreign,
-}
-
-impl<T> Finding<T> {
-    pub fn map_found<U>(self, convert: impl FnOnce(T) -> U) -> Finding<U> {
-        match self {
-            Self::Found(value) => Finding::Found(convert(value)),
-            Self::Absent => Finding::Absent,
-            Self::Foreign => Finding::Foreign,
+impl Inquiry {
+    pub(super) fn list_claims(&self, owner: ValidatorIndex) -> Vec<Claim> {
+        match self.sequence {
+            Some((payer, sequence)) => vec![Claim::Sequence { payer, sequence }],
+            None => (self.ids.iter())
+                .map(|id| Claim::from_id(self.namespace, owner, id.clone()))
+                .collect(),
         }
     }
-}
 
-impl Inquiry {
-    pub fn iter_claims(&self) -> impl Iterator<Item = Claim> {
-        self.ids.iter().map(|id| self.create_claim(id.clone()))
-    }
-
-    pub(super) fn create_claim(&self, id: PaymentId) -> Claim {
-        Claim::from_id(self.namespace, self.member, id)
-    }
-
-    pub fn is_about(&self, transaction: &Transaction) -> bool {
-        self.iter_claims()
-            .all(|claim| transaction.has_claim(&claim))
+    /// Returns whether `transaction` has all of the ids, whichever member it is of.
+    pub(super) fn is_about(&self, transaction: &Transaction) -> bool {
+        let claims = self.list_claims(get_owner(transaction));
+        claims.iter().all(|claim| transaction.has_claim(claim))
     }
 
     /// Returns whether an earlier sending of this message can have found `transaction`.
     pub(super) fn may_have_named(&self, transaction: &Transaction) -> bool {
         let agents = &self.reference.agents;
-        let has_same_debtor = transaction.get_payment_header().is_some_and(|header| {
+        let has_same_debtor = transaction.get_payment_header().is_none_or(|header| {
             let mut stated_ids = agents.debtor.iter().chain(&agents.instructing);
-            header.member == self.member
+            self.owners.contains(&header.member)
                 || stated_ids.any(|id| Some(id) == header.debtor_agent.as_ref())
         });
-        has_same_debtor && has_any_id(transaction, self.ids.iter().cloned())
+        let claims = self.list_claims(get_owner(transaction));
+        has_same_debtor && claims.iter().any(|claim| transaction.has_claim(claim))
     }
 
-    pub fn get_reservation_key(&self) -> ReservationKey {
-        ReservationKey::new(self.member, &self.ids[0])
+    /// Returns whether the message quotes the agent that owns the ids.
+    pub(super) fn quotes_owner(&self) -> bool {
+        let agents = &self.reference.agents;
+        match is_sent_by_debtor(self.namespace) {
+            true => !agents.debtor.is_empty() || self.reference.debtor_member.is_some(),
+            false => !agents.creditor.is_empty(),
+        }
+    }
+
+    /// Returns the key under which an instant payment with these ids awaits its answer, if only one can.
+    pub fn get_reservation_key(&self) -> Option<ReservationKey> {
+        (self.owners.len() == 1).then(|| ReservationKey::new(self.owners[0], &self.ids[0]))
     }
 
     /// Returns the status of a payment whose answer, with or without a `rejection`, has taken effect.
@@ -93,6 +81,17 @@ impl Inquiry {
             ..PaymentSummary::default()
         }
     }
+}
+
+/// The claim of a sequence has no member, so any one serves for a transaction without details.
+fn get_owner(transaction: &Transaction) -> ValidatorIndex {
+    let header = transaction.get_payment_header();
+    header.map(|header| header.member).unwrap_or_default()
+}
+
+/// Returns whether the debtor's bank of a payment owns the ids in `namespace`.
+pub(super) fn is_sent_by_debtor(namespace: IdNamespace) -> bool {
+    matches!(namespace, IdNamespace::Payment | IdNamespace::Recall)
 }
 
 impl Agent<'_> {
@@ -117,75 +116,95 @@ impl Agent<'_> {
     }
 
     fn create_inquiry(self, message_type: MessageType, reference: Reference) -> Result<Inquiry> {
-        let mut refusals = Vec::new();
-        let agents = reference
-            .agents
-            .resolve_members(self.directory, &mut refusals);
-        // A status request may quote the unknown agent for which its payment was rejected.
-        if let Some(refusal) = refusals
-            .pop()
-            .filter(|_| message_type != MessageType::StatusRequest)
-        {
-            return Err(refusal.into());
+        let namespace = match reference.original_type {
+            MessageType::Return => IdNamespace::Return,
+            MessageType::Recall => IdNamespace::Recall,
+            MessageType::RecallRefusal => IdNamespace::RecallRefusal,
+            _ => IdNamespace::Payment,
+        };
+        // The ids of returns, recalls and payments may overlap.
+        ensure!(
+            message_type == MessageType::StatusRequest || namespace == IdNamespace::Payment,
+            "OrgnlMsgNmId is {}, but a {} can refer only to a payment; quote the ids and the message of that",
+            reference.original_type.get_name(),
+            message_type.get_name()
+        );
+        let sequence = match namespace {
+            IdNamespace::Payment => reference.ids.parse_sequence()?,
+            _ => None,
+        };
+        let mut owners = self.list_owners(message_type, &reference, namespace)?;
+        if sequence.is_some() {
+            owners = vec![self.member];
         }
-        let [debtor, creditor] =
-            [agents.debtor, agents.creditor].map(|agent| self.genesis.find_member(&agent?.0));
-        let check_own = |member: Option<ValidatorIndex>, role| {
+        if owners.is_empty() {
+            match reference.agents.debtor.first() {
+                Some(id) => bail!(
+                    "debtor agent {id} is not a member of the network; if it was, name that bank as InstdAgt or Assgne"
+                ),
+                None => bail!(
+                    "the debtor agent of the original payment is missing; state it in OrgnlTxRef/DbtrAgt"
+                ),
+            }
+        }
+        Ok(Inquiry {
+            ids: reference.ids.list_lookup_ids()?,
+            reference,
+            message_type,
+            owners,
+            namespace,
+            sequence,
+        })
+    }
+
+    fn list_owners(
+        self,
+        message_type: MessageType,
+        reference: &Reference,
+        namespace: IdNamespace,
+    ) -> Result<Vec<ValidatorIndex>> {
+        let list_members = |ids: [&[RoutingId]; 2]| {
+            Vec::from_iter(
+                ids.into_iter()
+                    .flatten()
+                    .filter_map(|id| self.find_agent(id)),
+            )
+        };
+        let agents = &reference.agents;
+        let mut debtors = list_members([&agents.debtor, &agents.instructing]);
+        let creditors = list_members([&agents.creditor, &agents.instructed]);
+        debtors.extend((reference.debtor_member).and_then(|name| self.genesis.find_member(&name)));
+        let check_own = |members: &[ValidatorIndex], ids: &[RoutingId], role| {
             ensure!(
-                member.is_none_or(|member| member == self.member),
+                members.contains(&self.member) || members.is_empty() && ids.is_empty(),
                 "only the {role} agent of a payment sends its {}, and that is not {}",
                 message_type.get_name(),
                 self.get_name()
             );
             Ok(())
         };
-        // The ids of returns, recalls and payments may overlap.
-        if let Some((_, definition)) = &reference.message
-            && message_type != MessageType::StatusRequest
-        {
-            ensure!(
-                parse_namespace(&reference) == IdNamespace::Payment,
-                "OrgnlMsgNmId is {}, but a {} can refer only to a payment; quote the ids and the message of that",
-                quote_cell(definition),
-                message_type.get_name()
-            );
-        }
-        let (member, namespace) = match message_type {
-            MessageType::StatusRequest => match parse_namespace(&reference) {
-                IdNamespace::Payment => (debtor.unwrap_or(self.member), IdNamespace::Payment),
-                namespace => (self.member, namespace),
-            },
+        let members = match message_type {
+            MessageType::StatusRequest => {
+                let senders = if is_sent_by_debtor(namespace) {
+                    debtors
+                } else {
+                    creditors
+                };
+                let counterparties = list_members([&reference.counterparty, &[]]);
+                [senders, vec![self.member], counterparties].concat()
+            }
             MessageType::Recall => {
-                check_own(debtor, "debtor").map(|()| (self.member, IdNamespace::Payment))?
+                check_own(&debtors, &agents.debtor, "debtor").map(|()| vec![self.member])?
             }
-            _ => {
-                check_own(creditor, "creditor")?;
-                let cause = "the debtor agent of the original payment is missing; state it in OrgnlTxRef/DbtrAgt";
-                (debtor.context(cause)?, IdNamespace::Payment)
-            }
+            _ => check_own(&creditors, &agents.creditor, "creditor").map(|()| debtors)?,
         };
-        let ids = reference.ids.list_lookup_ids()?;
-        Ok(Inquiry {
-            reference,
-            member,
-            namespace,
-            debtor,
-            creditor,
-            ids,
-        })
-    }
-
-    /// Returns whether the sender of `inquiry` is the bank that may send it about the transaction of `receipt`.
-    pub fn is_concerned(self, inquiry: &Inquiry, receipt: &SettlementReceipt) -> bool {
-        let transfer =
-            PaymentKind::from_transaction(&receipt.transaction).map(|(_, transfer)| transfer);
-        match inquiry.reference.action {
-            Action::Accept | Action::Reject(_) => self.is_payee(&receipt.transaction),
-            _ => {
-                inquiry.member == self.member
-                    || transfer.is_some_and(|transfer| self.is_party(transfer))
+        let mut owners = Vec::new();
+        for member in members {
+            if !owners.contains(&member) {
+                owners.push(member);
             }
         }
+        Ok(owners)
     }
 
     /// Returns what the report on `inquiry` quotes of its payment, `transaction`.
@@ -201,26 +220,20 @@ impl Agent<'_> {
         }
     }
 
-    /// Returns the status for a status request, or for an answer that had no effect. A found payment has its
-    /// transaction and its decision.
+    /// Returns the status for a status request, or for an answer that had no effect.
     pub fn report_finding(
         self,
         inquiry: &Inquiry,
-        finding: Finding<(Transaction, Decision)>,
+        finding: Finding<StoredPayment>,
     ) -> (PaymentSummary, TransferStatus) {
-        let stated = inquiry.summarize_reference();
-        let refusal = match (finding, self.check_quoted_date(inquiry)) {
-            (Finding::Found((transaction, decision)), _) => {
-                match self.check_quotation(inquiry, &transaction) {
-                    Ok(()) => {
-                        return (
-                            self.summarize_original(inquiry, &transaction),
-                            decision.get_iso_status(self.genesis),
-                        );
-                    }
-                    Err(refusal) => refusal,
-                }
+        let refusal = match (finding, self.check_quoted_dates(inquiry)) {
+            (Finding::Found(StoredPayment { receipt, decision }), _) => {
+                return (
+                    self.summarize_original(inquiry, &receipt.transaction),
+                    decision.get_iso_status(self.genesis),
+                );
             }
+            (Finding::Mismatch(mismatch), _) => mismatch.refusal,
             (_, Err(refusal)) => refusal,
             (Finding::Absent, _) => {
                 let period = match self.genesis.get_rules().id_window_days {
@@ -231,29 +244,11 @@ impl Agent<'_> {
                     "not received: no payment {period}has these ids so far; that is no rejection, since an attempt may still arrive"
                 ))
             }
-            (Finding::Foreign, _) => ReasonCode::Narrative.with_message(format_args!(
-                "unknown: {} can read no payment of its own that has all of these ids",
-                self.get_name()
-            )),
+            (Finding::Foreign, _) => self.describe_foreign_ids(),
         };
-        (stated, TransferStatus::Pending(Some(refusal)))
+        (
+            inquiry.summarize_reference(),
+            TransferStatus::Pending(Some(refusal)),
+        )
     }
-}
-
-/// A status request names a return, a recall or a refusal by `OrgnlMsgNmId`.
-fn parse_namespace(reference: &Reference) -> IdNamespace {
-    let definition = reference
-        .message
-        .as_ref()
-        .map_or_else(String::new, |(_, definition)| {
-            definition.to_ascii_lowercase()
-        });
-    [
-        (MessageType::Return, IdNamespace::Return),
-        (MessageType::Recall, IdNamespace::Recall),
-        (MessageType::RecallRefusal, IdNamespace::RecallRefusal),
-    ]
-    .into_iter()
-    .find(|(message_type, _)| definition.starts_with(message_type.get_name()))
-    .map_or(IdNamespace::Payment, |(_, namespace)| namespace)
 }

@@ -5,12 +5,13 @@ mod delivery;
 mod follow_up;
 mod inquiry;
 mod quotation;
+mod reuse;
+mod selection;
 
 use anyhow::Result;
 use foldhash::HashMap;
 use vatrena_payment_file::{
-    INSTRUCTION_ID_ATTRIBUTE, MessageType, PaymentFile, PaymentSummary, Problems, ReasonCode,
-    TransferIds,
+    MessageType, PaymentFile, PaymentSummary, Problems, ReasonCode, TransferIds,
 };
 use vatrena_types::{
     AccountId, CurrencyCode, Day, Directory, Genesis, RoutingId, Transaction, ValidatorIndex,
@@ -18,13 +19,50 @@ use vatrena_types::{
 };
 
 pub use delivery::{Delivery, OutgoingMessage};
-pub use inquiry::{Finding, Inquiry};
+pub use inquiry::Inquiry;
+pub use quotation::Mismatch;
+pub use selection::{Finding, StoredPayment};
 
-use crate::payment::{find_message_id, get_attribute};
+use crate::payment::find_message_id;
 use crate::{Accounts, FileOptions, NamedRows, Payer, PayerError, PaymentKind, Plan, Transfer};
 
-/// The length of an id in ISO 20022.
-const MAX_ID_CHARS: usize = 35;
+/// One of the two banks of a payment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Debtor,
+    Creditor,
+}
+
+impl Side {
+    const BOTH: [Self; 2] = [Self::Debtor, Self::Creditor];
+
+    fn select_value<T>(self, debtor: T, creditor: T) -> T {
+        match self {
+            Self::Debtor => debtor,
+            Self::Creditor => creditor,
+        }
+    }
+
+    fn get_name(self) -> &'static str {
+        self.select_value("debtor", "creditor")
+    }
+
+    /// Returns what precedes `IBAN` or `Othr/Id` in a pacs.008 transaction.
+    fn get_account_path(self) -> &'static str {
+        self.select_value("DbtrAcct/Id/", "CdtrAcct/Id/")
+    }
+
+    fn get_account(self, transfer: Transfer) -> AccountId {
+        self.select_value(transfer.payer, transfer.payee)
+    }
+
+    /// The ledger has found this id to be that of the side's member, unless it has rejected `payment`.
+    fn get_signed_agent(self, payment: &Transaction) -> Option<&RoutingId> {
+        let header = payment.get_payment_header()?;
+        self.select_value(&header.debtor_agent, &header.creditor_agent)
+            .as_ref()
+    }
+}
 
 /// One member, with the current state of the network.
 #[derive(Clone, Copy)]
@@ -107,6 +145,30 @@ impl Agent<'_> {
             || self.is_own_account(transfer.payee, transfer.currency)
     }
 
+    /// Returns the member that has `id` today.
+    fn find_agent(self, id: &RoutingId) -> Option<ValidatorIndex> {
+        self.genesis
+            .find_member(&self.directory.find_agent(id)?.name)
+    }
+
+    /// Returns the account of the customer on one side of `payment`: the ledger's or, for a settlement account, the
+    /// one in the payload.
+    fn find_customer_account(self, payment: &Transaction, side: Side) -> Option<&str> {
+        let body = payment.get_body();
+        let account = side.select_value(&body.payer, body.operation.get_target()?);
+        if self.genesis.find_settling_member(*account).is_none() {
+            return Some(account.as_str());
+        }
+        let is_account = |path: &str| {
+            matches!(
+                path.strip_prefix(side.get_account_path()),
+                Some("IBAN" | "Othr/Id")
+            )
+        };
+        let mut attributes = payment.get_details()?.attributes.iter();
+        attributes.find_map(|(path, text)| is_account(path).then_some(text.as_str()))
+    }
+
     fn find_routing_id(self, member: ValidatorIndex) -> Option<RoutingId> {
         let name = self.genesis.validators.get(usize::from(member))?.name;
         let profile = self
@@ -125,53 +187,32 @@ impl Agent<'_> {
         ))
     }
 
-    /// Returns what a message quotes of `transaction`. An id that ISO 20022 cannot represent is omitted.
+    /// Returns what a message quotes of `transaction`. An id that would not be read back as it is, is omitted.
+    ///
+    /// For a side without a signed agent, the log shows only the member. That is named by its present routing id,
+    /// since an answer must be addressed to that.
     pub fn summarize_payment(self, transaction: &Transaction) -> PaymentSummary {
         let payment = PaymentKind::from_transaction(transaction);
-        let transfer = payment.map(|(_, transfer)| transfer);
         let message_type = payment.map_or(MessageType::CreditTransfer, |(kind, _)| {
             kind.get_message_type()
         });
-        let mut summary = PaymentSummary {
-            amount: transfer
-                .filter(|transfer| transfer.amount > 0)
-                .and_then(|transfer| self.format_transfer_amount(transfer)),
+        let find_id = |side: Side| {
+            let signed_id = side.get_signed_agent(transaction).cloned();
+            signed_id.or_else(|| self.find_routing_id(self.find_side_member(transaction, side)?))
+        };
+        let debtor = self.find_side_member(transaction, Side::Debtor);
+        let debtor = debtor.and_then(|member| self.genesis.validators.get(usize::from(member)));
+        PaymentSummary {
+            message: (transaction.get_details().and_then(find_message_id))
+                .map(|id| (id.to_owned(), message_type.get_definition().to_owned())),
+            ids: TransferIds::from_transaction(transaction),
+            amount: payment
+                .filter(|(_, transfer)| transfer.amount > 0)
+                .and_then(|(_, transfer)| self.format_transfer_amount(transfer)),
             date: transaction.get_business_date(),
-            creditor_agent: transfer.and_then(|transfer| {
-                self.find_routing_id(self.genesis.find_settling_member(transfer.payee)?)
-            }),
-            ..PaymentSummary::default()
-        };
-        let Some(details) = transaction.get_details() else {
-            return summary;
-        };
-        let convert_id = |text: &str| {
-            (1..=MAX_ID_CHARS)
-                .contains(&text.chars().count())
-                .then(|| text.into())
-        };
-        let instruction_id = details.instruction_id.as_ref().map(|id| id.as_str());
-        summary.ids = TransferIds {
-            instruction_id: instruction_id
-                .or(get_attribute(details, INSTRUCTION_ID_ATTRIBUTE))
-                .and_then(convert_id),
-            end_to_end_id: convert_id(&details.end_to_end_id),
-            transaction_id: details
-                .reference
-                .as_ref()
-                .and_then(|id| convert_id(id.as_str())),
-            uetr: details
-                .uetr
-                .filter(|uetr| uetr.is_standard())
-                .map(|uetr| uetr.to_string().into()),
-        };
-        summary.message = find_message_id(details)
-            .map(|id| (id.to_owned(), message_type.get_definition().to_owned()));
-        summary.debtor_agent = details
-            .debtor_agent
-            .clone()
-            .or_else(|| self.find_routing_id(details.member));
-        summary.creditor_agent = details.creditor_agent.clone().or(summary.creditor_agent);
-        summary
+            debtor_agent: find_id(Side::Debtor),
+            creditor_agent: find_id(Side::Creditor),
+            debtor_member: debtor.map(|validator| validator.name),
+        }
     }
 }

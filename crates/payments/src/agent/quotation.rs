@@ -1,206 +1,396 @@
 //! Whether the fields that a message quotes agree with the transaction that has its ids.
+//!
+//! A bank may have sent a second payment with the same id, and another bank may have used it too. So each
+//! quoted field must be confirmed. One that the transaction lacks, or that is unreadable, selects nothing.
+
+use std::cell::LazyCell;
+use std::fmt::Display;
 
 use vatrena_payment_file::{
-    ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, ReasonCode, Reference, Refusal, is_equivalent_text,
+    Document, ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, MessageType, ReasonCode, Refusal,
+    TransferIds, is_equivalent_text,
 };
-use vatrena_types::{IdField, IdNamespace, PaymentId, Transaction};
+use vatrena_types::{Day, IdField, IdNamespace, PaymentId, RoutingId, Transaction, ValidatorIndex};
 
-use super::{Agent, Inquiry};
-use crate::payment::get_attribute;
+use super::inquiry::is_sent_by_debtor;
+use super::reuse::Reuse;
+use super::{Agent, Inquiry, Side};
+use crate::payment::{find_stated_date, get_attribute};
 use crate::{PaymentKind, Transfer};
 
-impl Agent<'_> {
-    /// Fails if the amount that `reference` quotes is not that of `transaction`.
-    pub(super) fn check_quoted_amount(
-        self,
-        reference: &Reference,
-        transaction: &Transaction,
-    ) -> Result<(), Refusal> {
-        let payment =
-            PaymentKind::from_transaction(transaction).filter(|(kind, _)| kind.moves_money());
-        match reference.amount.zip(payment) {
-            Some((amount, (_, transfer))) if !self.is_same_amount(amount, transfer) => {
-                Err(ReasonCode::WrongAmount.with_message(format_args!(
-                    "the payment with these ids has another amount than {} {}",
-                    amount.0, amount.1
-                )))
-            }
-            _ => Ok(()),
+/// Why a message does not select a transaction.
+#[derive(Debug)]
+pub struct Mismatch {
+    pub refusal: Refusal,
+    /// Whether the message is shown to mean another payment. Otherwise it may mean this one, and is not rejected.
+    pub is_proven: bool,
+}
+
+impl Mismatch {
+    pub(super) fn create_unproven(message: impl Display) -> Self {
+        Self {
+            refusal: ReasonCode::Narrative.with_message(message),
+            is_proven: false,
         }
     }
 
-    /// Fails if what `inquiry` quotes shows that it means another payment than `transaction`, which has its ids.
-    /// A bank may have sent a second payment with the same id, which was rejected or, after the id window, paid.
-    pub fn check_quotation(
+    fn create_proven(difference: impl Display) -> Self {
+        let message = format_args!("the transaction with these ids has {difference}");
+        ReasonCode::Narrative.with_message(message).into()
+    }
+}
+
+impl From<Refusal> for Mismatch {
+    fn from(refusal: Refusal) -> Self {
+        Self {
+            refusal,
+            is_proven: true,
+        }
+    }
+}
+
+/// Returns the first proven mismatch, or else the first one.
+fn merge_results(results: impl IntoIterator<Item = Result<(), Mismatch>>) -> Result<(), Mismatch> {
+    let mismatches = results.into_iter().filter_map(Result::err);
+    mismatches
+        .min_by_key(|mismatch| !mismatch.is_proven)
+        .map_or(Ok(()), Err)
+}
+
+/// A status request about a return, a recall or a refusal quotes the parties of its original.
+fn get_payment(transaction: &Transaction) -> &Transaction {
+    (transaction.get_original()).map_or(transaction, |original| &original.transaction)
+}
+
+impl Agent<'_> {
+    /// Fails unless `transaction`, which has the ids of `inquiry`, has all that it quotes. `timestamp_ms` is that
+    /// of its receipt.
+    pub(super) fn check_quotation(
         self,
         inquiry: &Inquiry,
         transaction: &Transaction,
-    ) -> Result<(), Refusal> {
-        let reference = &inquiry.reference;
-        if reference.date != transaction.get_business_date() && transaction.is_version_6() {
-            self.check_quoted_date(inquiry)?;
-            // A resending may change the date only if it has a UUID.
-            let is_uuid = |id: &PaymentId| matches!(id.to_canonical(), PaymentId::Uetr(_));
-            if let Some(stated) = reference.date
-                && !inquiry.ids.iter().any(is_uuid)
-            {
-                if let Some(own) = transaction.get_business_date() {
-                    return Err(ReasonCode::Narrative.with_message(format_args!(
-                        "the payment with these ids is dated {own}, and not {stated}"
-                    )));
-                }
-                if inquiry.namespace == IdNamespace::Payment
-                    && self.is_outgoing_payment(transaction)
-                {
-                    return Err(ReasonCode::Narrative.with_message(format_args!(
-                        "the payment with these ids has no date, and is not that of {stated}"
-                    )));
-                }
+        timestamp_ms: u64,
+    ) -> Result<(), Mismatch> {
+        let (reference, payment) = (&inquiry.reference, get_payment(transaction));
+        let dates = (reference.dates.iter())
+            .map(|&date| self.compare_date(inquiry, date, transaction, timestamp_ms));
+        let field = compare_id_field(inquiry, transaction);
+        // A `Void` keeps only the ids and the date, and rejects every payment that has them.
+        if Transfer::from_transaction(payment).is_none() {
+            return merge_results(
+                dates.chain([field, self.check_void_owner(inquiry, transaction)]),
+            );
+        }
+        merge_results(dates.chain([
+            self.compare_agent(inquiry, payment, Side::Debtor),
+            self.compare_agent(inquiry, payment, Side::Creditor),
+            field,
+            self.compare_details(&reference.ids, &reference.accounts, payment),
+            self.compare_amounts(inquiry, transaction),
+        ]))
+    }
+
+    /// Returns the kind of a second payment that `inquiry` would not tell from `transaction`, or `None` if it quotes
+    /// each field that is compared.
+    pub(super) fn find_undetected_reuse(
+        self,
+        inquiry: &Inquiry,
+        transaction: &Transaction,
+    ) -> Option<Reuse> {
+        let (reference, payment) = (&inquiry.reference, get_payment(transaction));
+        let quotes_account = |side: Side| {
+            let mut paths = reference.accounts.iter().map(|(path, _)| path);
+            self.find_customer_account(payment, side).is_none()
+                || paths.any(|path| path.starts_with(side.get_account_path()))
+        };
+        let has_end_to_end_id =
+            (payment.get_details()).is_some_and(|details| !details.end_to_end_id.is_empty());
+        if reference.dates.is_empty() && transaction.get_business_date().is_some()
+            || reference.ids.get_end_to_end_id().is_none()
+                && (has_end_to_end_id || payment.has_unreadable_payload())
+        {
+            return Some(Reuse::Id);
+        }
+        let is_complete = !reference.amounts.is_empty()
+            && !reference.agents.creditor.is_empty()
+            && Side::BOTH.into_iter().all(quotes_account);
+        (!is_complete).then_some(Reuse::IdAndQuotation)
+    }
+
+    fn compare_amounts(self, inquiry: &Inquiry, transaction: &Transaction) -> Result<(), Mismatch> {
+        let transfer = match PaymentKind::from_transaction(transaction) {
+            Some((kind, transfer)) if kind.moves_money() => Some(transfer),
+            _ => Transfer::from_transaction(get_payment(transaction)),
+        };
+        for &(amount, code) in &inquiry.reference.amounts {
+            if !transfer.is_some_and(|transfer| self.is_same_amount((amount, code), transfer)) {
+                let message = format_args!(
+                    "the payment with these ids has another amount than {amount} {code}"
+                );
+                return Err(ReasonCode::WrongAmount.with_message(message).into());
             }
         }
-        // A status request about a return, a recall or a refusal quotes the parties of its original.
-        let original = transaction
-            .get_original()
-            .filter(|_| inquiry.namespace != IdNamespace::Payment);
-        let payment = original.map_or(transaction, |original| &original.transaction);
-        let difference = if self.names_other_sender(inquiry, original.is_some()) {
-            Some("another sender")
-        } else if contradicts_debtor(inquiry, payment) {
-            Some("another debtor agent")
-        } else if self.contradicts_creditor(inquiry, payment) {
-            Some("another creditor agent")
-        } else if inquiry.namespace == IdNamespace::Payment
-            && has_id_in_other_field(inquiry, payment)
-        {
-            Some("this id in another element")
-        } else {
-            find_other_detail(reference, payment)
+        Ok(())
+    }
+
+    fn compare_date(
+        self,
+        inquiry: &Inquiry,
+        stated: Day,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+    ) -> Result<(), Mismatch> {
+        let own = transaction.get_details().and_then(find_stated_date);
+        // An undated payment is delivered with the day of its first block, which a resolution may follow.
+        let timeout_ms = match transaction.is_instant_payment() {
+            true => self.genesis.get_rules().get_instant_timeout_ms(),
+            false => 0,
         };
-        match difference {
-            Some(difference) => Err(ReasonCode::Narrative.with_message(format_args!(
-                "the transaction with these ids has {difference}"
+        let booking_days =
+            [timestamp_ms, timestamp_ms.saturating_sub(timeout_ms)].map(Day::from_timestamp_ms);
+        let is_delivered_date = transaction.get_business_date().is_none()
+            && !self.asks_as_sender(inquiry, transaction)
+            && booking_days.contains(&stated);
+        // A resending may change the date only if it has a UUID.
+        let has_uuid =
+            (inquiry.ids.iter()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)));
+        match own {
+            _ if own == Some(stated) || is_delivered_date => Ok(()),
+            None if has_uuid || Transfer::from_transaction(transaction).is_none() => Ok(()),
+            None => Err(Mismatch::create_unproven(format_args!(
+                "the payment with these ids has no date, and is not shown to be that of {stated}"
             ))),
-            None => self.check_quoted_amount(reference, transaction),
+            Some(own) => {
+                if transaction.is_version_6() {
+                    self.check_quoted_dates(inquiry)?;
+                }
+                let difference = format_args!("the date {own}, and not {stated}");
+                has_uuid
+                    .then_some(())
+                    .ok_or_else(|| Mismatch::create_proven(difference))
+            }
         }
     }
 
-    /// Returns whether `transaction` is a payment from this bank. A hub dates each payment that it sends,
-    /// but may quote the booking day of an undated one that it has received from another bank.
-    fn is_outgoing_payment(self, transaction: &Transaction) -> bool {
-        let header = transaction.get_payment_header();
-        header.is_some_and(|header| header.member == self.member)
-            && Transfer::from_transaction(transaction).is_some()
-    }
-
-    /// Returns whether the agents in `inquiry` show that it may be about the follow-up of another bank. Only this
-    /// bank's are looked up. A `Void` has no original, which could show that this bank is on both sides.
-    fn names_other_sender(self, inquiry: &Inquiry, has_original: bool) -> bool {
-        let (sender, receiver) = match inquiry.namespace {
-            IdNamespace::Payment => return false,
-            IdNamespace::Recall => (inquiry.debtor, inquiry.creditor),
-            _ => (inquiry.creditor, inquiry.debtor),
-        };
-        !has_original
-            && sender.map_or(receiver == Some(self.member), |sender| {
-                sender != self.member
-            })
-    }
-
-    /// Returns whether `inquiry` names a creditor agent that the payment in `transaction` is not shown to have.
-    fn contradicts_creditor(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
-        let Some(transfer) = Transfer::from_transaction(transaction) else {
-            return false;
-        };
-        let stated_ids = &inquiry.reference.agents.creditor;
-        let own_id = transaction
-            .get_payment_header()
-            .and_then(|header| header.creditor_agent.as_ref());
-        let find_agent = || {
-            self.genesis
-                .find_member(&self.directory.find_agent(own_id?)?.name)
-        };
-        let own_member = self
-            .genesis
-            .find_settling_member(transfer.payee)
-            .or_else(find_agent);
-        let is_stated = inquiry.creditor.is_some() || !stated_ids.is_empty();
-        // The directory may have changed since the payment.
-        let has_same_id = own_id.is_some_and(|id| stated_ids.contains(id));
-        is_stated && (own_member.is_none() || own_member != inquiry.creditor) && !has_same_id
-    }
-
-    /// Fails if the network may have forgotten the ids of a payment with the date that `inquiry` quotes.
-    pub(super) fn check_quoted_date(self, inquiry: &Inquiry) -> Result<(), Refusal> {
+    /// Fails if the network may have forgotten the ids of a payment with a date that `inquiry` quotes.
+    pub(super) fn check_quoted_dates(self, inquiry: &Inquiry) -> Result<(), Refusal> {
         let horizon = self.get_horizon();
-        match inquiry.reference.date {
-            Some(date) if date < horizon => Err(ReasonCode::InvalidCutOffTime.with_message(format_args!(
+        match inquiry.reference.dates.iter().find(|&&date| date < horizon) {
+            Some(date) => Err(ReasonCode::InvalidCutOffTime.with_message(format_args!(
                 "the network knows no payment of {date} with these ids, and forgets those before {horizon}; see the statement"
             ))),
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
-}
 
-/// Returns whether `inquiry` names another debtor agent than the payment in `transaction` has. A `Void` names none,
-/// and may be the rejection for an agent that is no member.
-fn contradicts_debtor(inquiry: &Inquiry, transaction: &Transaction) -> bool {
-    let stated_ids = &inquiry.reference.agents.debtor;
-    let header = transaction
-        .get_payment_header()
-        .filter(|_| Transfer::from_transaction(transaction).is_some());
-    header.is_some_and(|header| {
-        // The directory may have changed since the payment.
-        let has_same_id = header
-            .debtor_agent
-            .as_ref()
-            .is_some_and(|id| stated_ids.contains(id));
-        !stated_ids.is_empty() && inquiry.debtor != Some(header.member) && !has_same_id
-    })
-}
+    /// Fails if `inquiry` may be about another bank's transaction. `void`, this bank's, has no agents to rule that out.
+    fn check_void_owner(self, inquiry: &Inquiry, void: &Transaction) -> Result<(), Mismatch> {
+        let agents = &inquiry.reference.agents;
+        let receivers = match inquiry.namespace {
+            IdNamespace::Payment => &[][..],
+            IdNamespace::Recall => &agents.creditor,
+            _ => &agents.debtor,
+        };
+        let is_own = match inquiry.quotes_owner() {
+            true => {
+                (void.get_payment_header()).is_some_and(|header| header.member == inquiry.owners[0])
+            }
+            false => {
+                inquiry.owners.len() == 1
+                    && !receivers
+                        .iter()
+                        .any(|id| self.find_agent(id) == Some(self.member))
+            }
+        };
+        is_own.then_some(()).ok_or_else(|| {
+            Mismatch::create_unproven(
+                "these ids are those of a rejected transaction of this bank, and the message may mean another \
+                 bank's; quote the sender's agent in OrgnlTxRef",
+            )
+        })
+    }
 
-/// Names a detail that `reference` quotes, and that the payment in `transaction` has with another value.
-fn find_other_detail(reference: &Reference, transaction: &Transaction) -> Option<&'static str> {
-    let details = transaction.get_details()?;
-    let is_different = |stated: &Option<Box<str>>, own: Option<&str>| {
-        let stated = stated
-            .as_deref()
-            .filter(|id| !id.eq_ignore_ascii_case("NOTPROVIDED"));
-        stated
-            .zip(own)
-            .is_some_and(|(stated, own)| !is_equivalent_text(stated.as_bytes(), own.as_bytes()))
-    };
-    // A payment that has no such id, or an unreadable one, is not shown to be the quoted one. A `Void` keeps none.
-    let is_payment = Transfer::from_transaction(transaction).is_some();
-    let end_to_end_id = Some(details.end_to_end_id.as_str())
-        .filter(|id| is_payment || !id.is_empty() || !transaction.get_document().is_empty());
-    let instruction_id = details.instruction_id.as_ref().map(|id| id.as_str());
-    let instruction_id = instruction_id.or(get_attribute(details, INSTRUCTION_ID_ATTRIBUTE));
-    let normalize_account = |text: &str| text.replace(' ', "").to_uppercase();
-    let is_other_account = |(path, stated): &(&str, String)| {
-        get_attribute(details, path)
-            .is_some_and(|own| normalize_account(own) != normalize_account(stated))
-    };
-    if is_different(&reference.ids.end_to_end_id, end_to_end_id) {
-        Some("another EndToEndId")
-    } else if is_different(&reference.ids.instruction_id, instruction_id) {
-        Some("another InstrId")
-    } else {
-        reference
-            .accounts
-            .iter()
-            .any(is_other_account)
-            .then_some("another account")
+    /// Compares the ids that `inquiry` has for one side with `payment`. The directory may have changed since, so it
+    /// confirms an id only for a payment that has signed none.
+    fn compare_agent(
+        self,
+        inquiry: &Inquiry,
+        payment: &Transaction,
+        side: Side,
+    ) -> Result<(), Mismatch> {
+        let (reference, agents) = (&inquiry.reference, &inquiry.reference.agents);
+        let member = self.find_side_member(payment, side);
+        let signed_id = side.get_signed_agent(payment);
+        let (quoted_ids, mut relay_ids) = match side {
+            Side::Debtor => (&agents.debtor, Vec::from_iter(&agents.instructing)),
+            Side::Creditor => (&agents.creditor, Vec::from_iter(&agents.instructed)),
+        };
+        let is_debtor = self.find_side_member(payment, Side::Debtor) == Some(self.member);
+        if (side == Side::Creditor) == is_debtor {
+            let is_other = |id: &&RoutingId| self.find_agent(id) != Some(self.member);
+            relay_ids.extend(reference.counterparty.iter().filter(is_other));
+        }
+        // A relay that is no member is a clearing system. A payment without details shows no debtor agent to
+        // which a message could be addressed, and its id names its payer.
+        let is_addressable = side == Side::Creditor || member.is_some();
+        relay_ids.retain(|id| is_addressable && self.find_agent(id).is_some());
+        let document_ids = LazyCell::new(|| list_document_agents(payment, side));
+        let is_own_id = |id: &RoutingId| match signed_id {
+            Some(own) => own.covers_agent(id) || id.covers_agent(own) || document_ids.contains(id),
+            None => member.is_some() && self.find_agent(id) == member,
+        };
+        let is_other_member = |id: &RoutingId| {
+            self.find_agent(id)
+                .is_some_and(|owner| Some(owner) != member)
+                && !is_own_id(id)
+        };
+        let is_owner = (side == Side::Debtor) == is_sent_by_debtor(inquiry.namespace);
+        let required_ids = match quoted_ids.is_empty() {
+            false => Vec::from_iter(quoted_ids),
+            true if is_owner && member != Some(self.member) => relay_ids.clone(),
+            true => Vec::new(),
+        };
+        let has_other_name = side == Side::Debtor
+            && (reference.debtor_member)
+                .is_some_and(|name| self.genesis.find_member(&name) != member);
+        let names_other = has_other_name || quoted_ids.iter().chain(relay_ids).any(is_other_member);
+        if !names_other && (required_ids.is_empty() || required_ids.iter().copied().any(is_own_id))
+        {
+            return Ok(());
+        }
+        let role = side.get_name();
+        match signed_id {
+            Some(id)
+                if names_other || required_ids.iter().all(|id| self.find_agent(id).is_none()) =>
+            {
+                Err(Mismatch::create_proven(format_args!(
+                    "another {role} agent, {id}"
+                )))
+            }
+            _ => Err(Mismatch::create_unproven(format_args!(
+                "the transaction with these ids is not shown to have this {role} agent; quote the agent as the \
+                 payment had it in OrgnlTxRef and, if that id has moved, its former bank as InstdAgt or Assgne"
+            ))),
+        }
+    }
+
+    /// Returns the member on one side of `payment`, if the payment shows it.
+    pub(super) fn find_side_member(
+        self,
+        payment: &Transaction,
+        side: Side,
+    ) -> Option<ValidatorIndex> {
+        let header = payment
+            .get_payment_header()
+            .filter(|_| side == Side::Debtor);
+        let find_by_account = || {
+            (self.genesis)
+                .find_settling_member(side.get_account(Transfer::from_transaction(payment)?))
+        };
+        (header.map(|header| header.member))
+            .or_else(find_by_account)
+            .or_else(|| self.find_agent(side.get_signed_agent(payment)?))
+    }
+
+    /// Compares the `EndToEndId`, the `InstrId` and the customers' `accounts` that a message states with `payment`.
+    pub(super) fn compare_details(
+        self,
+        ids: &TransferIds,
+        accounts: &[(&str, String)],
+        payment: &Transaction,
+    ) -> Result<(), Mismatch> {
+        let details = payment.get_details();
+        let compare_text = |name: &str, stated: Option<&str>, own: Option<&str>| {
+            let normalize_iban = |text: &str| text.replace(' ', "").to_uppercase();
+            match (stated, own) {
+                (None, _) => Ok(()),
+                (Some(stated), Some(own))
+                    if is_equivalent_text(stated.as_bytes(), own.as_bytes())
+                        || name.ends_with("IBAN")
+                            && normalize_iban(stated) == normalize_iban(own) =>
+                {
+                    Ok(())
+                }
+                (_, Some(_)) => Err(Mismatch::create_proven(format_args!("another {name}"))),
+                _ if payment.has_unreadable_payload() => {
+                    Err(Mismatch::create_unproven(format_args!(
+                        "{name} cannot be compared, since this gateway cannot decrypt the payment with these ids"
+                    )))
+                }
+                _ => Err(Mismatch::create_unproven(format_args!(
+                    "the transaction with these ids has no {name}"
+                ))),
+            }
+        };
+        let compare_account = |(path, stated): &(&str, String)| {
+            let side = Side::BOTH
+                .into_iter()
+                .find(|side| path.starts_with(side.get_account_path()));
+            let Some(side) = side else {
+                return compare_text(
+                    path,
+                    Some(stated),
+                    details.and_then(|details| get_attribute(details, path)),
+                );
+            };
+            // A file can name the settlement account itself.
+            let transfer = Transfer::from_transaction(payment);
+            let own = self.find_customer_account(payment, side);
+            let is_ledger_account =
+                transfer.is_some_and(|transfer| side.get_account(transfer).as_str() == stated);
+            compare_text(
+                path,
+                Some(stated.as_str()).filter(|_| own.is_some() || !is_ledger_account),
+                own,
+            )
+        };
+        let end_to_end_id = details
+            .map(|details| &*details.end_to_end_id)
+            .filter(|id| !id.is_empty());
+        let instruction_id = details.and_then(|details| {
+            let claim = details.instruction_id.as_ref().map(|id| id.as_str());
+            claim.or(get_attribute(details, INSTRUCTION_ID_ATTRIBUTE))
+        });
+        // The delivered `InstrId` may be a short form, or a part of the id of a sequence.
+        let is_delivered = |stated: &str| {
+            TransferIds::from_transaction(payment)
+                .instruction_id
+                .as_deref()
+                == Some(stated)
+        };
+        let stated_id =
+            (ids.get_text(IdField::InstructionId)).filter(|stated| !is_delivered(stated));
+        let results = [
+            compare_text("EndToEndId", ids.get_end_to_end_id(), end_to_end_id),
+            compare_text("InstrId", stated_id, instruction_id),
+        ];
+        merge_results(
+            results
+                .into_iter()
+                .chain(accounts.iter().map(compare_account)),
+        )
     }
 }
 
-/// Returns whether `inquiry` has found `transaction` by a `TxId` that is only its `InstrId`, or the reverse. The
+/// Lists the ids that the pacs.008 in `payment` has for one side, such as a routing number beside the signed BIC.
+fn list_document_agents(payment: &Transaction, side: Side) -> Vec<RoutingId> {
+    let document = Document::parse(MessageType::CreditTransfer, payment.get_document());
+    let stated = document.and_then(|document| document.read_transfer());
+    let agents = stated.map(|stated| stated.agents).unwrap_or_default();
+    match side {
+        Side::Debtor => [agents.debtor, agents.instructing].concat(),
+        Side::Creditor => [agents.creditor, agents.instructed].concat(),
+    }
+}
+
+/// Fails if `inquiry` has found `transaction` by a `TxId` that is only its `InstrId`, or the reverse. The
 /// ledger has one namespace for both, but a bank may count them separately.
-fn has_id_in_other_field(inquiry: &Inquiry, transaction: &Transaction) -> bool {
+fn compare_id_field(inquiry: &Inquiry, transaction: &Transaction) -> Result<(), Mismatch> {
     let Some(details) = transaction
         .get_details()
-        .filter(|_| transaction.is_version_6())
+        .filter(|_| transaction.is_version_6() && inquiry.namespace == IdNamespace::Payment)
     else {
-        return false;
+        return Ok(());
     };
     let parse_id = |field| inquiry.reference.ids.parse_id(field).ok().flatten();
     let (field, own_id) = match parse_id(IdField::Reference) {
@@ -212,11 +402,13 @@ fn has_id_in_other_field(inquiry: &Inquiry, transaction: &Transaction) -> bool {
         .filter(is_lookup_id)
         .map(|id| id.to_canonical())
     else {
-        return false;
+        return Ok(());
     };
     let own_text = own_id
         .as_ref()
         .map(|id| id.as_str())
         .or(get_attribute(details, ID_ATTRIBUTES[field as usize]));
-    own_text != Some(stated.as_str())
+    (own_text == Some(stated.as_str()))
+        .then_some(())
+        .ok_or_else(|| Mismatch::create_proven("this id in another element"))
 }

@@ -17,7 +17,8 @@ const NOW_MS: u64 = 1_800_000_000_000;
 const HEADER: &str = "<GrpHdr><MsgId>M 1</MsgId><CreDtTm>2027-01-08T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><CtrlSum>12.5</CtrlSum>\
     <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>";
 const TRANSACTION: &str = "<CdtTrfTxInf><PmtId><EndToEndId>E1</EndToEndId><TxId>T1</TxId></PmtId>\
-    <PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt Ccy=\"EUR\">12.5</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>\
+    <PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt Ccy=\"EUR\">12.5</IntrBkSttlmAmt>\
+    <IntrBkSttlmDt>2027-01-08</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr>\
     <Dbtr><Nm>Müller &amp; Söhne</Nm><PstlAdr><TwnNm>Köln</TwnNm></PstlAdr></Dbtr>\
     <DbtrAgt><FinInstnId><BICFI>BANKAAAAXXX</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>BANKBBBB</BICFI></FinInstnId></CdtrAgt>\
     <Cdtr></Cdtr><CdtrAcct><Id><Othr><Id>7</Id></Othr></Id></CdtrAcct><RmtInf><Ustrd> a </Ustrd><Ustrd>b</Ustrd></RmtInf></CdtTrfTxInf>";
@@ -256,10 +257,6 @@ fn a_payload_that_contradicts_the_ledger_is_never_forwarded() {
         ("INST", "CORE"),
         ("BANKAAAAXXX", "BANKCCCC"),
         ("BANKBBBB", "NONEDEFF"),
-        (
-            "XXX</BICFI>",
-            "XXX</BICFI><ClrSysMmbId><MmbId>BANKCCCC</MmbId></ClrSysMmbId>",
-        ),
         ("<ChrgBr>SLEV</ChrgBr>", ""),
         (TRANSACTION, &TRANSACTION.repeat(2)),
         (
@@ -285,14 +282,27 @@ fn a_payload_that_contradicts_the_ledger_is_never_forwarded() {
             payment.document
         );
 
+        let resolution = execute_payment(&payment, Outcome::Settled, is_readable);
+        let messages = banks.deliver_receipt(&resolution).messages;
+        assert!(messages.len() == 1 && messages[0].message_type == MessageType::StatusReport);
+
+        let instrument = if payment.document.contains(">INST<") {
+            [">INST<", ">CORE<"]
+        } else {
+            [">CORE<", ">INST<"]
+        };
+        let ordinary = Payment {
+            kind: PaymentKind::Credit,
+            document: payment
+                .document
+                .replace(instrument[0], instrument[1])
+                .into(),
+            ..payment
+        };
         let messages = banks
-            .deliver_receipt(&execute_payment(&payment, Outcome::Settled, is_readable))
+            .deliver_receipt(&execute_payment(&ordinary, Outcome::Settled, is_readable))
             .messages;
-        let message_types = Vec::from_iter(messages.iter().map(|message| message.message_type));
-        assert_eq!(
-            message_types,
-            [MessageType::CreditTransfer, MessageType::StatusReport]
-        );
+        assert!(messages.len() == 1 && messages[0].message_type == MessageType::CreditTransfer);
         let xml = &messages[0].xml;
         assert!(
             ["\"EUR\">12.50<", "<TxId>T1<", "BANKAAAA"]
@@ -466,45 +476,6 @@ fn earlier_messages_keep_their_content_and_status_after_a_bic_has_moved() {
         decision.unwrap().status,
         Status::Withheld(Withholding::SimilarPayment)
     );
-}
-
-#[test]
-fn quoted_date_selects_no_undated_payment_of_the_asking_bank() {
-    let banks = Banks::new();
-    let create_transfer = |payee| Transfer {
-        payer: parse_account("alice"),
-        payee: parse_account(payee),
-        currency: get_euro(),
-        amount: 500,
-    };
-    let details = PaymentDetails {
-        reference: Some("T1".parse().unwrap()),
-        ..PaymentDetails::default()
-    };
-    let selects_holder = |payee, bank_index, quotation: &str| {
-        let payment = Payment::new(create_transfer(payee), details.clone(), "");
-        let holder = execute_payment(&payment, Outcome::Settled, true);
-        let xml = format!(
-            "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03\"><FIToFIPmtStsReq><GrpHdr><MsgId>M</MsgId>\
-             <CreDtTm>2027-01-09T09:00:00Z</CreDtTm></GrpHdr><TxInf><OrgnlTxId>T1</OrgnlTxId>{quotation}</TxInf>\
-             </FIToFIPmtStsReq></Document>"
-        );
-        let Ok(Request::References(message)) = Request::parse(xml.into(), &ReadOptions::default())
-        else {
-            unreachable!("the message is a valid pacs.028");
-        };
-        let agent = banks.create_agent(bank_index);
-        let inquiries = agent.create_inquiries(MessageType::StatusRequest, message.references);
-        agent
-            .check_quotation(&inquiries.unwrap()[0], &holder.transaction)
-            .is_ok()
-    };
-    let quotation = "<OrgnlTxRef><IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt></OrgnlTxRef>";
-    assert!(selects_holder("member-1.EUR", 0, ""));
-    assert!(!selects_holder("member-1.EUR", 0, quotation));
-    assert!(selects_holder("member-1.EUR", 1, quotation));
-    assert!(selects_holder("member-0.EUR", 0, ""));
-    assert!(!selects_holder("member-0.EUR", 0, quotation));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod comparisons;
 mod files;
 mod instant;
 mod legacy;
+mod messages;
 mod network;
 mod row;
 mod search;

@@ -1,0 +1,213 @@
+//! Selects the one payment that a message is about. The caller performs the lookups.
+
+use vatrena_payment_file::{MessageType, ReasonCode, Refusal};
+use vatrena_types::{Claim, Operation, SettlementReceipt, Transaction, ValidatorIndex};
+
+use super::{Agent, Inquiry, Mismatch};
+use crate::{Decision, Status, Transfer};
+
+/// What the lookup of a claim, or the lookups of an inquiry, have shown.
+#[derive(Debug)]
+pub enum Finding<T> {
+    /// A transaction has the claim, or has all ids of the inquiry and agrees with all that it quotes.
+    Found(T),
+    /// The claim, or the first id of the inquiry, is proven to be unused.
+    Absent,
+    /// The bank may not read the claim.
+    Foreign,
+    /// A transaction has an id of the inquiry, and is not shown to be the one that it means.
+    Mismatch(Mismatch),
+}
+
+impl<T> Finding<T> {
+    pub fn map_found<U>(self, convert: impl FnOnce(T) -> U) -> Finding<U> {
+        match self {
+            Self::Found(value) => Finding::Found(convert(value)),
+            Self::Absent => Finding::Absent,
+            Self::Foreign => Finding::Foreign,
+            Self::Mismatch(mismatch) => Finding::Mismatch(mismatch),
+        }
+    }
+
+    /// Returns why the payment in question is neither found nor ruled out.
+    pub fn find_uncertainty(&self) -> Option<&Refusal> {
+        match self {
+            Self::Mismatch(mismatch) if !mismatch.is_proven => Some(&mismatch.refusal),
+            _ => None,
+        }
+    }
+}
+
+/// The answer to the lookup of a claim.
+#[derive(Debug)]
+pub struct StoredPayment {
+    pub receipt: SettlementReceipt,
+    /// The present status of the transaction in `receipt`.
+    pub decision: Decision,
+}
+
+impl StoredPayment {
+    /// A duplicate that has settled under other ids stands for that payment.
+    pub fn into_holder(self) -> SettlementReceipt {
+        let is_settled = self.decision.status == Status::Settled;
+        (self.decision.receipt.filter(|_| is_settled)).unwrap_or(self.receipt)
+    }
+}
+
+impl Agent<'_> {
+    /// Returns the payment that has the ids of `inquiry` and agrees with all that it quotes, if there is exactly one.
+    pub async fn select_payment<E, F>(
+        self,
+        inquiry: &Inquiry,
+        look_up_claim: impl Fn(Claim) -> F,
+    ) -> Result<Finding<StoredPayment>, E>
+    where
+        F: Future<Output = Result<Finding<StoredPayment>, E>>,
+    {
+        let mut findings = Vec::new();
+        for &owner in &inquiry.owners {
+            let finding = self.find_payment(inquiry, owner, &look_up_claim).await?;
+            // A payment that has the quoted agent leaves no doubt about its member.
+            if matches!(finding, Finding::Found(_)) && inquiry.quotes_owner() {
+                return Ok(finding);
+            }
+            findings.push(finding);
+        }
+        Ok(merge_findings(inquiry, findings))
+    }
+
+    async fn find_payment<E, F>(
+        self,
+        inquiry: &Inquiry,
+        owner: ValidatorIndex,
+        look_up_claim: &impl Fn(Claim) -> F,
+    ) -> Result<Finding<StoredPayment>, E>
+    where
+        F: Future<Output = Result<Finding<StoredPayment>, E>>,
+    {
+        let mut is_denied = false;
+        for (index, claim) in inquiry.list_claims(owner).into_iter().enumerate() {
+            match look_up_claim(claim).await? {
+                Finding::Absent if index == 0 => return Ok(Finding::Absent),
+                Finding::Found(payment)
+                    if self.is_candidate(inquiry, &payment.receipt.transaction) =>
+                {
+                    return self.confirm_payment(inquiry, payment, look_up_claim).await;
+                }
+                Finding::Foreign => is_denied = true,
+                _ => {}
+            }
+        }
+        Ok(match is_denied {
+            true => Finding::Foreign,
+            false => Finding::Mismatch(self.describe_foreign_ids().into()),
+        })
+    }
+
+    async fn confirm_payment<E, F>(
+        self,
+        inquiry: &Inquiry,
+        payment: StoredPayment,
+        look_up_claim: &impl Fn(Claim) -> F,
+    ) -> Result<Finding<StoredPayment>, E>
+    where
+        F: Future<Output = Result<Finding<StoredPayment>, E>>,
+    {
+        let transaction = &payment.receipt.transaction;
+        let timestamp_ms = payment.receipt.proof.header.timestamp_ms;
+        if let Err(mismatch) = self.check_quotation(inquiry, transaction, timestamp_ms) {
+            return Ok(Finding::Mismatch(mismatch));
+        }
+        // Only its own bank knows of a second payment with these ids, and a rejection holds for that one too.
+        let is_exposed = self.asks_as_sender(inquiry, transaction)
+            && !matches!(payment.decision.status, Status::Rejected(_));
+        let Some(reuse) = self
+            .find_undetected_reuse(inquiry, transaction)
+            .filter(|_| is_exposed)
+        else {
+            return Ok(Finding::Found(payment));
+        };
+        for claim in inquiry.list_claims(self.member) {
+            let Some(marker) = reuse.derive_claim(&claim) else {
+                return Ok(Finding::Found(payment));
+            };
+            if let Finding::Absent = look_up_claim(marker).await? {
+                return Ok(Finding::Found(payment));
+            }
+        }
+        Ok(Finding::Mismatch(Mismatch::create_unproven(
+            "this bank has sent several transactions with these ids; quote the amount, the date, the EndToEndId, \
+             CdtrAgt and both accounts of the one in question",
+        )))
+    }
+
+    /// Returns whether `inquiry` selects `transaction`, an instant payment that was reserved at `timestamp_ms`.
+    pub fn is_answer_to(
+        self,
+        inquiry: &Inquiry,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+    ) -> bool {
+        self.is_candidate(inquiry, transaction)
+            && self
+                .check_quotation(inquiry, transaction, timestamp_ms)
+                .is_ok()
+    }
+
+    /// Returns whether `transaction` has all ids of `inquiry`, and this bank may send that message about it.
+    fn is_candidate(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
+        let header = transaction.get_payment_header();
+        let is_own = header.is_some_and(|header| header.member == self.member);
+        inquiry.is_about(transaction)
+            && match Transfer::from_transaction(transaction) {
+                _ if inquiry.message_type == MessageType::StatusReport => {
+                    transaction.is_instant_payment() && self.is_payee(transaction)
+                }
+                Some(transfer) => is_own || self.is_party(transfer),
+                None => {
+                    is_own
+                        && matches!(
+                            transaction.get_body().operation,
+                            Operation::Void { .. } | Operation::ReserveId
+                        )
+                }
+            }
+    }
+
+    /// Returns whether `inquiry` may come from the hub that has sent `transaction`.
+    pub(super) fn asks_as_sender(self, inquiry: &Inquiry, transaction: &Transaction) -> bool {
+        matches!(
+            inquiry.message_type,
+            MessageType::StatusRequest | MessageType::Recall
+        ) && (transaction.get_payment_header()).is_some_and(|header| header.member == self.member)
+    }
+
+    pub(super) fn describe_foreign_ids(self) -> Refusal {
+        ReasonCode::Narrative.with_message(format_args!(
+            "unknown: {} can read no payment of its own that has all of these ids, and that a message of this type can name",
+            self.get_name()
+        ))
+    }
+}
+
+/// `findings` has one entry for each owner of `inquiry`.
+fn merge_findings(
+    inquiry: &Inquiry,
+    mut findings: Vec<Finding<StoredPayment>>,
+) -> Finding<StoredPayment> {
+    let is_possible = |finding: &mut Finding<_>| {
+        matches!(finding, Finding::Found(_)) || finding.find_uncertainty().is_some()
+    };
+    let mut possible = Vec::from_iter(findings.extract_if(.., is_possible));
+    let is_ambiguous = match possible.len() {
+        // A status request sends nothing, so it needs no proof.
+        0 => findings.len() > 1 && inquiry.message_type != MessageType::StatusRequest,
+        count => count > 1,
+    };
+    match is_ambiguous {
+        true => Finding::Mismatch(Mismatch::create_unproven(
+            "the ids may be those of either of two banks; quote the agents of the payment in OrgnlTxRef",
+        )),
+        false => possible.pop().unwrap_or_else(|| findings.swap_remove(0)),
+    }
+}

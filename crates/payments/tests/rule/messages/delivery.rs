@@ -1,0 +1,485 @@
+//! What is signed is delivered, with the ledger's fields and the sender's customer data.
+
+use vatrena_payment_file::MessageType;
+use vatrena_payments::Payment;
+use vatrena_types::{Outcome, ValidatorIndex};
+
+use super::banks::{Banks, create_plain_payment, get_account};
+use super::xml::*;
+
+const AGENTS: [&str; 2] = [BICS[0], BICS[1]];
+
+fn assert_contains(xml: &str, present: &[&str], absent: &[&str]) {
+    for text in present {
+        assert!(xml.contains(text), "{text} is missing in {xml}");
+    }
+    for text in absent {
+        assert!(!xml.contains(text), "{text} is in {xml}");
+    }
+}
+
+fn edit_document(payment: &mut Payment, text: &str, forgery: &str) {
+    assert!(payment.document.contains(text), "{text}");
+    payment.document = payment.document.replace(text, forgery).into();
+}
+
+#[test]
+fn a_change_of_the_directory_neither_repeats_nor_alters_a_message() {
+    let mut banks = Banks::new();
+    let relay = format_agent("InstgAgt", MOVED_BIC) + "<Dbtr>";
+    for xml in [
+        Fields::create_payment("T1").format_transfer(),
+        Fields::create_payment("T2").format_instant_transfer(),
+    ] {
+        banks.post_message(0, &xml.replace("<Dbtr>", &relay));
+    }
+    banks.append_receipt(banks.log[1].transaction.clone(), Outcome::Settled);
+    let read_log = |banks: &Banks| {
+        Vec::from_iter(
+            banks
+                .log
+                .iter()
+                .flat_map(|receipt| banks.deliver_receipt(1, receipt)),
+        )
+    };
+    let messages = read_log(&banks);
+    assert_contains(&messages[0].xml, &[IBANS[1]], &[]);
+    assert_eq!(messages.len(), 3);
+    banks.move_bic(2);
+    assert_eq!(read_log(&banks), messages);
+    banks.lose_keyring();
+    assert_eq!(banks.deliver_receipt(1, &banks.log[2]).len(), 1);
+}
+
+#[test]
+fn a_payment_is_delivered_with_the_date_the_agents_and_the_times_of_the_ledger() {
+    let mut banks = Banks::new();
+    let mut payment =
+        banks.plan_payment(0, &Fields::create_payment("T1").format_instant_transfer());
+    edit_document(&mut payment, TODAY, "2020-02-02");
+    edit_document(&mut payment, "<CreDtTm>2020-02-02", "<CreDtTm>2027-01-15");
+    edit_document(
+        &mut payment,
+        "<SttlmInf><SttlmMtd>CLRG",
+        "<IntrBkSttlmDt>2020-02-02</IntrBkSttlmDt><SttlmInf><SttlmMtd>COVE",
+    );
+    edit_document(
+        &mut payment,
+        "<ChrgBr>",
+        "<AccptncDtTm>2020-02-02T00:00:00Z</AccptncDtTm><ChrgBr>",
+    );
+    let relays = format_agent("InstgAgt", "NONEDEFF") + &format_agent("IntrmyAgt1", BICS[2]);
+    edit_document(&mut payment, "<Dbtr>", &(relays + "<Dbtr>"));
+    let second_id = format_element("ClrSysMmbId/MmbId", "123456");
+    edit_document(
+        &mut payment,
+        "</BICFI></FinInstnId></DbtrAgt>",
+        &format!("</BICFI>{second_id}</FinInstnId></DbtrAgt>"),
+    );
+    edit_document(
+        &mut payment,
+        "</BICFI></FinInstnId></CdtrAgt>",
+        &format!("</BICFI>{second_id}</FinInstnId></CdtrAgt>"),
+    );
+    banks.submit_payment(&payment);
+    let xml = banks.read_last_message(1);
+    let supplement = "DbtrAgt/FinInstnId/ClrSysMmbId/MmbId</PlcAndNm><Envlp><Value>123456<";
+    assert_contains(
+        &xml,
+        &[&format_agent("DbtrAgt", BICS[0]), supplement],
+        &["2020", "COVE", "NONEDEFF", BICS[2]],
+    );
+    assert_contains(find_text(&xml, "CdtrAgt"), &[&second_id], &[]);
+    assert_eq!(Fields::from_transfer(&xml), Fields::create_payment("T1"));
+}
+
+#[test]
+fn a_document_with_other_customers_than_its_details_is_not_forwarded() {
+    for (text, forgery) in [
+        (">E1<", ">E2<"),
+        (IBANS[1], IBANS[0]),
+        ("<PmtId>", "<PmtId><InstrId>I2</InstrId>"),
+    ] {
+        let mut banks = Banks::new();
+        let mut payment = banks.plan_payment(0, &Fields::create_payment("T1").format_transfer());
+        edit_document(&mut payment, text, forgery);
+        banks.submit_payment(&payment);
+        let delivered = Fields::from_transfer(&banks.read_last_message(1));
+        assert_eq!(
+            banks.post_message(1, &delivered.format_return("R1", "")),
+            "ACSC",
+            "{forgery}"
+        );
+    }
+}
+
+#[test]
+fn a_return_quotes_the_fields_of_its_original() {
+    let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
+    banks.post_message(0, &payment.format_transfer());
+    let other = Fields {
+        instruction_id: "I9".into(),
+        end_to_end_id: "E9".into(),
+        amount: "9000.00".into(),
+        date: "2020-02-02".into(),
+        debtor_account: "999".into(),
+        ..payment.clone()
+    };
+    let chain = "<RtrChain><Dbtr><Pty><Nm>Returner</Nm></Pty></Dbtr><Cdtr><Pty><Nm>Mallory</Nm></Pty></Cdtr></RtrChain><RtrRsnInf>";
+    let group = "</RtrId><OrgnlGrpInf><OrgnlMsgId>M9</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
+    let forged = (other.format_return("R1", ""))
+        .replace(
+            "<RtrdIntr",
+            "<OrgnlIntrBkSttlmDt>2020-02-02</OrgnlIntrBkSttlmDt><RtrdIntr",
+        )
+        .replace("<RtrRsnInf>", chain)
+        .replace("</RtrId>", group);
+    let xml = payment.format_return("R1", "");
+    banks.forgery = Some((
+        find_text(&xml, "TxInf").into(),
+        find_text(&forged, "TxInf").into(),
+    ));
+    assert_eq!(banks.post_message(1, &xml), "ACSC");
+    assert_contains(
+        &banks.read_last_message(0),
+        &[
+            "Remark",
+            "Returner",
+            ">E1<",
+            ">5.00<",
+            IBANS[0],
+            "<Cdtr><Pty><Nm>Debtor<",
+        ],
+        &["I9", "E9", "M9", "9000", "2020", ">999<", "Mallory"],
+    );
+}
+
+#[test]
+fn a_follow_up_states_no_more_than_the_ledger_has_executed() {
+    let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
+    banks.post_message(0, &payment.format_transfer());
+    let message = "<OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>";
+    let group = format!(
+        "<OrgnlGrpInfAndCxl>{message}<NbOfTxs>2</NbOfTxs><GrpCxl>true</GrpCxl>\
+        <CxlRsnInf><Rsn><Cd>FRAD</Cd></Rsn></CxlRsnInf></OrgnlGrpInfAndCxl><TxInf>"
+    );
+    let recall = payment.format_recall("C1", AGENTS);
+    let recall = recall.replace(
+        &format_element("CxlRsnInf", find_text(&recall, "CxlRsnInf")),
+        "",
+    );
+    assert_eq!(
+        banks.post_message(0, &recall.replace("<TxInf>", &group)),
+        "ACTC"
+    );
+    assert_contains(
+        &banks.read_last_message(1),
+        &["FRAD", message],
+        &["GrpCxl", "NbOfTxs"],
+    );
+
+    let group = format!(
+        "<CxlDtls><OrgnlGrpInfAndSts>{message}<GrpCxlSts>ACCR</GrpCxlSts></OrgnlGrpInfAndSts>\
+        <OrgnlPmtInfAndSts><OrgnlPmtInfId>P</OrgnlPmtInfId><TxInfAndSts><TxCxlSts>ACCR</TxCxlSts></TxInfAndSts></OrgnlPmtInfAndSts>"
+    );
+    let refusal = payment.format_refusal("N1", [BICS[1], BICS[0]]);
+    let refusal = refusal
+        .replace("<Conf>RJCR", "<Conf>CNCL")
+        .replace("<CxlDtls>", &group);
+    assert_eq!(banks.post_message(1, &refusal), "ACTC");
+    assert_contains(
+        &banks.read_last_message(0),
+        &["Remark", "<Conf>RJCR"],
+        &["CNCL", "ACCR"],
+    );
+
+    let xml = payment
+        .format_return("R1", "")
+        .replace("<SttlmInf>", "<GrpRtr>true</GrpRtr><SttlmInf>");
+    assert_eq!(banks.post_message(1, &xml), "ACSC");
+    assert_contains(&banks.read_last_message(0), &["Remark"], &["GrpRtr"]);
+}
+
+#[test]
+fn a_recall_names_its_true_sender() {
+    let mut banks = Banks::new();
+    let payment = Fields {
+        debtor_agent: BICS[2].into(),
+        ..Fields::create_payment("T1")
+    };
+    banks.post_message(2, &payment.format_transfer());
+    let unstated = format_element("DbtrAgt/FinInstnId/Othr/Id", "NOTPROVIDED");
+    let xml = (payment.format_recall("C1", [BICS[2], BICS[1]]))
+        .replace(
+            &format_agent("Agt", BICS[2]),
+            &format_element("Pty/Id/OrgId/AnyBIC", BICS[0]),
+        )
+        .replace(&format_agent("DbtrAgt", BICS[2]), &unstated);
+    assert_eq!(banks.post_message(2, &xml), "ACTC");
+    let agents = [
+        format_agent("Assgnr/Agt", BICS[2]),
+        format_agent("DbtrAgt", BICS[2]),
+    ];
+    assert_contains(
+        &banks.read_last_message(1),
+        &[&agents[0], &agents[1], "Remark"],
+        &[BICS[0]],
+    );
+}
+
+#[test]
+fn a_recall_by_an_added_uetr_keeps_its_document() {
+    let (mut banks, mut payment) = (Banks::new(), Fields::create_payment("T1"));
+    for uetr in ["", UETR] {
+        payment.uetr = uetr.into();
+        assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    }
+    let quotation = Fields {
+        uetr: UETR.into(),
+        ..Fields::default()
+    };
+    assert_eq!(
+        banks.post_message(0, &quotation.format_recall("C1", AGENTS)),
+        "ACTC"
+    );
+    assert_contains(
+        &banks.read_last_message(1),
+        &["Remark", "<OrgnlTxId>T1<"],
+        &[UETR],
+    );
+}
+
+#[test]
+fn a_supplement_is_delivered_as_it_is_or_refused() {
+    let xml = Fields::create_payment("T1").format_transfer();
+    let attributes = String::from_iter((0..150).map(|index| format!(" p:a{index}=\"1\"")));
+    for content in [
+        &format!("<x a='{}'/>", "\"".repeat(2_000)),
+        &format!("<x xmlns:p=\"urn:example:payments:supplementary-data:1\"{attributes}/>"),
+        "<Document xmlns=\"\"><Id>1</Id></Document>",
+    ] {
+        let message_supplement =
+            format_element("SplmtryData/Envlp", content) + "</FIToFICstmrCdtTrf>";
+        for xml in [
+            add_supplement(&xml, content),
+            xml.replace("</FIToFICstmrCdtTrf>", &message_supplement),
+        ] {
+            assert_eq!(Banks::new().post_message(0, &xml), "400", "{content}");
+        }
+    }
+    for content in [
+        "<Data xmlns=\"\"><Id>1</Id></Data>",
+        "<x xmlns=\"http://example.com:80/a?b#c\" a=\"1&#9;2&#10;3\" xml:lang=\"de\"><TxInf>1&#13;</TxInf></x>",
+    ] {
+        let mut banks = Banks::new();
+        assert_eq!(
+            banks.post_message(0, &add_supplement(&xml, content)),
+            "ACSC"
+        );
+        assert_contains(&banks.read_last_message(1), &[content, IBANS[1]], &[]);
+    }
+}
+
+#[test]
+fn a_supplement_that_a_hub_could_not_parse_or_would_book_is_never_delivered() {
+    let xml = Fields::create_payment("T1").format_transfer();
+    for content in [
+        r#"<x xmlns:p="urn:p" xmlns:q="urn:p" p:a="1" q:a="2">1</x>"#,
+        r#"<x xmlns="::">1</x>"#,
+        r#"<x xmlns="urn:a#b#c">1</x>"#,
+        r#"<x xmlns="http://a:b/">1</x>"#,
+        r#"<x xml:id="1 2">1</x>"#,
+        r#"<x xml:space="zz">1</x>"#,
+        "<x><CdtTrfTxInf>1</CdtTrfTxInf></x>",
+    ] {
+        let mut banks = Banks::new();
+        assert_eq!(
+            banks.post_message(0, &add_supplement(&xml, content)),
+            "400",
+            "{content}"
+        );
+        let mut payment = banks.plan_payment(0, &xml);
+        payment.document = add_supplement(&payment.document, content).into();
+        banks.submit_payment(&payment);
+        assert_contains(&banks.read_last_message(1), &["<TxId>T1<"], &["<x"]);
+    }
+}
+
+#[test]
+fn a_payment_of_a_file_or_a_command_can_be_returned_by_its_delivered_id() {
+    let other_uuid = UETR.replace("-48ba", "-18ba");
+    for (payer, reference, sequence) in [
+        ("alice", format!("row-{}", UETR.replace('-', "")), None),
+        ("alice", UETR.into(), None),
+        ("alice", format!("{{{UETR}}}"), None),
+        ("alice", other_uuid.to_uppercase(), None),
+        ("member-0.EUR", other_uuid, None),
+        ("alice", String::new(), Some(17)),
+        (IBANS[0], String::new(), Some(u64::MAX)),
+    ] {
+        let mut banks = Banks::new();
+        let payment = Payment {
+            sequence,
+            ..create_plain_payment(payer, &reference)
+        };
+        assert_eq!(payment.check_round_trip(&banks.network.genesis), Ok(()));
+        banks.submit_payment(&payment);
+        let delivered = Fields::from_transfer(&banks.read_last_message(1));
+        assert_eq!(delivered.debtor_account, payer.replace("member-0.EUR", ""));
+        assert_eq!(
+            banks.post_message(1, &delivered.format_return("R1", "")),
+            "ACSC",
+            "{delivered:?}"
+        );
+        assert_eq!(banks.get_last_transfer().payee.as_str(), payer);
+    }
+}
+
+#[test]
+fn a_payment_to_a_bank_is_refused_if_no_message_can_quote_its_id() {
+    let mut banks = Banks::new();
+    let genesis = &banks.network.genesis;
+    for reference in ["X".repeat(36), "notprovided".into()] {
+        let mut payment = create_plain_payment("alice", &reference);
+        assert!(payment.check_round_trip(genesis).is_err(), "{reference}");
+        let mut with_uetr = payment.clone();
+        with_uetr.details.uetr = UETR.parse().ok();
+        payment.transfer.as_mut().unwrap().payee = "bob".parse().unwrap();
+        assert_eq!(
+            [payment, with_uetr].map(|payment| payment.check_round_trip(genesis)),
+            [Ok(()), Ok(())]
+        );
+    }
+    let short_form = Fields {
+        uetr: UETR.into(),
+        ..Fields::create_payment(&format!("row{}", "0".repeat(32)))
+    };
+    assert_eq!(
+        banks.post_message(0, &short_form.format_transfer()),
+        "RJCT FF01"
+    );
+}
+
+#[test]
+fn a_member_without_a_routing_id_is_named_and_can_be_answered() {
+    let (mut banks, mut payment) = (Banks::new(), create_plain_payment("member-2.EUR", "T1"));
+    banks.directory.members[2].routing_ids.clear();
+    payment.details.member = ValidatorIndex(2);
+    banks.submit_payment(&payment);
+    let agent = format_element("DbtrAgt/FinInstnId/Nm", "member-2");
+    assert_contains(&banks.read_last_message(1), &[&agent], &[]);
+    let xml = Fields::create_quotation("T1").format_return("R1", "");
+    assert_eq!(
+        banks.post_message(1, &xml.replace(&format_agent("DbtrAgt", BICS[0]), &agent)),
+        "ACSC"
+    );
+    assert_eq!(banks.get_last_transfer().payee, get_account(2));
+}
+
+#[test]
+fn a_generated_message_keeps_line_breaks_and_long_texts() {
+    let (mut banks, mut payment) = (Banks::new(), create_plain_payment("alice", "T1"));
+    let name = "N".repeat(141);
+    payment.remittance = "Invoice 17\nCustomer\t42".into();
+    (payment.details.end_to_end_id, payment.details.creditor_name) = (UETR.into(), name.clone());
+    banks.submit_payment(&payment);
+    assert_contains(
+        &banks.read_last_message(1),
+        &[&payment.remittance, UETR, &name],
+        &[],
+    );
+}
+
+#[test]
+fn an_instant_payment_that_the_gateway_rejects_gets_its_status_once() {
+    let mut banks = Banks::new();
+    let payment = Fields {
+        creditor_agent: "NONEDEFF".into(),
+        ..Fields::create_payment("T1")
+    };
+    let ordinary = Fields {
+        transaction_id: "T2".into(),
+        ..payment.clone()
+    };
+    for xml in [
+        payment.format_instant_transfer(),
+        payment.format_instant_transfer(),
+        ordinary.format_transfer(),
+    ] {
+        assert_eq!(banks.post_message(0, &xml), "RJCT CNOR");
+    }
+    let messages = Vec::from_iter(
+        banks
+            .log
+            .iter()
+            .flat_map(|receipt| banks.deliver_receipt(0, receipt)),
+    );
+    assert_eq!(
+        Vec::from_iter(messages.iter().map(|message| message.message_type)),
+        [MessageType::StatusReport]
+    );
+    assert_contains(
+        &messages[0].xml,
+        &["<OrgnlTxId>T1<", "RJCT", "CNOR", BICS[0]],
+        &[],
+    );
+    assert_eq!(banks.deliver_receipt(1, &banks.log[0]), []);
+}
+
+#[test]
+fn the_charges_of_an_older_version_are_converted() {
+    let mut banks = Banks::new();
+    let format_charges = |name| {
+        format_element(
+            "ChrgsInf",
+            &(format_amount("Amt", "2.00") + &format_agent(name, BICS[0])),
+        )
+    };
+    let convert_message = |xml: String| {
+        xml.replace(".001.08", ".001.02")
+            .replace(".001.09", ".001.02")
+            .replace("BICFI", "BIC")
+    };
+    let payment = Fields::create_payment("T1");
+    for (bank, xml, next_tag) in [
+        (0, payment.format_transfer(), "<Dbtr>"),
+        (1, payment.format_return("R1", ""), "<RtrRsnInf>"),
+    ] {
+        let xml = convert_message(xml.replace(next_tag, &(format_charges("Pty") + next_tag)));
+        assert_eq!(banks.post_message(bank, &xml), "ACSC");
+        assert_contains(
+            &banks.read_last_message(1 - bank),
+            &[&format_charges("Agt")],
+            &[],
+        );
+    }
+}
+
+#[test]
+fn the_path_of_a_converted_element_has_the_position_of_a_repeated_parent() {
+    let mut banks = Banks::new();
+    let remittance = "<RmtInf><Strd><AddtlRmtInf>1</AddtlRmtInf></Strd><Strd><New>2</New></Strd></RmtInf></CdtTrfTxInf>";
+    let xml = Fields::create_payment("T1")
+        .format_transfer()
+        .replace(".001.08", ".001.13");
+    assert_eq!(
+        banks.post_message(0, &xml.replace("</CdtTrfTxInf>", remittance)),
+        "ACSC"
+    );
+    assert_contains(
+        &banks.read_last_message(1),
+        &["/CdtTrfTxInf/RmtInf/Strd[2]/New<"],
+        &[],
+    );
+}
+
+#[test]
+fn a_proprietary_id_with_the_shape_of_a_bic_is_no_bic() {
+    for path in ["Othr/Id", "ClrSysMmbId/MmbId"] {
+        let ids = format!("{}</BICFI>{}", BICS[1], format_element(path, "HEADOFFICE1"));
+        let xml = Fields::create_payment("T1")
+            .format_transfer()
+            .replace(&format!("{}</BICFI>", BICS[1]), &ids);
+        assert_eq!(Banks::new().post_message(0, &xml), "ACSC");
+    }
+}

@@ -1,0 +1,7 @@
+//! Which payment a message selects, and what the other bank's hub reads.
+
+mod banks;
+mod delivery;
+mod search;
+mod selection;
+mod xml;

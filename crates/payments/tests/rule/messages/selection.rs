@@ -1,0 +1,409 @@
+//! A message selects only a payment that agrees with all that it quotes.
+
+use vatrena_payments::PaymentKind;
+use vatrena_types::{ChangeAction, Height, MemberStatus};
+
+use super::banks::{Banks, NOW_MS, create_plain_payment, get_account};
+use super::xml::*;
+
+/// Returns banks of which the first has paid `payment`.
+fn settle_payment(payment: &Fields) -> Banks {
+    let mut banks = Banks::new();
+    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    banks
+}
+
+#[test]
+fn an_answer_selects_no_ordinary_payment() {
+    let payment = Fields::create_payment("T1");
+    assert_eq!(
+        settle_payment(&payment).post_message(1, &payment.format_acceptance()),
+        "PDNG NARR"
+    );
+}
+
+#[test]
+fn a_moved_bic_selects_no_payment_of_its_new_owner() {
+    let payment = Fields {
+        debtor_agent: MOVED_BIC.into(),
+        ..Fields::create_payment("T1")
+    };
+    let mut banks = settle_payment(&payment);
+    let other = Fields {
+        debtor_agent: BICS[2].into(),
+        ..payment.clone()
+    };
+    assert_eq!(banks.post_message(2, &other.format_transfer()), "ACSC");
+    banks.move_bic(2);
+    let without_agent = Fields {
+        debtor_agent: String::new(),
+        ..payment.clone()
+    };
+    for xml in [
+        payment.format_return("R1", ""),
+        without_agent.format_return("R1", MOVED_BIC),
+        payment.format_status_request(""),
+    ] {
+        assert_eq!(banks.post_message(1, &xml), "PDNG NARR", "{xml}");
+    }
+    assert_eq!(
+        banks.post_message(0, &payment.format_status_request("")),
+        "ACSC"
+    );
+    assert_eq!(
+        banks.post_message(0, &payment.format_recall("C1", [BICS[0], BICS[1]])),
+        "ACTC"
+    );
+    assert_eq!(
+        banks.post_message(1, &payment.format_return("R1", BICS[0])),
+        "ACSC"
+    );
+    assert_eq!(banks.get_last_transfer().payee, get_account(0));
+}
+
+#[test]
+fn each_id_that_a_payment_has_for_its_agent_selects_it() {
+    let mut banks = Banks::new();
+    let relay = format_agent("InstgAgt", MOVED_BIC) + "<Dbtr>";
+    let xml = Fields::create_payment("T1")
+        .format_transfer()
+        .replace("<Dbtr>", &relay);
+    assert_eq!(banks.post_message(0, &xml), "ACSC");
+    for bic in [MOVED_BIC, "BANKAAAA123"] {
+        let quotation = Fields {
+            debtor_agent: bic.into(),
+            ..Fields::create_quotation("T1")
+        };
+        assert_eq!(
+            banks.post_message(1, &quotation.format_status_request("")),
+            "ACSC"
+        );
+    }
+}
+
+#[test]
+fn each_quoted_account_amount_date_and_instruction_id_is_compared() {
+    let payment = Fields {
+        debtor_account: "111".into(),
+        creditor_account: String::new(),
+        ..Fields::create_payment("T1")
+    };
+    let mut banks = settle_payment(&payment);
+    let edit_field = |index: usize, text: &str| {
+        let mut quotation = payment.clone();
+        *quotation.list_fields()[index] = text.into();
+        quotation
+    };
+    let amount = format_amount("OrgnlIntrBkSttlmAmt", "5.00");
+    let date = format_element("OrgnlIntrBkSttlmDt", TODAY);
+    for (index, (quotation, prefix, request_status, return_status)) in [
+        (edit_field(6, IBANS[0]), "", "PDNG NARR", "RJCT NARR"),
+        (edit_field(9, IBANS[1]), "", "PDNG NARR", "PDNG NARR"),
+        (edit_field(0, "I1"), "", "PDNG NARR", "PDNG NARR"),
+        (edit_field(4, "9999.00"), &amount, "PDNG AM09", "RJCT AM09"),
+        (edit_field(5, "2027-01-14"), &date, "PDNG NARR", "RJCT NARR"),
+        (payment.clone(), "", "ACSC", "ACSC"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let add_prefix =
+            |xml: String| xml.replace("</OrgnlTxId>", &format!("</OrgnlTxId>{prefix}"));
+        let xml = add_prefix(quotation.format_status_request(""));
+        assert_eq!(banks.post_message(0, &xml), request_status, "{xml}");
+        let xml = add_prefix(quotation.format_return(&format!("R{index}"), ""));
+        assert_eq!(banks.post_message(1, &xml), return_status, "{xml}");
+    }
+    let repeated = payment
+        .format_status_request("")
+        .replace("</OrgnlTxId>", "</OrgnlTxId><OrgnlTxId>T2</OrgnlTxId>");
+    assert_eq!(banks.post_message(0, &repeated), "400");
+}
+
+#[test]
+fn a_status_request_selects_only_a_payment_with_its_instructed_agent() {
+    let mut banks = settle_payment(&Fields {
+        uetr: UETR.into(),
+        ..Fields::create_payment("T1")
+    });
+    let own = Fields {
+        debtor_agent: BICS[1].into(),
+        creditor_agent: BICS[2].into(),
+        ..Fields::create_payment("T1")
+    };
+    assert_eq!(
+        banks.post_message(1, &own.format_instant_transfer()),
+        "PDNG"
+    );
+    let by_id = Fields {
+        transaction_id: "T1".into(),
+        ..Fields::default()
+    };
+    let by_uetr = Fields {
+        uetr: UETR.into(),
+        ..Fields::default()
+    };
+    for (quotation, receiver, expected) in [
+        (&by_id, BICS[0], "ACSC"),
+        (&by_uetr, BICS[0], "ACSC"),
+        (&by_id, BICS[2], "PDNG"),
+        (&by_id, "", "PDNG"),
+    ] {
+        assert_eq!(
+            banks.post_message(1, &quotation.format_status_request(receiver)),
+            expected
+        );
+    }
+
+    assert_eq!(
+        banks.post_message(1, &Fields::create_quotation("T1").format_return("R1", "")),
+        "ACSC"
+    );
+    let group = "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+    let about_return = by_id
+        .format_status_request(BICS[1])
+        .replace("T1", "R1")
+        .replace("<TxInf>", group);
+    assert_eq!(banks.post_message(0, &about_return), "ACSC");
+
+    let reverse = Fields {
+        debtor_agent: BICS[2].into(),
+        creditor_agent: BICS[1].into(),
+        ..own
+    };
+    assert_eq!(banks.post_message(2, &reverse.format_transfer()), "ACSC");
+    assert_eq!(
+        banks.post_message(1, &by_id.format_status_request(BICS[2])),
+        "PDNG NARR"
+    );
+}
+
+#[test]
+fn the_type_of_the_original_counts_in_every_group_and_spelling() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    let add_groups = |xml: String, name: &str, contents: &[&str]| {
+        let groups = contents
+            .iter()
+            .map(|content| format_element(name, &format!("<OrgnlMsgId>M</OrgnlMsgId>{content}")));
+        xml.replace(
+            "</GrpHdr>",
+            &format!("</GrpHdr>{}", String::from_iter(groups)),
+        )
+    };
+    for (definitions, expected) in [
+        (&["pacs.008.001.08", "MT103"][..], "ACSC"),
+        (&["pacs.004.001.09", "pacs.004.001.09"], "PDNG NOOR"),
+        (&["PACS004"], "PDNG NOOR"),
+        (&["xsd:pacs.004.001.09"], "PDNG NOOR"),
+        (&["pacs.008.001.08", "pacs.004.001.09"], "400"),
+        (&["pacs.009.001.08"], "400"),
+    ] {
+        let contents = Vec::from_iter(
+            definitions
+                .iter()
+                .map(|text| format_element("OrgnlMsgNmId", text)),
+        );
+        let contents = Vec::from_iter(contents.iter().map(String::as_str));
+        let xml = add_groups(payment.format_status_request(""), "OrgnlGrpInf", &contents);
+        assert_eq!(banks.post_message(0, &xml), expected, "{definitions:?}");
+    }
+    let xml = add_groups(
+        payment.format_acceptance(),
+        "OrgnlGrpInfAndSts",
+        &["<GrpSts>RJCT</GrpSts>"; 2],
+    );
+    assert_eq!(banks.post_message(1, &xml), "400");
+}
+
+#[test]
+fn an_unreadable_original_neither_rejects_a_return_nor_uses_its_id() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    banks.lose_keyring();
+    assert_eq!(
+        banks.post_message(1, &payment.format_return("R1", "")),
+        "PDNG NARR"
+    );
+    let public_fields = Fields {
+        amount: payment.amount,
+        date: payment.date,
+        ..Fields::create_quotation("T1")
+    };
+    assert_eq!(
+        banks.post_message(1, &public_fields.format_return("R1", "")),
+        "ACSC"
+    );
+}
+
+#[test]
+fn a_reused_id_alone_selects_no_payment() {
+    let first = Fields::create_payment("T1");
+    let id_only = Fields {
+        transaction_id: "T1".into(),
+        ..Fields::default()
+    };
+    for (second, status) in [
+        (
+            Fields {
+                amount: "7.00".into(),
+                ..first.clone()
+            },
+            "RJCT AM05",
+        ),
+        (
+            Fields {
+                creditor_account: "222".into(),
+                ..first.clone()
+            },
+            "PDNG AM05",
+        ),
+    ] {
+        let mut banks = settle_payment(&first);
+        assert_eq!(banks.post_message(0, &first.format_transfer()), "ACSC");
+        assert_eq!(
+            banks.post_message(0, &id_only.format_status_request("")),
+            "ACSC"
+        );
+        assert_eq!(banks.post_message(0, &second.format_transfer()), status);
+        for xml in [
+            id_only.format_status_request(""),
+            id_only.format_recall("C1", [BICS[0], BICS[1]]),
+        ] {
+            assert_eq!(banks.post_message(0, &xml), "PDNG NARR", "{xml}");
+        }
+        assert!(
+            banks
+                .post_message(0, &second.format_status_request(""))
+                .starts_with("PDNG")
+        );
+        assert_eq!(
+            banks.post_message(0, &first.format_status_request("")),
+            "ACSC"
+        );
+        // The creditor's bank has received only the first payment.
+        assert_eq!(
+            banks.post_message(1, &Fields::create_quotation("T1").format_status_request("")),
+            "ACSC"
+        );
+    }
+}
+
+#[test]
+fn a_date_and_an_end_to_end_id_select_a_payment_unless_a_second_one_has_both() {
+    let first = Fields::create_payment("T1");
+    let quotation = Fields {
+        end_to_end_id: "E1".into(),
+        date: TODAY.into(),
+        ..Fields::create_quotation("T1")
+    };
+    let mut banks = settle_payment(&first);
+    for (end_to_end_id, date, expected) in [
+        ("E2", TODAY, "ACSC"),
+        ("E1", "2027-01-14", "ACSC"),
+        ("E1", TODAY, "PDNG NARR"),
+    ] {
+        let second = Fields {
+            end_to_end_id: end_to_end_id.into(),
+            date: date.into(),
+            amount: "7.00".into(),
+            ..first.clone()
+        };
+        assert_eq!(
+            banks.post_message(0, &second.format_transfer()),
+            "RJCT AM05"
+        );
+        assert_eq!(
+            banks.post_message(0, &quotation.format_status_request("")),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_quoted_date_selects_an_undated_payment_only_as_it_was_delivered() {
+    for payee in [1, 0] {
+        let (mut banks, mut payment) = (Banks::new(), create_plain_payment("alice", "T1"));
+        payment.transfer.as_mut().unwrap().payee = get_account(payee);
+        banks.submit_payment(&payment);
+        let quote_date = |date: &str| Fields {
+            date: date.into(),
+            ..Fields::create_quotation("T1")
+        };
+        assert_eq!(
+            banks.post_message(0, &quote_date("").format_status_request("")),
+            "ACSC"
+        );
+        assert_eq!(
+            banks.post_message(0, &quote_date(TODAY).format_status_request("")),
+            "PDNG NARR"
+        );
+        let other_date = quote_date("2027-01-14");
+        assert_eq!(
+            banks.post_message(payee, &other_date.format_status_request("")),
+            "PDNG NARR"
+        );
+        assert_eq!(
+            banks.post_message(payee, &other_date.format_return("R1", "")),
+            "PDNG NARR"
+        );
+        let delivered = banks.deliver_receipt(payee, &banks.log[0]).remove(0).xml;
+        assert_eq!(find_text(&delivered, "IntrBkSttlmDt"), TODAY);
+        assert_eq!(
+            banks.post_message(payee, &quote_date(TODAY).format_return("R1", "")),
+            "ACSC"
+        );
+    }
+}
+
+#[test]
+fn a_recall_to_a_removed_member_is_rejected() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    let format_recall = |id| payment.format_recall(id, [BICS[0], BICS[1]]);
+    assert_eq!(banks.post_message(0, &format_recall("C1")), "ACTC");
+    let removal = ChangeAction::SetStatus {
+        member: "member-1".parse().unwrap(),
+        status: MemberStatus::Removed,
+    };
+    banks.network.apply_change(vec![removal], Height(9), NOW_MS);
+    assert_eq!(banks.post_message(0, &format_recall("C2")), "RJCT AC06");
+    assert_eq!(banks.post_message(0, &format_recall("C1")), "ACTC");
+}
+
+#[test]
+fn an_instant_payment_whose_id_no_answer_can_quote_is_not_delivered() {
+    for reference in [
+        "T1\u{ffff}",
+        "NotProvided",
+        "T1 ",
+        "e\u{301}",
+        "seq:1:alice",
+    ] {
+        let (mut banks, mut payment) = (
+            Banks::new(),
+            create_plain_payment("member-0.EUR", reference),
+        );
+        payment.kind = PaymentKind::Instant {
+            accepted_at_ms: None,
+        };
+        payment
+            .details
+            .attributes
+            .push(("PmtId/InstrId".into(), "I1".into()));
+        let receipt = banks.submit_payment(&payment);
+        let delivery = banks.create_agent(1).deliver_entry(&receipt);
+        assert!(
+            delivery.messages.is_empty() && delivery.unreadable_reservation.is_some(),
+            "{reference:?}"
+        );
+
+        (banks, payment.kind) = (Banks::new(), PaymentKind::Credit);
+        banks.submit_payment(&payment);
+        let xml = banks.read_last_message(1);
+        assert_eq!(
+            find_text(&xml, "PmtId"),
+            "<EndToEndId>NOTPROVIDED</EndToEndId>"
+        );
+    }
+}
