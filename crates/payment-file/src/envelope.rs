@@ -136,6 +136,7 @@ impl FileReader<'_> {
             &root,
             message_type,
             definition,
+            self.options,
         )?);
         Ok(())
     }

@@ -5,14 +5,16 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use vatrena_types::{self as types, AccountId, CurrencyCode, Day, RoutingId};
 
-use crate::dates::normalize_date;
+use crate::dates::{check_is_due, normalize_date};
 use crate::document::{encode_document, read_amount};
-use crate::pacs008::{Totals, check_settlement_method, convert_to_attributes, read_agent};
-use crate::problems::{Refusals, quote_cell};
+use crate::pacs008::{
+    Totals, check_creation_time, check_settlement_method, convert_to_attributes, read_agent,
+};
+use crate::problems::{Refusal, Refusals, quote_cell};
 use crate::row::parse_reference;
 use crate::synthesis::get_follow_up_names;
 use crate::xml::{Element, Leaves};
-use crate::{Agents, Decimal, MessageType, TransferIds};
+use crate::{Agents, Decimal, MessageType, ReadOptions, TransferIds};
 
 /// The most transactions in a message to the gateway.
 pub const MAX_MESSAGE_TRANSACTIONS: usize = 1_000;
@@ -88,6 +90,8 @@ pub enum Action {
 pub struct FollowUpFields {
     pub id: types::Reference,
     pub business_date: Day,
+    /// Present if a return is not yet due.
+    pub deferral: Option<Refusal>,
     pub reason: types::ReasonCode,
     /// Present exactly for a return.
     pub amount: Option<(Decimal, CurrencyCode)>,
@@ -115,13 +119,15 @@ impl ReferringMessage {
         root: &Element,
         message_type: MessageType,
         definition: String,
+        options: &ReadOptions,
     ) -> Result<Self> {
         let id = root
             .find_text("GrpHdr/MsgId")
             .or(root.find_text("Assgnmt/Id"));
         let (_, name) = message_type.get_transaction_names();
         let read_reference = |(index, scope): (usize, Scope)| {
-            (scope.read_reference(&definition)).with_context(|| format!("{name} {}", index + 1))
+            (scope.read_reference(&definition, options))
+                .with_context(|| format!("{name} {}", index + 1))
         };
         let scopes = list_scopes(root, message_type)?.into_iter().enumerate();
         let references = scopes.map(read_reference).collect::<Result<Vec<_>>>()?;
@@ -289,7 +295,7 @@ impl<'a> Scope<'a> {
         Ok(())
     }
 
-    fn read_reference(self, definition: &str) -> Result<Reference> {
+    fn read_reference(self, definition: &str, options: &ReadOptions) -> Result<Reference> {
         self.check_single_quotations()?;
         let read_id = |name| self.find_text(name).map(Box::from);
         let ids = TransferIds {
@@ -345,7 +351,10 @@ impl<'a> Scope<'a> {
             action: match self.message_type {
                 MessageType::StatusReport => self.read_answer()?,
                 MessageType::StatusRequest => Action::RequestStatus,
-                _ => Action::FollowUp(self.read_follow_up(Some(definition))?),
+                _ => Action::FollowUp(FollowUpFields {
+                    deferral: self.find_deferral(options),
+                    ..self.read_follow_up(Some(definition))?
+                }),
             },
         })
     }
@@ -434,6 +443,20 @@ impl<'a> Scope<'a> {
         }
     }
 
+    fn find_settlement_date(self) -> Option<&'a str> {
+        (self.find_text("IntrBkSttlmDt")).or(self.header.find_text("IntrBkSttlmDt"))
+    }
+
+    /// A recall or a refusal moves no money, so only a return can be early.
+    fn find_deferral(self, options: &ReadOptions) -> Option<Refusal> {
+        let result = match self.find_settlement_date() {
+            _ if self.message_type != MessageType::Return => Ok(()),
+            Some(date) => check_is_due("IntrBkSttlmDt", date, options.today),
+            None => check_creation_time(self.header.find_text("CreDtTm")?, options),
+        };
+        result.err()
+    }
+
     fn read_follow_up(self, definition: Option<&str>) -> Result<FollowUpFields> {
         let (id_name, reason_name) = get_follow_up_names(self.message_type);
         if self.message_type == MessageType::RecallRefusal {
@@ -447,10 +470,8 @@ impl<'a> Scope<'a> {
             .find_text(id_name)
             .or(assignment_id)
             .with_context(|| format!("{id_name} is missing"))?;
-        let date = self
-            .find_text("IntrBkSttlmDt")
-            .or(self.header.find_text("IntrBkSttlmDt"));
-        let date = date.or_else(|| self.header.find_text("CreDtTm")?.get(.."YYYY-MM-DD".len()));
+        let date = (self.find_settlement_date())
+            .or_else(|| self.header.find_text("CreDtTm")?.get(.."YYYY-MM-DD".len()));
         // An invalid element has a better message than a missing field.
         let document = definition.map(|definition| {
             encode_document(self.isolate_transaction(), self.message_type, definition)
@@ -460,7 +481,11 @@ impl<'a> Scope<'a> {
         leaves.take_subtrees(TRANSIENT_ELEMENTS);
         leaves.take_subtrees(&[id_name]);
         Ok(FollowUpFields {
-            id: parse_reference(id_name, id).map_err(|error| anyhow!(error))?,
+            id: match definition {
+                Some(_) => parse_reference(id_name, id).map_err(|error| anyhow!(error))?,
+                None => types::Reference::parse_lookup_input(id)?,
+            },
+            deferral: None,
             business_date: normalize_date(date.unwrap_or_default())
                 .parse()
                 .context("there is no valid date")?,

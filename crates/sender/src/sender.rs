@@ -163,11 +163,19 @@ impl Sender {
         payment: &Payment,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
-        if let Some(deferral) = self.find_deferral(payment.details.business_date).await? {
+        if let Some(deferral) = self.find_refusal(payment).await? {
             return Box::pin(self.look_up_deferred_payment(payment, key, deferral)).await;
         }
         self.check_recorded(payment)?;
         self.encrypt_and_send(payment, key).await
+    }
+
+    /// Returns why `payment` may only be looked up: it is not yet due, or the payee's bank could not quote its id.
+    async fn find_refusal(&self, payment: &Payment) -> Result<Option<Refusal>, SendError> {
+        match payment.check_round_trip(self.get_genesis()) {
+            Ok(()) => self.find_deferral(payment.details.business_date).await,
+            Err(refusal) => Ok(Some(refusal)),
+        }
     }
 
     pub(crate) async fn encrypt_and_send(
@@ -202,7 +210,7 @@ impl Sender {
         key: &impl MessageSigner,
         deadline_ms: u64,
     ) -> Result<Decision, SendError> {
-        let deferral = self.find_deferral(payment.details.business_date).await?;
+        let deferral = self.find_refusal(payment).await?;
         if let Some(deferral) = deferral {
             // A cancellation moves nothing, and must also end an attempt from an earlier zone.
             if self.client.get_ledger_time_ms() < deadline_ms {

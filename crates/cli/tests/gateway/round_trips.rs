@@ -23,6 +23,9 @@ async fn a_hub_returns_the_payments_of_commands_and_learns_each_status() {
     ] {
         devnet.run_command(command).assert_exit(0);
     }
+    (devnet.run_command(&format!("{command} --reference {}", "X".repeat(36))))
+        .assert_exit(1)
+        .assert_contains("at most 35 characters");
     devnet
         .run_command("statement member-1.EUR --out day.xml")
         .assert_exit(0);
@@ -54,6 +57,25 @@ async fn a_hub_returns_the_payments_of_commands_and_learns_each_status() {
     }
     let messages = debtor.read_all("").await;
     assert_eq!(crate::describe_messages(&messages), ["T2 RJCT CNOR"]);
+
+    let tomorrow = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24);
+    let date = format!(
+        "<IntrBkSttlmDt>{}</IntrBkSttlmDt><InstdAgt>",
+        tomorrow.strftime("%F")
+    );
+    let xml = format_return("R9", "T1", "5.00");
+    let (code, body) = (creditor
+        .client
+        .send_request("/v1/messages", Some(xml.replace("<InstdAgt>", &date))))
+    .await
+    .unwrap();
+    // Midnight may have passed meanwhile.
+    assert!(
+        code == 400 && body.contains("after today")
+            || jiff::Timestamp::now().strftime("%F").to_string()
+                == tomorrow.strftime("%F").to_string(),
+        "{code} {body}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

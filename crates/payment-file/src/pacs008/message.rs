@@ -159,7 +159,7 @@ fn append_supplement(supplement: &Element, list: &mut RowList, first_index: usiz
 }
 
 /// Fails if the `CreDtTm` in `text` is on a day after today in the sender's zone, whatever its own offset.
-fn check_creation_time(text: &str, options: &ReadOptions) -> Result<(), Refusal> {
+pub fn check_creation_time(text: &str, options: &ReadOptions) -> Result<(), Refusal> {
     let time_zone = options.time_zone.clone().unwrap_or(TimeZone::UTC);
     parse_time_ms(text, Some(&time_zone)).map_or(Ok(()), |time_ms| {
         let date = compute_last_due_date(&time_zone, time_ms, Day::MIN);

@@ -36,7 +36,10 @@ fn expand_short_form(text: &str) -> Option<String> {
 
 /// Parses the id that the element `name` quotes, which may be a short form.
 pub(super) fn parse_quoted_reference(name: &str, text: &str) -> Result<Reference, String> {
-    parse_reference(name, expand_short_form(text).as_deref().unwrap_or(text))
+    let expanded = expand_short_form(text);
+    let text = expanded.as_deref().unwrap_or(text);
+    // The stricter parser has the message for an invalid text.
+    Reference::parse_lookup_input(text).or_else(|_| parse_reference(name, text))
 }
 
 /// Returns the sequence in a short form, and what that has of the payer.

@@ -51,6 +51,7 @@ impl Agent<'_> {
         let original = original.map_found(|receipt| Original::from_receipt(&receipt));
         let signer = Some(void_signer).filter(|_| original.find_uncertainty().is_none());
         let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
+        row.refusals.extend(fields.deferral.clone());
         // The ledger blocks a return to such a bank, but would record a recall that no gateway delivers.
         if let Some(member) = (row.payment.transfer)
             .and_then(|transfer| self.genesis.find_settling_member(transfer.payee))

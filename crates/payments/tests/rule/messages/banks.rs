@@ -306,7 +306,7 @@ impl Banks {
             assert!(row.payment.document.contains(&text), "{text} in {xml}");
             row.payment.document = row.payment.document.replace(&text, &forgery).into();
         }
-        if row.signer.is_some() {
+        if row.is_sendable() {
             self.send_row(&mut row);
         }
         Ok(row.get_iso_status())

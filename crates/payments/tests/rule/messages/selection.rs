@@ -357,6 +357,25 @@ fn a_quoted_date_selects_an_undated_payment_only_as_it_was_delivered() {
 }
 
 #[test]
+fn a_return_that_is_not_due_is_deferred() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    let (xml, date) = (
+        payment.format_return("R1", ""),
+        format_element("IntrBkSttlmDt", "2027-01-16"),
+    );
+    for xml in [
+        xml.replace("<RtrRsnInf>", &format!("{date}<RtrRsnInf>")),
+        xml.replace("<SttlmInf>", &format!("{date}<SttlmInf>")),
+        xml.replace("<CreDtTm>2027-01-15", "<CreDtTm>2027-01-16"),
+    ] {
+        assert_eq!(banks.post_message(1, &xml), "PDNG DT04", "{xml}");
+    }
+    let in_other_zone = xml.replace("2027-01-15T08:00:00Z", "2027-01-16T01:00:00+13:00");
+    assert_eq!(banks.post_message(1, &in_other_zone), "ACSC");
+}
+
+#[test]
 fn a_recall_to_a_removed_member_is_rejected() {
     let payment = Fields::create_payment("T1");
     let mut banks = settle_payment(&payment);
