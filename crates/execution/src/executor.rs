@@ -274,6 +274,7 @@ impl Executor {
         let results = output.results;
         (self.shared.index).insert_block(block.height, &output.index_entries);
         (self.shared.feed_index).insert_block(block.height, std::mem::take(&mut self.postings));
+        (self.shared.executed_height).store(block.height.0, Ordering::Release);
         self.used_ids.clear_ids();
         self.has_skipped_search = false;
         let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));

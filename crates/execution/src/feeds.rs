@@ -46,13 +46,17 @@ impl Settlements {
         (self.shared.feed_index).find_prefix_end(range, MAX_PAGE_RUN_COUNT)
     }
 
-    /// Lists as much of `range` of the feed of `subject` as one page may have. The range must end within
-    /// the executed log. Blocks.
+    /// Lists as much of `range` of the feed of `subject` as one page may have. Fails if the range ends
+    /// beyond the executed log, since only the ledger shows which accounts exist. Blocks.
     pub fn list_feed_positions(
         &self,
         subject: FeedSubject,
         range: Range<FeedCursor>,
     ) -> Result<FeedListing, LookupError> {
+        let next_height = self.get_executed_height() + 1;
+        if range.end > FeedCursor::from_height(next_height) {
+            return Err(LookupError::Uncertified(next_height));
+        }
         let Some(key) = self.read_ledger(|ledger| FeedKey::find_subject(ledger, subject)) else {
             let (positions, end) = (Vec::new(), range.end);
             return Ok(FeedListing { positions, end });

@@ -43,7 +43,7 @@ use std::{
     fs::File,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize},
     },
 };
 
@@ -82,6 +82,8 @@ struct Shared {
 
     /// The newest executed state. The executor locks it for a few milliseconds at a time.
     ledger: RwLock<Ledger>,
+    /// The last block that `ledger` and both indexes have. After a restart, an index may also have later ones.
+    executed_height: AtomicU64,
     index: SequenceIndex,
     feed_index: FeedIndex,
     balance_samples: Option<balance_samples::SampleFile>,
@@ -154,7 +156,7 @@ pub fn start_threads(
     let disk_budget = context.log.get_disk_budget();
     let shared = Arc::new(Shared {
         resumed_height: height,
-
+        executed_height: height.0.into(),
         index: SequenceIndex::open(
             disk_budget.limit_path(context.directory.get_sequence_index_directory()),
             (

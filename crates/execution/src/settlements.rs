@@ -96,6 +96,10 @@ impl Settlements {
         self.shared.results.get_certified_height()
     }
 
+    pub(crate) fn get_executed_height(&self) -> Height {
+        Height(self.shared.executed_height.load(Ordering::Acquire))
+    }
+
     pub fn subscribe_height(&self) -> watch::Receiver<Height> {
         self.shared.results.subscribe_height()
     }

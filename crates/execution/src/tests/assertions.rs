@@ -243,3 +243,26 @@ fn validator_refuses_a_range_that_would_read_too_many_runs() {
         assert_eq!(verdict.unwrap(), expected, "from height {first_height}");
     }
 }
+
+/// The log ends before the index does, so the node stays in the state of an unfinished replay.
+#[test]
+fn feed_is_not_listed_from_an_index_that_is_ahead_of_execution() {
+    let mut cluster = Cluster::new(1);
+    cluster.append_block(Vec::new());
+    let directory = cluster.get_directory(0).get_feed_index_directory();
+    let index = FeedIndex::open(directory, Height(3)).unwrap();
+    (index.fill_gap(Height(1), &[(); 2].map(|()| BlockPostings::default()))).unwrap();
+    cluster.start_nodes([0]);
+    cluster.run_until_complete();
+    let list_block = |height| {
+        let [start, end] =
+            [height, height + 1].map(|height| FeedCursor::from_height(Height(height)));
+        let subject = FeedSubject::Account(parse_account("opened-later"));
+        (cluster.get_node(0).settlements).list_feed_positions(subject, start..end)
+    };
+    assert!(list_block(1).is_ok());
+    assert!(
+        list_block(2).is_err(),
+        "an unknown account has an empty feed in an unexecuted block"
+    );
+}

@@ -63,7 +63,7 @@ fn create_block_request(height: u64) -> (Request, Assertion) {
 
 fn create_progress(height: u64) -> Progress {
     Progress {
-        indexed_height: Height(height + 1),
+        executed_height: Height(height + 1),
         certified_height: Height(height),
     }
 }

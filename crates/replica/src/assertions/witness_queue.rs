@@ -17,7 +17,7 @@ const MAX_TIME_CREDIT: Duration = Duration::from_millis(100);
 /// How far this node has processed the log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
-    pub indexed_height: Height,
+    pub executed_height: Height,
     pub certified_height: Height,
 }
 
@@ -33,7 +33,7 @@ impl Entry {
     /// current as this node.
     fn is_ready(&self, progress: Progress) -> bool {
         let (certified_height, assertion) = match &self.request.query {
-            Query::Block { height, .. } => return progress.indexed_height >= *height,
+            Query::Block { height, .. } => return progress.executed_height >= *height,
             Query::Check(assertion) => (progress.certified_height, assertion),
         };
         certified_height >= assertion.height

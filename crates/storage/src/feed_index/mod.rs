@@ -159,11 +159,6 @@ impl FeedIndex {
         }
     }
 
-    /// Returns the height of the newest indexed block.
-    pub fn get_last_height(&self) -> Height {
-        self.contents.lock().get_next_height() - 1
-    }
-
     /// Returns whether the executor must wait for [`Self::flush_blocks`].
     pub fn is_full(&self) -> bool {
         let transaction_count = self.contents.lock().unwritten_transaction_count;
