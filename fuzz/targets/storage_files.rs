@@ -82,10 +82,11 @@ fn apply_edit(files: &mut [(PathBuf, Vec<u8>)], edit: &[u8]) {
 
 fn check_stores(directory: &Path) {
     if let Ok((_, records)) = Wal::open(&directory.join("wal")) {
+        let loss_record = vatrena_consensus::WalRecord::DataLost.encode_record();
         assert!(
             records
                 .iter()
-                .all(|record| WAL_RECORDS.contains(&&record[..]))
+                .all(|record| WAL_RECORDS.contains(&&record[..]) || *record == loss_record)
         );
     }
     if let Ok((_, reader, recovered)) =

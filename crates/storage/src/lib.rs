@@ -19,7 +19,7 @@
 //!
 //! - Segments are the only primary data. Indexes and checkpoints are derived and can be rebuilt.
 //! - Every read verifies a checksum. Damaged bytes are [`StorageError::Corrupt`], never a value.
-//! - A torn tail is truncated on open. Damage before the tail is logged and skipped.
+//! - A torn tail is truncated on open. Damage before the tail is logged and skipped, and a [`Wal`] records it.
 //! - The first failed write or sync is permanent until the store is reopened.
 //! - An open store locks its directory.
 //!

@@ -223,6 +223,10 @@ pub(crate) struct SegmentScan {
 }
 
 impl SegmentScan {
+    pub(crate) fn get_marker(&self) -> Option<Marker> {
+        self.marker
+    }
+
     /// An unreadable page may hold intact records, and a write into it may fail.
     pub(crate) fn can_append(&self) -> bool {
         !self.has_damaged_header && self.end_offset <= self.file_bytes && !self.has_unreadable_page

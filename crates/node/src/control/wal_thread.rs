@@ -18,6 +18,8 @@ use super::{ControlContext, evidence};
 
 /// Several minutes of records. A disk that falls further behind counts as failed.
 const QUEUE_CAPACITY_BYTES: usize = 256 << 20;
+/// After a power loss, damage to the records of this last period may pass for a torn tail.
+const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) enum WalCommand {
     Append(WalRecord),
@@ -130,6 +132,7 @@ pub(super) fn start_thread(
         .clone()
         .spawn_responsive_thread("wal", move |supervisor| {
             super::raise_thread_priority();
+            let mut watermark_synced_at = Instant::now();
             while !supervisor.is_stopping() {
                 let first_commands = command_receiver.pop_with_timeout(STOP_CHECK_INTERVAL);
                 let mut commands: Vec<_> = first_commands
@@ -142,6 +145,10 @@ pub(super) fn start_thread(
                 if let Some(completion) = execute_commands(&context, &mut wal, commands)? {
                     // A later completion stands in for a dropped one.
                     completion_sender.push_or_drop(completion, 0);
+                }
+                if watermark_synced_at.elapsed() >= WATERMARK_SYNC_INTERVAL {
+                    wal.sync_watermark()?;
+                    watermark_synced_at = Instant::now();
                 }
                 if let Some(WalCommand::Close(sender)) = close_command {
                     drop((wal, sender));

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use vatrena_consensus::WalRecord;
 use vatrena_storage::{DirectReader, HeightStore, Position, RecordLog, Wal, write_atomically};
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::Height;
@@ -288,11 +289,9 @@ fn a_bad_first_page_of_the_write_ahead_log_costs_only_its_own_records() {
             }
             drop(wal);
             damage_range(&disk, "/wal/wal.segment".into(), 0..PAGE_BYTES as u64);
-            let expected = [&[2; PAGE_BYTES][..]];
+            let expected = [vec![2; PAGE_BYTES], WalRecord::DataLost.encode_record()];
             assert!(Wal::read_records(disk.get_path("/wal")).unwrap() == expected);
-            let (wal, records) = open_wal();
-            assert!(records == expected, "rewrite_count {rewrite_count}");
-            assert_eq!(wal.get_damage().len(), 1);
+            assert!(open_wal().1 == expected, "rewrite_count {rewrite_count}");
         }
     }
 }

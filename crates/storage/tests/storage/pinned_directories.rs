@@ -12,6 +12,7 @@ fn nothing_is_confirmed_or_written_after_a_directory_is_replaced() {
         let wal_directory = root.path().join("node/data/wal");
         let pinned = PinnedDirectories::pin_tree(&root.path().join("node/data")).unwrap();
         let (mut wal, _) = Wal::open(&wal_directory).unwrap();
+        wal.append_record(b"header").unwrap();
         pinned.check_directories().unwrap();
 
         fs::rename(root.path().join(replaced), root.path().join("hidden")).unwrap();

@@ -47,7 +47,7 @@ impl Diagnosis<'_> {
             None => return,
             Some(StartupWait::DataLost) => (
                 Code::DataLost,
-                "This validator has no write-ahead log, so it waits for half of the committee to supply the chain.".to_owned(),
+                "This validator has no write-ahead log, or an incomplete one, so it waits for half of the committee to supply the chain.".to_owned(),
                 "Check that its data volume is mounted. After a disk replacement, wait; if a majority has lost its disks, follow docs/recovery.md. Only if the network has never run, stop the node and run `vatrena member join --first-start`.",
             ),
             Some(StartupWait::ClockUnconfirmed { gap_ms, wait_ms }) => (

@@ -1,19 +1,23 @@
 //! The write-ahead log of consensus: one segment file, replaced whole at each checkpoint.
 //!
 //! Each replacement increments the segment's marker. A second file has a recent marker, from which a scan finds
-//! the current one if the segment's first page is bad.
+//! the current one if the segment's first page is bad. A third tells damage from a torn tail.
+
+mod watermark;
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
+use vatrena_consensus::WalRecord;
 
+use self::watermark::{Watermark, WatermarkFile, find_lost_range};
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::{FailureLatch, IoContext, Result};
 use crate::files::{
     DirectoryLock, discard_cached_pages, read_checksummed, sync_directory, write_checksummed,
 };
-use crate::record_log::Damage;
 use crate::segment::{SegmentScan, SegmentWriter, find_newest_marker, scan_segment};
 
 const FILE_NAME: &str = "wal.segment";
@@ -37,7 +41,8 @@ pub struct Wal {
     /// The content of the marker file.
     base_marker: Option<u64>,
     allocated_bytes: u64,
-    damage: Vec<Damage>,
+    /// Is created before the first write, so that a log on a full disk can be read.
+    watermark_file: Option<WatermarkFile>,
     latch: FailureLatch,
     _lock: DirectoryLock,
 }
@@ -45,24 +50,29 @@ pub struct Wal {
 impl Wal {
     /// Opens or creates the log in `directory`, and returns its intact records, oldest first.
     ///
-    /// A torn tail is truncated. Other damage is skipped and logged; see [`Self::get_damage`].
+    /// A torn tail is truncated. If a synced record is lost, [`WalRecord::DataLost`] follows the others,
+    /// and is written together with the removal of the damage.
     pub fn open(directory: impl Into<DiskPath>) -> Result<(Self, Vec<Bytes>)> {
         let directory = &directory.into();
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let path = directory.join(FILE_NAME);
-        let base_marker = read_base_marker(directory)?;
-        let (mut records, mut damage, mut resumed) = (Vec::new(), Vec::new(), None);
+        let base_marker = read_hint(directory, MARKER_FILE_NAME, MARKER_FILE_VERSION)?;
+        let (mut records, mut resumed) = (Vec::new(), None);
         if path.try_exists().with_path("inspect", &path)? {
             let file = path.open_file(OpenMode::Read).with_path("open", &path)?;
             discard_cached_pages(&*file, &path)?;
-            let scan;
-            (records, scan) = scan_file(&*file, &path, base_marker)?;
-            resumed = SegmentWriter::resume_file(&path, &scan)?;
-            damage.extend(
-                scan.damaged
-                    .into_iter()
-                    .map(|range| Damage::report_range(&path, range)),
-            );
+            let (scan, lost_range);
+            (records, scan, lost_range) = scan_file(&*file, &path)?;
+            if let Some(byte_range) = lost_range {
+                tracing::warn!(
+                    path = %path.display(),
+                    ?byte_range,
+                    "the write-ahead log is damaged, so the validator starts as after a lost disk"
+                );
+            } else if scan.damaged.is_empty() {
+                // The gaps of a torn tail must not get below a later watermark.
+                resumed = SegmentWriter::resume_file(&path, &scan)?;
+            }
             // A process killed during a rewrite may have left the rename unsynced.
             sync_directory(directory)?;
         }
@@ -75,7 +85,7 @@ impl Wal {
             segment,
             base_marker,
             allocated_bytes: 0,
-            damage,
+            watermark_file: None,
             latch: FailureLatch::default(),
             _lock: lock,
         };
@@ -83,7 +93,7 @@ impl Wal {
         Ok((wal, records))
     }
 
-    /// Returns the intact records of the log in `directory`, if it has one. It modifies no file.
+    /// Returns the records that [`Self::open`] would, if `directory` has a log. It modifies no file.
     pub fn read_records(directory: impl Into<DiskPath>) -> Result<Vec<Bytes>> {
         let directory = &directory.into();
         let path = directory.join(FILE_NAME);
@@ -91,7 +101,7 @@ impl Wal {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             file => {
                 let file = file.with_path("open", &path)?;
-                Ok(scan_file(&*file, &path, read_base_marker(directory)?)?.0)
+                Ok(scan_file(&*file, &path)?.0)
             }
         }
     }
@@ -99,6 +109,9 @@ impl Wal {
     /// Appends a record, which is durable after the next [`Self::sync_records`].
     pub fn append_record(&mut self, record: &[u8]) -> Result<()> {
         self.latch.clone().guard_write(|| {
+            if self.watermark_file.is_none() {
+                self.write_watermark()?;
+            }
             self.segment.append_record(&[record])?;
             self.preallocate_tail()
         })
@@ -106,7 +119,17 @@ impl Wal {
 
     /// Makes every appended record durable.
     pub fn sync_records(&mut self) -> Result<()> {
-        self.latch.guard_write(|| self.segment.sync_file())
+        self.latch.clone().guard_write(|| {
+            self.segment.sync_file()?;
+            self.write_watermark()
+        })
+    }
+
+    /// Makes damage to the records that are synced by now detectable even after a power loss. No vote waits for it.
+    pub fn sync_watermark(&mut self) -> Result<()> {
+        let file = self.watermark_file.as_mut();
+        self.latch
+            .guard_write(|| file.map_or(Ok(()), WatermarkFile::sync_file))
     }
 
     /// Atomically and durably replaces the whole log with `records`.
@@ -114,12 +137,14 @@ impl Wal {
         &mut self,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<()> {
-        self.segment = self.latch.clone().guard_write(|| {
+        self.latch.clone().guard_write(|| {
             let marker = self.reserve_next_marker()?.to_le_bytes();
-            SegmentWriter::create_with_marker(&self.path, marker, records)
+            self.segment = SegmentWriter::create_with_marker(&self.path, marker, records)?;
+            self.allocated_bytes = 0;
+            self.write_watermark()
         })?;
-        self.allocated_bytes = 0;
-        Ok(())
+        // Without a watermark for the new marker, a torn tail would count as damage.
+        self.sync_watermark()
     }
 
     /// Returns the size of the records, from which the owner decides when to rewrite the log.
@@ -127,9 +152,22 @@ impl Wal {
         self.segment.end_offset
     }
 
-    /// Returns the regions that [`Self::open`] skipped. Their records are lost, as on an old disk.
-    pub fn get_damage(&self) -> &[Damage] {
-        &self.damage
+    /// Every record must be synced.
+    fn write_watermark(&mut self) -> Result<()> {
+        let watermark = Watermark {
+            marker: u64::from_le_bytes(self.segment.marker),
+            synced_bytes: self.segment.end_offset,
+        };
+        match &mut self.watermark_file {
+            Some(file) => file.write_watermark(watermark)?,
+            file => {
+                *file = Some(WatermarkFile::create_file(
+                    &self.path.get_parent(),
+                    watermark,
+                )?)
+            }
+        }
+        Ok(())
     }
 
     /// Returns the marker of the next rewrite, once the marker file leads to both it and the current one.
@@ -163,20 +201,26 @@ impl Wal {
     }
 }
 
-/// Returns `None` if the marker file is missing or corrupt.
-fn read_base_marker(directory: &DiskPath) -> Result<Option<u64>> {
-    match read_checksummed(directory.join(MARKER_FILE_NAME), MARKER_FILE_VERSION) {
+/// Returns `None` if the file is missing or corrupt.
+fn read_hint<T: BorshDeserialize>(
+    directory: &DiskPath,
+    name: &str,
+    version: u32,
+) -> Result<Option<T>> {
+    match read_checksummed(directory.join(name), version) {
         Err(error) if error.is_corruption() => Ok(None),
         result => result,
     }
 }
 
+/// Returns the records for [`Wal::open`], and the first region that has lost synced ones.
 fn scan_file(
     file: &dyn DiskFile,
-    path: &Path,
-    base_marker: Option<u64>,
-) -> Result<(Vec<Bytes>, SegmentScan)> {
-    let marker = match base_marker {
+    path: &DiskPath,
+) -> Result<(Vec<Bytes>, SegmentScan, Option<Range<u64>>)> {
+    let directory = &path.get_parent();
+    let watermark = read_hint(directory, watermark::FILE_NAME, watermark::FILE_VERSION)?;
+    let marker = match read_hint(directory, MARKER_FILE_NAME, MARKER_FILE_VERSION)? {
         Some(base) => find_newest_marker(file, path, base, MAX_MARKER_OFFSET)?,
         None => None,
     };
@@ -185,5 +229,9 @@ fn scan_file(
         records.push(Bytes::copy_from_slice(payload));
         Ok(())
     })?;
-    Ok((records, scan))
+    let lost_range = find_lost_range(&scan, watermark);
+    if lost_range.is_some() {
+        records.push(WalRecord::DataLost.encode_record().into());
+    }
+    Ok((records, scan, lost_range))
 }
