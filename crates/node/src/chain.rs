@@ -70,6 +70,10 @@ impl HeaderStore for StoredHeaders {
         self.0.get_filled_height()
     }
 
+    fn get_evicted_height(&self) -> Height {
+        self.0.get_height_store().get_evicted_height()
+    }
+
     fn get_contiguous_height(&self) -> Height {
         self.0.get_contiguous_height()
     }

@@ -76,6 +76,11 @@ pub trait HeaderStore {
         Height(0)
     }
 
+    /// Returns the height up to which [`Self::get_block`] may wait for an object store.
+    fn get_evicted_height(&self) -> Height {
+        Height(0)
+    }
+
     /// Returns the greatest `h` for which all heights above the base height and up to `h` are stored.
     fn get_contiguous_height(&self) -> Height;
 
@@ -114,7 +119,7 @@ pub struct HeaderSync {
     /// The contiguous height of which the bulk plane was last told.
     announced_height: Height,
     next_sync_at: Duration,
-    /// Valid certificates for heights at which nothing is stored yet.
+    /// Valid certificates of this epoch for heights at which the store proves no block yet.
     unchecked_certificates: BTreeMap<(Height, Digest), Arc<CommitCertificate>>,
     /// The height at which consensus contradicts the store, and the headers that it has finalized
     /// since. The certificate that proves them follows.
@@ -166,6 +171,7 @@ impl HeaderSync {
 
     pub fn enter_epoch(&mut self, membership: &Membership) {
         self.committee = membership.committee.clone();
+        self.unchecked_certificates.clear();
         self.is_validator = membership.role.is_validator();
         let chunk_length = get_chunk_length(&self.committee);
         self.fetcher
@@ -339,37 +345,35 @@ impl HeaderSync {
         Ok(())
     }
 
+    /// Halts only with a commit certificate for the own block too. Another thread stores the first block of the next
+    /// epoch, which has none, at a height at which this epoch may have certified padding.
     fn check_certificate(&mut self, certificate: Arc<CommitCertificate>, store: &impl HeaderStore) {
         let block = certificate.statement.0;
-        let own_hash = find_finalized_hash(block.height, |height| store.get_block(height));
+        // Retired keys may sign anything, and the epoch's genesis block fixes all earlier ones. A peer can replay
+        // any certificate, and must not make this thread wait for the object store.
+        if block.height <= (self.committee.get_first_height()).max(store.get_evicted_height()) {
+            return;
+        }
+        let get_stored = |height| store.get_block(height);
+        let own_hash = find_finalized_hash(block.height, get_stored);
         let key = (block.height, block.hash);
-        let is_new = match own_hash {
-            Some(own_hash) => own_hash != block.hash,
-            None => {
-                self.unchecked_certificates.len() < MAX_UNCHECKED_CERTIFICATES
-                    && !self.unchecked_certificates.contains_key(&key)
-            }
-        };
-        // Retired keys may sign anything, and the epoch's genesis block fixes all earlier ones.
-        let is_fixed = block.height <= self.committee.get_first_height();
-        if !is_new
-            || is_fixed
+        let can_wait = self.unchecked_certificates.len() < MAX_UNCHECKED_CERTIFICATES
+            && !self.unchecked_certificates.contains_key(&key);
+        if !own_hash.map_or(can_wait, |own_hash| own_hash != block.hash)
             || self.committee.precedes_recovery(&block)
             || certificate.verify_quorum(&self.committee).is_err()
         {
             return;
         }
-        if own_hash.is_some() {
-            self.report_conflict(
-                block.height,
-                FinalityProof {
-                    headers: Vec::new(),
-                    certificate,
-                },
-                store,
-            );
-        } else {
-            self.unchecked_certificates.insert(key, certificate);
+        let proof = ConflictingProof::Commit(FinalityProof {
+            headers: Vec::new(),
+            certificate: certificate.clone(),
+        });
+        let evidence = own_hash.map(|_| create_evidence(block.height, proof, get_stored));
+        match evidence.filter(|evidence| evidence.own.is_some()) {
+            Some(evidence) => self.halt_with(evidence),
+            None if can_wait => _ = self.unchecked_certificates.insert(key, certificate),
+            None => {}
         }
     }
 
@@ -394,7 +398,8 @@ impl HeaderSync {
             get_stored,
         ) {
             Ok(blocks) => blocks,
-            Err(ResponseError::Fork(evidence)) => {
+            // As in `check_certificate`, the response may have the certificate of padding.
+            Err(ResponseError::Fork(evidence)) if evidence.own.is_some() => {
                 self.halt_with(evidence);
                 return Ok(());
             }

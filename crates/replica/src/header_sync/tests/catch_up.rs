@@ -65,7 +65,7 @@ impl Behavior {
 /// One node that catches up, and its peers, which all store `chain`.
 pub(super) struct Simulation<'a> {
     chain: &'a [FinalizedBlock],
-    store: MemoryStore,
+    pub store: MemoryStore,
     machine: HeaderSync,
     peers: Vec<(Behavior, Server)>,
     responses: BTreeMap<(Duration, usize, u64), Vec<u8>>,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use vatrena_ledger::create_result_header;
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitVote, Digest, FinalizedBlock, Height, testing::extend_block,
+    BlockFields, BlockHeader, ChangeAction, CommitCertificate, CommitVote, Digest, FinalizedBlock,
+    Height, VoteSetting, testing::extend_block,
 };
 
 use super::{
@@ -192,7 +193,7 @@ fn snapshot_of_another_chain_yields_valid_evidence() {
 fn certificate_of_an_abandoned_epoch_does_not_halt_a_recovered_node() {
     use std::time::Duration;
 
-    use vatrena_types::{ChangeAction, RecoveryPoint, testing::TestNetwork};
+    use vatrena_types::{RecoveryPoint, testing::TestNetwork};
 
     use crate::header_sync::{HeaderSync, fetcher::Fetcher};
 
@@ -224,4 +225,69 @@ fn certificate_of_an_abandoned_epoch_does_not_halt_a_recovered_node() {
         !machine.is_halted,
         "the certificate of an abandoned epoch halts the node"
     );
+}
+
+/// Returns the log up to the first block of epoch 1, and a valid certificate for padding at that block's height.
+fn create_boundary() -> (Vec<FinalizedBlock>, Arc<CommitCertificate>) {
+    let (mut network, mut blocks) = (NETWORK.clone(), create_chain(&NETWORK, 4, |_| true));
+    let change = network.create_change(vec![ChangeAction::ProtectNames {
+        substituted_names: Vec::new(),
+    }]);
+    let child_setting = VoteSetting::EndOfEpoch {
+        height: Height(5),
+        change: change.compute_digest(),
+    };
+    let extend_with_marker = |parent| {
+        BlockHeader::new(BlockFields {
+            child_setting,
+            ..BlockFields::clone(&extend_block(parent, &[]))
+        })
+    };
+    let boundary = extend_with_marker(&blocks[3].header);
+    let padding = CommitVote(extend_with_marker(&boundary).get_ref());
+    network.enter_epoch(network.certify_boundary(change, boundary.clone()));
+    let headers = [boundary, BlockHeader::create_genesis(&network.committee)];
+    blocks.extend(headers.map(|header| FinalizedBlock {
+        header,
+        certificate: None,
+    }));
+    (blocks, Arc::new(NETWORK.certify_statement(padding)))
+}
+
+/// Another thread stores the two blocks around the boundary before this machine enters the epoch.
+#[test]
+fn certificate_of_padding_does_not_contradict_the_first_block_of_the_next_epoch() {
+    let (blocks, certificate) = create_boundary();
+    let mut simulation = Simulation::new(MemoryStore::new(&blocks[..4]), &[], &[], false);
+    simulation.handle_input(ChainInput::CheckCertificate(certificate));
+    simulation.store = MemoryStore::new(&blocks);
+    run_ticks(&mut simulation);
+    assert_eq!(simulation.evidence, None);
+}
+
+#[test]
+fn response_with_the_certificate_of_padding_does_not_halt_the_node() {
+    let (blocks, certificate) = create_boundary();
+    let mut forged_chain = blocks.clone();
+    forged_chain[5] = FinalizedBlock {
+        certificate: Some(certificate),
+        ..forge_block(&blocks[5], Height(6))
+    };
+    let store = MemoryStore::new(&blocks[..5]);
+    let mut simulation = Simulation::new(store, &forged_chain, &[Behavior::Honest], true);
+    simulation.run_tick();
+    simulation.store = MemoryStore::new(&blocks);
+    run_ticks(&mut simulation);
+    assert_eq!(simulation.evidence, None);
+}
+
+#[test]
+fn replayed_certificate_causes_no_read_of_an_evicted_block() {
+    let [own, _] = &create_chains();
+    let mut simulation = Simulation::new(MemoryStore::new(own), own, &[], false);
+    simulation.store.evicted_height = Height(50);
+    let certificate = own[49].certificate.clone().unwrap();
+    simulation.handle_input(ChainInput::CheckCertificate(certificate));
+    run_ticks(&mut simulation);
+    assert_eq!(simulation.evidence, None);
 }

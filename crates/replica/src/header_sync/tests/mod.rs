@@ -25,6 +25,8 @@ pub(crate) struct MemoryStore {
     corrupt_heights: BTreeSet<Height>,
     base_height: Height,
     filled_height: Height,
+    /// A read up to this height panics.
+    evicted_height: Height,
 }
 
 impl MemoryStore {
@@ -46,7 +48,15 @@ impl HeaderStore for MemoryStore {
     type Error = Infallible;
 
     fn get_block(&self, height: Height) -> Option<FinalizedBlock> {
+        assert!(
+            height == 0 || height > self.evicted_height,
+            "height {height} is evicted"
+        );
         self.blocks.get(&height).cloned()
+    }
+
+    fn get_evicted_height(&self) -> Height {
+        self.evicted_height
     }
 
     fn get_heights(&self) -> HeightSet {
