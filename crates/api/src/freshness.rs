@@ -77,9 +77,12 @@ impl Freshness {
             committee,
             role,
             peers,
+            timing,
             ..
         } = &*updates.take_value();
-        let mut machine = FreshnessMachine::new(committee.clone(), role, peers, &self.lease.read());
+        let delta = Duration::from_millis(timing.delta_ms);
+        let mut machine =
+            FreshnessMachine::new(committee.clone(), role, peers, &self.lease.read(), delta);
         let freshness = self.clone();
         supervisor.spawn_responsive_thread("freshness", move |supervisor| {
             while !supervisor.is_stopping() {

@@ -103,10 +103,17 @@ pub struct FreshnessMachine<R> {
 }
 
 impl<R> FreshnessMachine<R> {
-    pub fn new(committee: Arc<Committee>, role: &Role, peers: &[Peer], lease: &Lease) -> Self {
+    /// `delta` is that of [`Membership::timing`].
+    pub fn new(
+        committee: Arc<Committee>,
+        role: &Role,
+        peers: &[Peer],
+        lease: &Lease,
+        delta: Duration,
+    ) -> Self {
         Self {
             own_index: role.get_validator_index(),
-            prover: Prover::new(committee, role, peers, lease),
+            prover: Prover::new(committee, role, peers, lease, delta),
             witness: role.get_signer().cloned().map(Witness::new),
             actions: VecDeque::new(),
             now: Duration::ZERO,

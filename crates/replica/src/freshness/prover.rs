@@ -23,6 +23,12 @@ use crate::{Membership, Peer, Role};
 const RENEWALS_PER_LEASE: u32 = 8;
 /// A follower passes the nonces of its own followers on after at most this fraction of a renewal interval.
 const FORWARDING_DIVISOR: u32 = 4;
+/// A validator repeats a round that no quorum has answered after this many Δ, if blocks are finalized meanwhile.
+const RETRY_DELTAS: u32 = 4;
+/// A follower waits this much longer, since its requests take the bulk plane.
+const FOLLOWER_RETRY_MARGIN: Duration = Duration::from_secs(1);
+/// A lease of fewer Δ, which only `min_delta_ms` causes, may end before an ordinary proof is usable.
+const MIN_LEASE_DELTAS: u32 = 16;
 /// While this many rounds are unfinished, clients wait for the next renewal.
 pub(super) const MAX_URGENT_ROUNDS: usize = 32;
 /// This many rounds may start without the least interval, so that few reads wait for one.
@@ -35,11 +41,15 @@ pub(super) struct Prover<R> {
     /// `None` on a validator.
     upstreams: Option<Vec<PeerIndex>>,
     renewal_interval: Duration,
+    retry_interval: Duration,
+    needs_immediate_proofs: bool,
     round_timeout: Duration,
     finalized_height: Height,
     /// The unfinished rounds, oldest first.
     rounds: VecDeque<Round<R>>,
     last_started_at: Option<Duration>,
+    /// Whether a block was finalized after the last round started, which shows that the peers are reachable.
+    has_finalized_since_round: bool,
     round_limiter: RateLimiter,
     /// A follower's first requests precede its connections, so it repeats them sooner, and as urgent ones.
     awaits_first_proof: bool,
@@ -51,15 +61,25 @@ pub(super) struct Prover<R> {
 }
 
 impl<R> Prover<R> {
-    pub fn new(committee: Arc<Committee>, role: &Role, peers: &[Peer], lease: &Lease) -> Self {
+    pub fn new(
+        committee: Arc<Committee>,
+        role: &Role,
+        peers: &[Peer],
+        lease: &Lease,
+        delta: Duration,
+    ) -> Self {
         let sources = PeerIndex::iter_below(peers.len()).filter(|&peer| peers[peer].is_source);
         Self {
             upstreams: (!role.is_validator()).then(|| sources.collect()),
             renewal_interval: lease.get_duration() / RENEWALS_PER_LEASE,
+            retry_interval: RETRY_DELTAS * delta
+                + u32::from(!role.is_validator()) * FOLLOWER_RETRY_MARGIN,
+            needs_immediate_proofs: lease.get_duration() < MIN_LEASE_DELTAS * delta,
             round_timeout: lease.get_duration(),
             finalized_height: committee.get_first_height(),
             rounds: VecDeque::new(),
             last_started_at: None,
+            has_finalized_since_round: false,
             round_limiter: RateLimiter::new(RateLimit::per_interval(
                 get_min_round_interval(committee.get_size()),
                 ROUND_BURST_COUNT,
@@ -79,6 +99,7 @@ impl<R> Prover<R> {
             &membership.role,
             &membership.peers,
             lease,
+            Duration::from_millis(membership.timing.delta_ms),
         );
         let previous = std::mem::replace(self, next);
         self.record_finalized(previous.finalized_height);
@@ -99,6 +120,7 @@ impl<R> Prover<R> {
     }
 
     pub fn record_finalized(&mut self, height: Height) {
+        self.has_finalized_since_round |= height > self.finalized_height;
         self.finalized_height = self.finalized_height.max(height);
     }
 
@@ -153,6 +175,13 @@ impl<R> Prover<R> {
         } else {
             self.renewal_interval
         };
+        let needs_retry = self.has_finalized_since_round
+            && (self.rounds.back())
+                .is_some_and(|round| !round.is_answered(self.committee.get_quorum()));
+        let interval = match needs_retry {
+            true => interval.min(self.retry_interval),
+            false => interval,
+        };
         self.last_started_at
             .map_or(Duration::ZERO, |started_at| started_at + interval)
             .max(self.round_limiter.get_ready_time(1))
@@ -168,7 +197,7 @@ impl<R> Prover<R> {
         nonces.push(own_nonce);
         let previous_root = self.rounds.back().map(|round| round.root);
         let round = Round::new(now, NonceTree::new(nonces), recipients, previous_root);
-        if self.awaits_first_proof {
+        if self.awaits_first_proof || self.needs_immediate_proofs {
             self.urgent_hop_count = MAX_URGENT_HOP_COUNT;
         }
         let is_urgent = self.urgent_hop_count > 0;
@@ -199,7 +228,7 @@ impl<R> Prover<R> {
             ));
         }
         self.rounds.push_back(round);
-        self.last_started_at = Some(now);
+        (self.last_started_at, self.has_finalized_since_round) = (Some(now), false);
         self.round_limiter.consume_tokens(now, 1);
     }
 

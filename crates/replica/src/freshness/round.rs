@@ -154,6 +154,10 @@ impl<R> Round<R> {
         }
     }
 
+    pub fn is_answered(&self, quorum: usize) -> bool {
+        self.proof.is_some() || self.signatures.len() >= quorum
+    }
+
     /// Returns a proof of the root whose height is at most `finalized_height`. A Byzantine validator may sign
     /// any height, so a greater one must not end the round.
     pub fn find_proof(&self, quorum: usize, finalized_height: Height) -> Option<HeadProof> {

@@ -36,6 +36,7 @@ struct Network {
     committee: Arc<Committee>,
     nodes: Vec<Node>,
     now: Duration,
+    delta: Duration,
     bulk_delay: Duration,
     /// Of this many bulk messages, one arrives.
     bulk_delivery_divisor: u64,
@@ -48,6 +49,15 @@ struct Network {
 impl Network {
     /// `upstreams` has the upstreams of each follower. The followers' indexes follow the validators'.
     fn new(validator_count: usize, upstreams: &[Vec<usize>], lease_duration: Duration) -> Self {
+        Self::with_delta(validator_count, upstreams, lease_duration, DELTA)
+    }
+
+    fn with_delta(
+        validator_count: usize,
+        upstreams: &[Vec<usize>],
+        lease_duration: Duration,
+        delta: Duration,
+    ) -> Self {
         let committee = Committee::clone(&TestNetwork::new(validator_count).committee);
         let committee = Arc::new(committee.with_simulated_signatures());
         let (key, node_count) = (
@@ -65,7 +75,7 @@ impl Network {
             }));
             let lease = Lease::new(lease_duration);
             Node {
-                machine: FreshnessMachine::new(committee.clone(), &role, &peers, &lease),
+                machine: FreshnessMachine::new(committee.clone(), &role, &peers, &lease, delta),
                 lease,
                 behavior: Behavior::Correct,
             }
@@ -74,6 +84,7 @@ impl Network {
             nodes: (0..node_count).map(create_node).collect(),
             committee,
             now: Duration::ZERO,
+            delta,
             bulk_delay: CONTROL_DELAY,
             bulk_delivery_divisor: 1,
             inputs: BTreeMap::new(),
@@ -119,9 +130,9 @@ impl Network {
             Action::RequestReadIndex(number) => {
                 let height = match behavior {
                     Behavior::Inflating => Height::MAX,
-                    _ => get_height(self.now + DELTA),
+                    _ => get_height(self.now + self.delta),
                 };
-                self.schedule_input(DELTA, index, Input::ReadIndex(number, height));
+                self.schedule_input(self.delta, index, Input::ReadIndex(number, height));
             }
             Action::RequestImmediateReadIndex(number) => {
                 let height = match behavior {
@@ -358,4 +369,38 @@ fn follower_whose_first_request_is_lost_does_not_wait_for_a_renewal() {
         .for_each(|inputs| inputs.retain(|(_, input)| !matches!(input, Input::Bulk(..))));
     network.advance_time(8 * DELTA);
     assert!(network.is_current(3) && network.is_current(4));
+}
+
+#[test]
+fn lost_round_is_repeated_soon_however_long_the_lease_is() {
+    let mut network = Network::new(3, &[vec![0]], Duration::from_secs(400));
+    network.nodes[0].behavior = Behavior::Disconnected;
+    network.bulk_delivery_divisor = u64::MAX;
+    network.advance_time(Duration::from_secs(1));
+    assert!(!network.is_current(0) && !network.is_current(3));
+    network.nodes[0].behavior = Behavior::Correct;
+    network.advance_time(8 * DELTA);
+    assert!(network.is_current(0));
+    network.bulk_delivery_divisor = 1;
+    network.advance_time(Duration::from_secs(1) + 8 * DELTA);
+    assert!(network.is_current(3));
+}
+
+/// `min_delta_ms` raises the wait for a read index, and not the lease.
+fn assert_current_under_lower_bound(last_behavior: Behavior) {
+    let mut network = Network::with_delta(3, &[vec![0]], LEASE_DURATION, LEASE_DURATION);
+    network.nodes[2].behavior = last_behavior;
+    network.advance_time(3 * LEASE_DURATION);
+    network.assert_stay_current([0, 1, 3].into_iter(), 2 * LEASE_DURATION);
+}
+
+#[test]
+fn nodes_are_current_although_delta_is_as_long_as_the_lease() {
+    assert_current_under_lower_bound(Behavior::Correct);
+}
+
+#[test]
+#[should_panic(expected = "a lease has expired")]
+fn quorum_is_current_although_delta_is_as_long_as_the_lease() {
+    assert_current_under_lower_bound(Behavior::Disconnected);
 }
