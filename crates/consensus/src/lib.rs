@@ -44,6 +44,7 @@ mod lateness;
 mod ledger_clock;
 mod machine;
 mod message;
+mod message_summary;
 mod peers;
 mod setting_selector;
 mod timeouts;
@@ -68,6 +69,6 @@ pub use message::{
     Blame, BlameCertificate, MESSAGE_VERSION, Message, MessageError, Phase, StateSource,
     get_message_limit,
 };
-
+pub use message_summary::MessageSummary;
 pub use vote_certificate::{FastVote, VoteCertificate, get_fast_quorum};
 pub use wal::{WAL_VERSION, WalRecord};

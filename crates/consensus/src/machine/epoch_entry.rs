@@ -14,7 +14,8 @@ pub const MAX_ENTRY_DELTAS: u32 = 12;
 /// What a change does to the connections of a running validator.
 #[derive(Debug, Clone, Copy)]
 pub enum Continuity {
-    /// The next machine gets all that the peers have sent in its epoch, except the last frames of `overflowed_peers`.
+    /// The next machine gets all that the peers have sent in its epoch, except that a
+    /// [`MessageSummary`](crate::MessageSummary) replaces some messages of `overflowed_peers`.
     /// Those have sent more than a correct peer can in [`MAX_ENTRY_DELTAS`] + 1 times Δ.
     Connected { overflowed_peers: ValidatorSet },
     /// The change has replaced the validator's transport key or address.
@@ -63,11 +64,13 @@ impl Consensus {
         let unchanged_voters = next.committee.get_voters().subtract(&joining_voters);
         next.peers.inherit_presence(&self.peers, unchanged_voters);
         // Otherwise an earlier process may have voted in the new epoch, or messages of that epoch are lost.
-        let has_continuity = next.committee.get_epoch() == epoch + 1
-            && self.recovery.is_none()
+        let has_recovered_before_boundary = next.committee.get_epoch() == epoch + 1
             && (self.history.recovered_block).is_some_and(|block| precedes_round(block, boundary));
-        let mut lost_peers = overflowed_peers;
-        if has_continuity {
+        let mut lost_peers =
+            (self.recovery.as_ref()).map_or_else(ValidatorSet::default, Recovery::list_lost_peers);
+        if !has_recovered_before_boundary {
+            lost_peers = lost_peers.union(&self.history.lost_peers);
+        } else if self.recovery.is_none() {
             next.history.recovered_block =
                 Some(BlockHeader::create_genesis(&next.committee).get_ref());
             if self.is_entry_timely(boundary, now.monotonic) {
@@ -83,14 +86,10 @@ impl Consensus {
                 peers.remove(next.index);
                 next.recovery = Some(Recovery::new(true, nonce, peers, now.monotonic));
             }
-        } else {
-            let recovering_from = self.recovery.as_ref().map(Recovery::list_lost_peers);
-            lost_peers = lost_peers
-                .union(&self.history.lost_peers)
-                .union(&recovering_from.unwrap_or_default());
         }
         if let Some(recovery) = &mut next.recovery {
             recovery.set_lost_peers(lost_peers.intersect(&unchanged_voters));
+            recovery.overflowed_peers = overflowed_peers;
         }
         next
     }
@@ -104,6 +103,10 @@ impl Consensus {
 
     /// Call when a barrier has passed. Only then is every lock handled that had arrived at `started_at`.
     pub(super) fn sample_highest_block(&mut self, started_at: Duration) {
+        // During a recovery, a higher lock may still wait in its sender's kernel.
+        if self.recovery.is_some() {
+            return;
+        }
         let (block, max_age) = (
             self.get_highest_certified_block(),
             MAX_ENTRY_DELTAS * self.settings.delta,

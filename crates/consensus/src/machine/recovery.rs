@@ -30,6 +30,8 @@ pub(super) struct Recovery {
     /// The expected peers whose messages were lost before a running validator entered the epoch. It was correct
     /// meanwhile, so its start-up waits for them as S4 does.
     lost_peers: ValidatorSet,
+    /// The peers of whose echoes before the entry into the epoch only the highest was kept.
+    pub overflowed_peers: ValidatorSet,
     responders: ValidatorSet,
     /// The responders with [`StateSource::Stored`] or better.
     stored_responders: ValidatorSet,
@@ -52,6 +54,7 @@ impl Recovery {
             expected_peers,
             intact_peers: ValidatorSet::default(),
             lost_peers: ValidatorSet::default(),
+            overflowed_peers: ValidatorSet::default(),
             responders: ValidatorSet::default(),
             stored_responders: ValidatorSet::default(),
             current_responders: ValidatorSet::default(),
@@ -130,6 +133,7 @@ impl Consensus {
             recovery.drained_at = recovery.drained_at.max(earlier.drained_at);
             recovery.intact_peers = earlier.intact_peers;
             recovery.lost_peers = earlier.lost_peers;
+            recovery.overflowed_peers = earlier.overflowed_peers;
             // An input backlog interrupts repeatedly. Answers would add to it, and each interruption
             // invalidates them.
             if earlier.follows_interruption {
@@ -290,6 +294,11 @@ impl Consensus {
         self.history.lost_peers = recovery.lost_peers.subtract(&recovery.responders);
         if self.history.recovered_block.is_none() || !recovery.get_missing_peers().is_empty() {
             self.view.first_votable_round = self.view.first_votable_round.max(buffer_end);
+        }
+        if !recovery.responders.contains_all(&recovery.overflowed_peers)
+            && let Some(&round) = self.view.rounds.keys().next_back()
+        {
+            self.view.skip_rounds(round + 1);
         }
         self.record_recovered_block(recovery.responders);
         self.record_forgotten_votes();

@@ -220,21 +220,81 @@ fn validator_that_enters_during_a_recovery_waits_for_stalled_peers() {
     );
 }
 
+fn enter_late_after_overflow() -> Subject {
+    let mut ending = EndingEpoch::new(set_interval());
+    ending.subject.advance_time(20 * DELTA_MS);
+    let overflowed_peers = [ending.subject.list_peers()[5]].into_iter().collect();
+    ending.enter_epoch(Continuity::Connected { overflowed_peers })
+}
+
+/// A Byzantine peer can cause an overflow at every change.
 #[test]
-fn late_validator_waits_for_a_stalled_peer_only_if_its_frames_were_dropped() {
-    for (overflow_count, expected_s) in [(0, 5), (1, 66)] {
-        let mut ending = EndingEpoch::new(set_interval());
-        ending.subject.advance_time(20 * DELTA_MS);
-        let overflowed_peers = ending
-            .subject
-            .list_peers()
-            .into_iter()
-            .rev()
-            .take(overflow_count)
-            .collect();
-        let subject = ending.enter_epoch(Continuity::Connected { overflowed_peers });
-        assert_eq!(measure_startup_s(subject), Some(expected_s));
+fn overflow_of_a_silent_peer_does_not_prolong_startup() {
+    assert_eq!(measure_startup_s(enter_late_after_overflow()), Some(5));
+}
+
+/// The silent peer may have voted for a rival in each round up to its highest echo, here beyond the 2W of C7.
+#[test]
+fn validator_signs_nothing_in_the_rounds_whose_echoes_an_overflow_has_dropped() {
+    const ECHOED_ROUND: u64 = 100;
+    for (round, is_confirmed) in [(ECHOED_ROUND - 1, false), (ECHOED_ROUND + 1, true)] {
+        let mut subject = enter_late_after_overflow();
+        let committee = subject.network.committee.clone();
+        subject.apply_input(Input::HandoverFinished(committee.get_first_height() - 1));
+        let first_block = subject.build_block(None, committee.get_first_view().unwrap(), 0);
+        let [echoed, block] = [ECHOED_ROUND, round]
+            .map(|round| edit_block(&first_block, |fields| fields.round = round));
+        let (peer, message) = (
+            subject.list_peers()[5],
+            Message::FarProposal(subject.sign_proposal(&echoed)),
+        );
+        subject.apply_input(Input::Message { peer, message });
+        receive_answers(&mut subject, 5, 1);
+        subject.advance_time(2 * DELTA_MS + 2);
+        subject.receive_from_leader(Message::Lock(subject.fast_certify_block(&block)));
+        subject.receive_proposal(&block);
+        assert_eq!(
+            subject.has_commit_voted(&block),
+            is_confirmed,
+            "round {round}"
+        );
     }
+}
+
+/// The next epoch had not begun when that peer's messages were lost.
+#[test]
+fn peer_that_an_earlier_recovery_has_missed_does_not_prolong_startup() {
+    let mut subject = start_subject();
+    let missing_peer = subject.list_peers()[5];
+    subject.apply_input(Input::InputInterrupted);
+    subject.apply_input(Input::Disconnected(missing_peer));
+    receive_answers(&mut subject, 5, 1);
+    subject.advance_time(6_000);
+    for peer in subject.list_peers().split_off(3) {
+        subject.apply_input(Input::Disconnected(peer));
+        subject.apply_input(Input::ClosedByPeer(peer));
+    }
+    let mut ending = EndingEpoch::lock_boundary(subject, set_interval(), true);
+    ending.subject.apply_input(Input::InputInterrupted);
+    assert_eq!(
+        measure_startup_s(ending.enter_epoch(keep_connections())),
+        Some(5)
+    );
+}
+
+/// A lock on the boundary may have waited in its sender's kernel for the whole recovery.
+#[test]
+fn barrier_during_a_recovery_does_not_make_an_entry_timely() {
+    let mut subject = start_subject();
+    subject.advance_time(20 * DELTA_MS);
+    subject.apply_input(Input::InputInterrupted);
+    receive_answers(&mut subject, 6, 1);
+    let mut ending = EndingEpoch::lock_boundary(subject, set_interval(), true);
+    ending.subject.advance_time(2 * DELTA_MS + 2);
+    assert_eq!(
+        get_phase(&ending.enter_epoch(keep_connections())),
+        Phase::Starting
+    );
 }
 
 /// The others may have committed the boundary and blocks of the next epoch, whether or not the header has arrived.

@@ -67,10 +67,6 @@ impl ControlPlane {
             let round_trip = io.get_round_trip(peer);
             self.apply_input(io, now, Input::LinkMeasured { peer, round_trip });
         }
-        for peer in links.overflowed_peers.iter() {
-            io.disconnect_peer(peer);
-            self.gate.discard_input(peer);
-        }
     }
 
     pub(super) fn handle_early_event(
@@ -83,6 +79,10 @@ impl ControlPlane {
         let input = match event {
             EarlyEvent::Connected => Some(Input::Connected(peer)),
             EarlyEvent::Frame(frame) => self.decode_message(io, peer, frame),
+            EarlyEvent::Summary(message) => Some(Input::Message {
+                peer,
+                message: *message,
+            }),
             EarlyEvent::Disconnected => Some(Input::Disconnected(peer)),
         };
         if let Some(input) = input {

@@ -1,18 +1,24 @@
 //! Separates the epochs on control connections that outlive them (E8 of `docs/epochs.md`).
 //!
 //! Validators enter an epoch at different times. The frames of a peer that is ahead wait here, as they would in
-//! the socket during a stall, and those of a peer that is behind are dropped.
+//! the socket during a stall, and those of a peer that is behind are dropped. A marker proves nothing, so an
+//! overflow must cost no wait: it loses only messages that a summary replaces.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use vatrena_types::{Committee, ValidatorIndex, ValidatorSet, decode};
+use vatrena_consensus::{Message, MessageSummary};
+use vatrena_types::{Committee, MAX_VALIDATORS, ValidatorIndex, ValidatorSet, decode};
 
 use super::{ControlChannel, ControlFrame, budget::get_frame_cost};
+
+/// The frames of a peer that is more epochs ahead are dropped.
+const MAX_EPOCH_LEAD: u64 = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum EarlyEvent {
     Connected,
     Frame(ControlFrame),
+    Summary(Box<Message>),
     Disconnected,
 }
 
@@ -25,9 +31,18 @@ struct Link {
     /// The frames of later epochs, also of closed connections: they may have the only copy of a lock.
     frames: Vec<EarlyFrame>,
     cost_bytes: u64,
-    /// The latest epoch of a frame that exceeded the capacity.
-    overflow_epoch: u64,
-    is_discarded: bool,
+    /// By epoch.
+    overflows: BTreeMap<u64, Overflow>,
+}
+
+/// Replaces the frames of one epoch that have exceeded the capacity.
+#[derive(Debug, Default)]
+struct Overflow {
+    /// That of the first such frame.
+    connection: u64,
+    summary: MessageSummary,
+    /// The first frame of [`ControlChannel::Change`], which only a new connection would repeat.
+    approval: Option<ControlFrame>,
 }
 
 #[derive(Debug)]
@@ -70,6 +85,13 @@ impl Link {
                 events.extend([EarlyEvent::Disconnected, EarlyEvent::Connected]);
             }
             events.push(EarlyEvent::Frame(early.frame));
+        }
+        self.overflows = self.overflows.split_off(&epoch);
+        if let Some(overflow) = self.overflows.remove(&epoch) {
+            connection.get_or_insert(overflow.connection);
+            let messages = overflow.summary.into_messages();
+            events.extend(messages.map(|message| EarlyEvent::Summary(message.into())));
+            events.extend(overflow.approval.map(EarlyEvent::Frame));
         }
         if connection.is_some_and(|last| last != self.connection) {
             events.push(EarlyEvent::Disconnected);
@@ -120,13 +142,8 @@ impl EpochGate {
     pub fn record_disconnection(&mut self, peer: ValidatorIndex) {
         self.connected_peers.remove(peer);
         let link = &mut self.links[peer];
-        (link.epoch, link.is_discarded) = (0, false);
+        link.epoch = 0;
         link.connection += 1;
-    }
-
-    /// Drops all further frames of the open connection to `peer`, which would follow a gap.
-    pub fn discard_input(&mut self, peer: ValidatorIndex) {
-        self.links[peer].is_discarded = self.connected_peers.contains(peer);
     }
 
     /// Returns `frame` if it is of the own epoch, and no marker.
@@ -141,16 +158,26 @@ impl EpochGate {
             link.epoch = link.epoch.max(decode(&frame.payload).unwrap_or(0));
             return None;
         }
-        if link.epoch <= self.epoch {
-            return (link.epoch == self.epoch && !link.is_discarded).then_some(frame);
+        if link.epoch <= self.epoch || link.epoch > self.epoch + MAX_EPOCH_LEAD {
+            return (link.epoch == self.epoch).then_some(frame);
         }
+        // The copy releases the buffer of the connection.
+        frame.payload = frame.payload.to_vec().into();
+        let (epoch, connection) = (link.epoch, link.connection);
         link.cost_bytes += get_cost(&frame);
-        if link.cost_bytes > capacity_bytes || link.is_discarded {
-            link.overflow_epoch = link.overflow_epoch.max(link.epoch);
+        if link.cost_bytes > capacity_bytes {
+            let overflow = link.overflows.entry(epoch).or_insert_with(|| Overflow {
+                connection,
+                ..Overflow::default()
+            });
+            if frame.channel == ControlChannel::Change {
+                overflow.approval.get_or_insert(frame);
+            } else if frame.channel == ControlChannel::Consensus
+                && let Ok(message) = Message::decode_bounded(&frame.payload, MAX_VALIDATORS)
+            {
+                overflow.summary.add_message(message);
+            }
         } else {
-            // The copy releases the buffer of the connection.
-            frame.payload = frame.payload.to_vec().into();
-            let (epoch, connection) = (link.epoch, link.connection);
             link.frames.push(EarlyFrame {
                 epoch,
                 connection,
@@ -174,13 +201,14 @@ impl EpochGate {
             if joining_voters.contains(peer) || committee.get_key(peer).is_none() {
                 link.frames
                     .retain(|early| early.connection == link.connection);
+                (link.overflows).retain(|_, overflow| overflow.connection == link.connection);
+            }
+            if link.overflows.contains_key(&self.epoch) {
+                entry.overflowed_peers.insert(peer);
             }
             for event in link.take_events(self.epoch, self.connected_peers.contains(peer)) {
                 entry.connected_peers.insert(peer);
                 self.early_events.push_back((peer, event));
-            }
-            if link.overflow_epoch >= self.epoch {
-                entry.overflowed_peers.insert(peer);
             }
         }
         entry
@@ -197,8 +225,9 @@ impl EpochGate {
 
 #[cfg(test)]
 mod tests {
+    use vatrena_consensus::{Blame, SignedProposal, VoteCertificate};
     use vatrena_types::{
-        ChangeAction, Height, MemberStatus, ParameterName,
+        BlockRef, ChangeAction, Digest, Height, MemberStatus, ParameterName, Proposal, Vote,
         testing::{TestNetwork, derive_key, parse_account},
     };
 
@@ -320,5 +349,69 @@ mod tests {
         let (links, events) = subject.enter_epoch(SET_INTERVAL);
         assert!(links.overflowed_peers.contains(PEER));
         assert_eq!(events, [EarlyEvent::Frame(create_frame(1))]);
+        assert!(
+            subject
+                .enter_epoch(SET_INTERVAL)
+                .0
+                .overflowed_peers
+                .is_empty()
+        );
+    }
+
+    #[test]
+    fn frames_of_a_false_distant_epoch_affect_no_entry() {
+        let mut subject = Subject::new();
+        subject.capacity_bytes = get_cost(&create_frame(1));
+        subject.receive_frame(u64::MAX, 1);
+        subject.receive_frame(u64::MAX, 2);
+        subject.gate.record_disconnection(PEER);
+        subject.gate.record_connection(PEER);
+        subject.receive_frame(1, 3);
+        let (links, events) = subject.enter_epoch(SET_INTERVAL);
+        assert!(links.overflowed_peers.is_empty());
+        assert_eq!(events, [EarlyEvent::Frame(create_frame(3))]);
+    }
+
+    #[test]
+    fn highest_blames_lock_and_echo_outlast_an_overflow_and_their_connection() {
+        let mut subject = Subject::new();
+        subject.capacity_bytes = 0;
+        subject.receive_frame(1, 1);
+        let create_messages = |network: &TestNetwork, number| {
+            let block = BlockRef {
+                view: 7,
+                round: number,
+                height: Height(number),
+                hash: Digest::ZERO,
+            };
+            let signature = network.signers[0].sign_statement(&Proposal(block));
+            let proposal = SignedProposal { block, signature };
+            [
+                Message::BlameCertificate(network.certify_statement(Blame { view: number }).into()),
+                Message::Lock(VoteCertificate::Ordinary(
+                    network.certify_statement(Vote(block)).into(),
+                )),
+                Message::FarProposal(proposal),
+                Message::Echo {
+                    proposal,
+                    finalized_height: Height(0),
+                    fast_vote: None,
+                },
+            ]
+        };
+        let messages = [1, 3, 2].map(|number| create_messages(&subject.network, number));
+        for message in messages.iter().flatten() {
+            let frame = ControlFrame {
+                payload: message.encode_bounded(5).unwrap().into(),
+                ..create_frame(0)
+            };
+            subject.gate.admit_frame(PEER, frame, 0);
+        }
+        subject.gate.record_disconnection(PEER);
+        let summary = messages[1][..3]
+            .iter()
+            .map(|message| EarlyEvent::Summary(message.clone().into()));
+        let expected = Vec::from_iter(summary.chain([EarlyEvent::Disconnected]));
+        assert_eq!(subject.enter_epoch(SET_INTERVAL).1, expected);
     }
 }
