@@ -29,7 +29,8 @@ pub struct ApiConfig {
     pub batches_directory: PathBuf,
     pub admin_keys_path: PathBuf,
     pub api_buffer_mib: usize,
-    pub batch_interval: Duration,
+    /// The default depends on the size of the committee.
+    pub get_batch_interval: Box<dyn Fn(&vatrena_types::Genesis) -> Duration + Send + Sync>,
     pub batch_total_wait: Duration,
 }
 

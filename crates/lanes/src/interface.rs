@@ -124,9 +124,9 @@ pub enum Input<L> {
     Invalid(BatchId),
     /// The result of [`Action::Read`]: the stored bytes, if any.
     Read(ReadRequest<L>, Option<Bytes>),
-    /// The block with `timestamp_ms` orders a transaction of `lane` that has an invalid signature.
+    /// The block with `timestamp_ms` orders `batch`, which has a transaction with an invalid signature.
     Forgery {
-        lane: ValidatorIndex,
+        batch: BatchId,
         timestamp_ms: u64,
     },
     /// These ordered batches are corrupt on disk.

@@ -9,8 +9,8 @@ use std::{
 
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{
-    BatchHeader, BatchId, Digest, LaneEntry, MAX_BATCH_BYTES, PeerIndex, SignedBatchHeader,
-    ValidatorIndex,
+    BatchHeader, BatchId, Digest, LaneEntry, MAX_BATCH_BYTES, PeerIndex, PublicKey,
+    SignedBatchHeader, ValidatorIndex,
 };
 
 use crate::{BatchRange, intake::Delivery, need::Need};
@@ -108,8 +108,8 @@ pub(crate) struct Lane<L> {
     candidate_heights: BTreeSet<u64>,
     /// The highest height at which two batches were stored.
     fork_height: u64,
-    /// No batch is held until a block with this timestamp is finalized.
-    pub banned_until_ms: u64,
+    /// While the owner has this voting key, no batch is held until a block with this timestamp is finalized.
+    pub ban: Option<(PublicKey, u64)>,
     pub progress: LaneProgress,
 }
 
@@ -128,7 +128,7 @@ impl<L: Copy> Lane<L> {
             gaps: BTreeSet::new(),
             candidate_heights: BTreeSet::new(),
             fork_height: 0,
-            banned_until_ms: 0,
+            ban: None,
             progress,
         }
     }

@@ -298,7 +298,10 @@ pub(crate) fn start_subsystems(
             admin_keys_path: directory.get_admin_keys_path(),
             batch_total_wait: std::time::Duration::from_millis(config.batch_total_wait_ms),
             api_buffer_mib: config.api_buffer_mib,
-            batch_interval: config.get_batch_interval(genesis),
+            get_batch_interval: Box::new({
+                let config = config.clone();
+                move |genesis| config.get_batch_interval(genesis)
+            }),
         },
         membership: membership.clone(),
         log: log.clone(),

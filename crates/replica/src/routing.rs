@@ -27,10 +27,8 @@ pub enum PeerEvent {
 #[derive(Debug)]
 pub enum ControlInput {
     /// The batch and its ancestors above the lane's finalized height are verified and synced. If the queue
-    /// is full, the bulk plane repeats it.
-    Held(BatchId),
-    /// The following [`Self::Held`] are valid in this epoch, and cover every unordered batch. It is repeated like them.
-    HoldingsReset { epoch: u64 },
+    /// is full, the bulk plane repeats it. A change may invalidate the batch, so each epoch reports it again.
+    Held { epoch: u64, batch: BatchId },
     /// The node durably holds the log up to this boundary block, or has certified results of the next epoch.
     HandoverFinished(Height),
     /// The node is about to stop, so it hands its leadership over.
@@ -101,17 +99,18 @@ pub enum BulkInput {
     Finalized(BlockHeader),
     /// The block store's contiguous height has risen.
     BlocksStored,
-    /// The block with `timestamp_ms` orders a transaction of `lane` that has an invalid signature.
-    Forgery {
-        lane: ValidatorIndex,
-        timestamp_ms: u64,
-    },
+    /// The block with `timestamp_ms` orders `batch`, which has a transaction with an invalid signature.
+    Forgery { batch: BatchId, timestamp_ms: u64 },
     /// The stored copies of these ordered batches are corrupt.
     Repair(BatchRange),
     /// These ordered batches are below a transferred snapshot, and were never stored.
     Backfill(BatchRange),
-    /// The validator holds the own lane up to `height`.
-    Acknowledged { peer: ValidatorIndex, height: u64 },
+    /// The validator holds the own lane up to `height`. After `epoch`, that height may be sealed again.
+    Acknowledged {
+        epoch: u64,
+        peer: ValidatorIndex,
+        height: u64,
+    },
     /// How a request of another machine ended, for the table in [`PeerEvent::Scores`].
     Outcome(PeerIndex, Outcome),
     /// Charges the serving budget for data that a request of `peer` made this node read, but not send.

@@ -9,10 +9,15 @@ use vatrena_replica::control_plane::{
 };
 use vatrena_replica::routing::ControlInput;
 use vatrena_types::{
-    BatchId, Digest, FinalizedBlock, Height, ValidatorIndex, ValidatorSet, testing::TestNetwork,
+    BatchId, ChangeAction, Digest, FinalizedBlock, Height, ParameterName, ValidatorIndex,
+    ValidatorSet, testing::TestNetwork,
 };
 
 const LAZY_DELAY: Duration = Duration::from_millis(10);
+const SET_INTERVAL: ChangeAction = ChangeAction::SetParameter {
+    name: ParameterName::BlockIntervalMs,
+    value: 60,
+};
 
 #[derive(Debug, PartialEq, Eq)]
 enum Call {
@@ -66,6 +71,9 @@ impl ControlIo for RecordingHost {
         if frame.channel == ControlChannel::Change {
             return self.calls.push(Call::SendApproval);
         }
+        if frame.channel == ControlChannel::Epoch {
+            return;
+        }
         let message = Message::decode_bounded(&frame.payload, 4).unwrap();
         self.calls.push(Call::Send(Box::new(message)));
     }
@@ -109,7 +117,10 @@ impl RecordingHost {
 
 /// Returns validator 0, which is connected to validator 1 and has no open barrier.
 fn start_plane() -> (ControlPlane, RecordingHost) {
-    let network = TestNetwork::new(4);
+    start_plane_in(&TestNetwork::new(4))
+}
+
+fn start_plane_in(network: &TestNetwork) -> (ControlPlane, RecordingHost) {
     let mut host = RecordingHost::default();
     let config = Config {
         lazy_delay: LAZY_DELAY,
@@ -303,9 +314,28 @@ fn each_acknowledgement_may_wait_the_whole_delay_for_another_frame() {
         };
         host.run_iteration(
             &mut plane,
-            vec![ControlEvent::Input(ControlInput::Held(batch))],
+            vec![ControlEvent::Input(ControlInput::Held { epoch: 0, batch })],
         );
     }
     let expected = [3, 6].map(|time_ms| Duration::from_millis(time_ms) + LAZY_DELAY);
     assert_eq!(host.send_deadlines, expected);
+}
+
+/// The queue of a suspended member's control thread keeps the reports from before the suspension.
+#[test]
+fn resumed_validator_acknowledges_only_the_holdings_of_its_epoch() {
+    let mut network = TestNetwork::new(4);
+    network.apply_change(vec![SET_INTERVAL], Height(5), 0);
+    let (mut plane, mut host) = start_plane_in(&network);
+    for (epoch, is_acknowledged) in [(0, false), (1, true)] {
+        let batch = BatchId {
+            lane: ValidatorIndex(1),
+            height: 1,
+            digest: Digest::ZERO,
+        };
+        let held = ControlEvent::Input(ControlInput::Held { epoch, batch });
+        let calls = host.run_iteration(&mut plane, vec![held]);
+        let is_acknowledgement = |message: &Message| matches!(message, Message::Acknowledge(_));
+        assert_eq!(has_sent(&calls, is_acknowledgement), is_acknowledged);
+    }
 }

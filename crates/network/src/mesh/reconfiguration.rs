@@ -41,7 +41,12 @@ impl Mesh {
         let previous = std::mem::replace(&mut self.shared.config, config);
         let config = &self.shared.config;
         let has_new_key = config.identity.get_public_key() != previous.identity.get_public_key();
-        if !has_new_key && config.peers == previous.peers {
+        // The connector has a copy of these.
+        if !has_new_key
+            && config.peers == previous.peers
+            && config.published_addresses == previous.published_addresses
+            && config.handshake_timeout == previous.handshake_timeout
+        {
             return Ok(());
         }
         for (peer, entry) in previous.peers.iter().enumerate() {

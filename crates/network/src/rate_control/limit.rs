@@ -200,11 +200,11 @@ pub(super) struct Limit {
 }
 
 impl Limit {
-    pub(super) fn new(tuning: Tuning, delta: Duration) -> Self {
+    pub(super) fn new(tuning: Tuning) -> Self {
         Self {
             tuning,
-            target_s: tuning.target_share * delta.as_secs_f64(),
-            max_retried_delay_s: MAX_RETRIED_DELAY_SHARE * delta.as_secs_f64(),
+            target_s: 0.0,
+            max_retried_delay_s: 0.0,
             base_delay_s: 0.0,
             estimate: tuning.initial_share,
             drain: None,
@@ -214,6 +214,12 @@ impl Limit {
             probe_target: None,
             history: vec![Measurement::default(); HISTORY_UPDATE_COUNT].into(),
         }
+    }
+
+    /// Must precede [`Self::update_share`].
+    pub(super) fn set_delta(&mut self, delta: Duration) {
+        self.target_s = self.tuning.target_share * delta.as_secs_f64();
+        self.max_retried_delay_s = MAX_RETRIED_DELAY_SHARE * delta.as_secs_f64();
     }
 
     /// Returns the limit, given the measurements of the last update interval. `other_share` is what the
@@ -417,7 +423,8 @@ mod tests {
     fn limit_of_payments_admits_three_times_their_steady_rate_at_once() {
         for used_share in [0.02, 0.05, 0.08] {
             let tuning = CLIENT_TUNINGS[ClientClass::Payments as usize];
-            let mut limit = Limit::new(tuning, Duration::from_millis(100));
+            let mut limit = Limit::new(tuning);
+            limit.set_delta(Duration::from_millis(100));
             let shares = Vec::from_iter(
                 (0..30).map(|_| limit.update_share(Duration::ZERO, used_share, 0.0)),
             );

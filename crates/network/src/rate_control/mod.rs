@@ -108,24 +108,27 @@ impl RateController {
     /// The period at which [`RateController::update_shares`] expects to be called.
     pub const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 
-    pub fn new(delta: Duration, link_mbit_s: u64) -> Self {
+    pub fn new(link_mbit_s: u64) -> Self {
         Self {
             link_bytes_per_second: link_mbit_s as f64 * 1e6 / 8.0,
             previous_usage: BulkUsage::default(),
-            egress: TUNINGS.map(|tuning| Limit::new(tuning, delta)),
-            ingress: INGRESS_TUNINGS.map(|tuning| Limit::new(tuning, delta)),
-            clients: [(); 2].map(|()| CLIENT_TUNINGS.map(|tuning| Limit::new(tuning, delta))),
+            egress: TUNINGS.map(Limit::new),
+            ingress: INGRESS_TUNINGS.map(Limit::new),
+            clients: [(); 2].map(|()| CLIENT_TUNINGS.map(Limit::new)),
         }
     }
 
     /// `elapsed` is the time since the previous call, and `samples` has one entry per validator, as
-    /// [`Mesh::take_delay_samples`] returns them.
+    /// [`Mesh::take_delay_samples`] returns them. A change may replace `delta` between two calls.
     pub fn update_shares(
         &mut self,
+        delta: Duration,
         elapsed: Duration,
         samples: &[Option<DelaySample>],
         usage: BulkUsage,
     ) -> BulkShares {
+        let limits = self.egress.iter_mut().chain(&mut self.ingress);
+        (limits.chain(self.clients.iter_mut().flatten())).for_each(|limit| limit.set_delta(delta));
         let delay = signal::estimate_own_delay(samples);
         let previous = std::mem::replace(&mut self.previous_usage, usage);
         let link_bytes =

@@ -20,6 +20,7 @@ const LEDGER_SHARE: f64 = 0.36;
 /// Rates are shares of the configured link rate.
 #[derive(Clone, Copy)]
 struct Conditions {
+    delta: Duration,
     capacity: f64,
     /// Indexed by priority. Live traffic that is not sent accumulates.
     demands: [f64; PRIORITY_COUNT],
@@ -30,6 +31,7 @@ struct Conditions {
 }
 
 const HEALTHY: Conditions = Conditions {
+    delta: DELTA,
     capacity: SLOW_CAPACITY,
     demands: [LEDGER_SHARE, 0.0, 0.0],
     client_demands: [0.0; ClientClass::COUNT],
@@ -87,12 +89,13 @@ fn simulate_distant_link(
     get_conditions: impl Fn(usize) -> Conditions,
 ) -> Trace {
     let mut catch_up_percents = VecDeque::from(vec![0; response_ms / STEP_MS]);
-    let mut controller = RateController::new(DELTA, LINK_MBIT_S);
+    let mut controller = RateController::new(LINK_MBIT_S);
     let (mut shares, mut usage) = (BulkShares::default(), BulkUsage::default());
     let mut delays_ms = VecDeque::from(vec![0.0; FEEDBACK_LAG_MS / STEP_MS]);
     let (mut queue_ms, mut live_backlog, mut steps) = (0.0_f64, 0.0, Vec::new());
     for time_ms in (0..duration_s * 1_000).step_by(STEP_MS) {
         let Conditions {
+            delta,
             capacity,
             mut demands,
             client_demands,
@@ -135,7 +138,8 @@ fn simulate_distant_link(
         if time_ms % RateController::UPDATE_INTERVAL.as_millis() as usize == 0 {
             let sample = create_sample(delay_ms, delay_ms + 5.0);
             let samples = [None, sample, sample, sample];
-            shares = controller.update_shares(RateController::UPDATE_INTERVAL, &samples, usage);
+            shares =
+                controller.update_shares(delta, RateController::UPDATE_INTERVAL, &samples, usage);
         }
         steps.push(Step {
             queue_ms,
@@ -493,4 +497,15 @@ proptest! {
         let estimate_ms = signal::estimate_own_delay(&samples).outbound.as_secs_f64() * 1e3;
         prop_assert!((-0.01..NEAREST_ECHO_TIME_MS + 0.01).contains(&(estimate_ms - queue_ms)));
     }
+}
+
+#[test]
+fn live_flood_keeps_the_queue_below_a_delta_that_a_change_has_lowered() {
+    let trace = simulate_link(60, |time_ms| Conditions {
+        delta: if time_ms < 10_000 { 8 * DELTA } else { DELTA },
+        demands: [f64::from(time_ms >= 20_000), 0.0, 0.0],
+        ..HEALTHY
+    });
+    let queue_ms = trace.get_mean(40..60, |step| step.queue_ms);
+    assert!(queue_ms < 50.0, "the mean queue is {queue_ms} ms");
 }

@@ -73,6 +73,18 @@ fn long_client_hello_gets_no_answer() {
 }
 
 #[test]
+fn handshake_timeout_follows_a_reconfiguration() {
+    let mut nodes = start_nodes(1, |_, config, _| {
+        config.handshake_timeout = 2 * TEST_TIMEOUT
+    });
+    let mut config = create_config(0, &[]);
+    config.handshake_timeout = Duration::from_millis(100);
+    nodes[0].mesh.reconfigure(config).unwrap();
+    let (preface, _) = create_dialer(Plane::Bulk, 1, 1, 0);
+    read_until_closed(&mut connect_stranger(&nodes[0], &preface));
+}
+
+#[test]
 fn strangers_evict_only_their_own_handshakes() {
     let mut nodes = start_nodes(1, |_, config, _| {
         config.handshake_timeout = 2 * TEST_TIMEOUT

@@ -376,7 +376,7 @@ impl Driver {
             Action::OwnTip(tip) => context.own_lane.raise_tip(tip),
             Action::OwnDisseminated(height) => context.own_lane.mark_disseminated(height),
             Action::OwnFinalized(height) => context.own_lane.release_finalized(height),
-            Action::Control(input @ ControlInput::Held(batch)) => {
+            Action::Control(input @ ControlInput::Held { batch, .. }) => {
                 // The control thread reads its queue before it answers a poll, and acknowledges lazily.
                 let result = match Some(batch.lane) == self.membership.role.get_validator_index() {
                     true => self.queues.control.try_push(input, 0),
@@ -384,17 +384,6 @@ impl Driver {
                 };
                 if result.is_err() {
                     self.plane.defer_held_batch(batch);
-                }
-            }
-            Action::Control(ControlInput::HoldingsReset { epoch }) => {
-                if self
-                    .queues
-                    .control
-                    .try_push(ControlInput::HoldingsReset { epoch }, 0)
-                    .is_err()
-                {
-                    self.plane
-                        .defer_report(ControlInput::HoldingsReset { epoch });
                 }
             }
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),

@@ -126,6 +126,7 @@ impl Driver {
             context.status.clone(),
         )?;
         context.status.reset_view(membership.get_epoch());
+        context.finality.set_finality_restored(false);
         let mesh_config = create_mesh_config(context, membership);
         let config = create_consensus_config(context, membership, &mesh_config);
         let mesh =
@@ -173,7 +174,7 @@ impl Driver {
             budget_lowered_at: None,
             plane,
             host,
-            rate_controller: RateController::new(delta, context.config.bulk_mbit_s),
+            rate_controller: RateController::new(context.config.bulk_mbit_s),
             shares_updated_at: Instant::now(),
             bulk_shares: BulkShares::default(),
             reported_at: Instant::now(),
@@ -230,6 +231,7 @@ impl Driver {
     fn update_bulk_shares(&mut self, now: Instant) {
         let context = &self.host.context;
         let shares = self.rate_controller.update_shares(
+            self.host.delta,
             now - std::mem::replace(&mut self.shares_updated_at, now),
             &self.host.links.mesh.take_delay_samples(),
             context.bulk_usage.get_usage(),
@@ -371,8 +373,8 @@ impl Host {
         match event {
             Event::DataLost => warn!(
                 required_peer_count = self.membership.committee.get_fault_limit() + 1,
-                "the data directory has no write-ahead log, so this validator waits for peers that \
-                 have theirs; check that its volume is mounted, or for the first start of a network \
+                "the data directory has no write-ahead log, or an incomplete one, so this validator waits \
+                 for peers that have theirs; check that its volume is mounted, or for the first start of a network \
                  run `vatrena member join --first-start`"
             ),
             Event::ClockUnconfirmed { gap_ms, wait } => warn!(
@@ -555,9 +557,15 @@ impl ControlIo for Host {
             }
             Action::Acknowledged { peer, batch } => {
                 // The bulk thread reads its queue before it acts on acknowledgements.
-                let height = batch.height;
-                _ = (queues.bulk)
-                    .try_push_without_waking(BulkInput::Acknowledged { peer, height }, 0);
+                let (epoch, height) = (self.membership.get_epoch(), batch.height);
+                _ = (queues.bulk).try_push_without_waking(
+                    BulkInput::Acknowledged {
+                        epoch,
+                        peer,
+                        height,
+                    },
+                    0,
+                );
             }
             Action::Equivocation(evidence) => {
                 let view = evidence.get_view();

@@ -207,7 +207,7 @@ impl Session<'_> {
     }
 
     fn measure_under_load(&mut self) -> Result<()> {
-        let mut controller = RateController::new(CONTROLLER_DELTA, self.survey.config.bulk_mbit_s);
+        let mut controller = RateController::new(self.survey.config.bulk_mbit_s);
         let started_at = Instant::now();
         let mut shares_updated_at = started_at;
         self.load.is_sending.store(true, Ordering::Relaxed);
@@ -220,6 +220,7 @@ impl Session<'_> {
                 && now >= shares_updated_at + RateController::UPDATE_INTERVAL
             {
                 self.load.set_shares(controller.update_shares(
+                    CONTROLLER_DELTA,
                     now - std::mem::replace(&mut shares_updated_at, now),
                     &self.mesh.take_delay_samples(),
                     self.load.usage_meter.get_usage(),

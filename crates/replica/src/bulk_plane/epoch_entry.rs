@@ -6,7 +6,6 @@ use vatrena_lanes::Config;
 use vatrena_types::{Batch, Committee};
 
 use super::{Action, BulkPlane};
-use crate::routing::ControlInput;
 
 impl<L: Copy> BulkPlane<L> {
     /// `config` has at least as many peers as before.
@@ -25,9 +24,6 @@ impl<L: Copy> BulkPlane<L> {
         self.deferred_reports.clear();
         self.actions
             .retain(|action| !matches!(action, Action::Control(_) | Action::OwnTip(_)));
-        let epoch = committee.get_epoch();
-        self.actions
-            .push_back(Action::Control(ControlInput::HoldingsReset { epoch }));
         self.lanes.enter_epoch(now, config, committee);
     }
 

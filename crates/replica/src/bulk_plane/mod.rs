@@ -195,16 +195,16 @@ impl<L: Copy> BulkPlane<L> {
     /// Takes back a [`ControlInput::Held`] that the control queue refused, together with the later ones.
     /// A higher batch cannot stand in for it, since the lane's window may end with it.
     pub fn defer_held_batch(&mut self, batch: BatchId) {
-        self.defer_report(ControlInput::Held(batch));
+        let (later_reports, other_actions): (VecDeque<_>, _) = (self.actions.drain(..))
+            .partition(|action| matches!(action, Action::Control(ControlInput::Held { .. })));
+        self.actions = other_actions;
+        self.deferred_reports.push(self.create_held_report(batch));
+        self.deferred_reports.extend(later_reports);
     }
 
-    /// Like [`Self::defer_held_batch`], also for a [`ControlInput::HoldingsReset`].
-    pub fn defer_report(&mut self, report: ControlInput) {
-        let (later_reports, other_actions): (VecDeque<_>, _) = (self.actions.drain(..))
-            .partition(|action| matches!(action, Action::Control(ControlInput::Held(_))));
-        self.actions = other_actions;
-        self.deferred_reports.push(Action::Control(report));
-        self.deferred_reports.extend(later_reports);
+    fn create_held_report(&self, batch: BatchId) -> Action<L> {
+        let epoch = self.lanes.get_committee().get_epoch();
+        Action::Control(ControlInput::Held { epoch, batch })
     }
 
     pub fn get_next_deadline(&self, now: Duration) -> Duration {
@@ -300,16 +300,23 @@ impl<L: Copy> BulkPlane<L> {
                 self.recent_headers.push_back(header.clone());
                 Some(lanes::Input::Finalized(header))
             }
-            BulkInput::Forgery { lane, timestamp_ms } => {
-                Some(lanes::Input::Forgery { lane, timestamp_ms })
-            }
+            BulkInput::Forgery {
+                batch,
+                timestamp_ms,
+            } => Some(lanes::Input::Forgery {
+                batch,
+                timestamp_ms,
+            }),
             // Every call of `handle_timers` looks for new blocks.
             BulkInput::BlocksStored => None,
             BulkInput::Repair(range) => Some(lanes::Input::Repair(range)),
             BulkInput::Backfill(range) => Some(lanes::Input::Backfill(range)),
-            BulkInput::Acknowledged { peer, height } => {
-                Some(lanes::Input::Acknowledged(peer, height))
-            }
+            BulkInput::Acknowledged {
+                epoch,
+                peer,
+                height,
+            } => (epoch == self.lanes.get_committee().get_epoch())
+                .then_some(lanes::Input::Acknowledged(peer, height)),
             BulkInput::Outcome(peer, outcome) => {
                 self.lanes
                     .get_peer_scores()
@@ -413,9 +420,7 @@ impl<L: Copy> BulkPlane<L> {
             lanes::Action::Held(id) => {
                 // No block may order a batch of a suspended member.
                 self.lanes.get_committee().get_key(id.lane)?;
-                return self
-                    .own_lane
-                    .map(|_| Action::Control(ControlInput::Held(id)));
+                return self.own_lane.map(|_| self.create_held_report(id));
             }
             lanes::Action::Assembled(header, batches) => Action::Assembled(header, batches),
             lanes::Action::Repaired(id, location) => Action::Repaired(id, location),

@@ -1,6 +1,6 @@
 use vatrena_types::{
-    Batch, BlockFields, FinalizedBlock, Height, PeerIndex, Signer,
-    testing::{TestNetwork, derive_key, extend_block},
+    Batch, BlockFields, ChangeAction, FinalizedBlock, Height, PeerIndex, Signer,
+    testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
 use super::*;
@@ -52,7 +52,7 @@ impl Fixture {
 
     fn list_held(&mut self, input: Input<usize>) -> Vec<BatchId> {
         let select_held = |action| match action {
-            Action::Control(ControlInput::Held(id)) => Some(id),
+            Action::Control(ControlInput::Held { batch: id, .. }) => Some(id),
             _ => None,
         };
         self.apply_input(input)
@@ -130,7 +130,7 @@ fn held_batches_that_the_control_queue_refuses_are_reported_again_in_order() {
     fixture.plane.handle_timers(NOW, &fixture.store, |_| 0);
     let mut refused_count = 0;
     while let Some(action) = fixture.plane.poll_action() {
-        if let Action::Control(ControlInput::Held(batch)) = action {
+        if let Action::Control(ControlInput::Held { batch, .. }) = action {
             refused_count += 1;
             fixture.plane.defer_held_batch(batch);
         }
@@ -148,9 +148,12 @@ fn held_batches_that_the_control_queue_refuses_are_reported_again_in_order() {
 #[test]
 fn lane_with_a_forgery_is_not_held_for_ten_minutes_of_the_log() {
     let mut fixture = Fixture::new();
-    let (lane, timestamp_ms) = (ValidatorIndex(1), 5_000);
-    fixture.apply_input(Input::Local(BulkInput::Forgery { lane, timestamp_ms }));
     let batches = [1, 2].map(|lane| seal_batch(lane, 0));
+    let (batch, timestamp_ms) = (batches[0].get_id(), 5_000);
+    fixture.apply_input(Input::Local(BulkInput::Forgery {
+        batch,
+        timestamp_ms,
+    }));
     let held_ids = batches.each_ref().map(|batch| {
         let token = fixture.receive_batch(PeerIndex(1), batch).token;
         fixture.list_held(Input::Synced(token, 0))
@@ -170,7 +173,7 @@ fn lane_with_a_forgery_is_not_held_for_ten_minutes_of_the_log() {
         plane.handle_input(now, Input::Local(BulkInput::Finalized(header.clone())));
         plane.handle_timers(now, &fixture.store, |_| 0);
         assert_eq!(
-            plane.get_lanes().get_lane_progress(lane).held_height,
+            plane.get_lanes().get_lane_progress(batch.lane).held_height,
             expected_height
         );
     }
@@ -455,5 +458,89 @@ fn quarantined_batch_is_never_held_and_is_assembled_only_by_its_digest() {
         let header = extend_block(&genesis, &[seal_batch(1, ordered_sequence).get_id()]);
         fixture.store.put_block(&finalize_header(&header)).unwrap();
         assert_eq!(fixture.list_assembled(BulkInput::BlocksStored), expected);
+    }
+}
+
+impl Fixture {
+    /// Enters an epoch in which `lane` has a new voting key, and returns its signer.
+    fn replace_key(&mut self, lane: usize) -> Signer {
+        let key = derive_key("replacement");
+        let action = ChangeAction::SetValidatorKey {
+            member: parse_account(&format!("member-{lane}")),
+            key: key.get_public_key(),
+        };
+        self.network.apply_change(vec![action], Height(1), 0);
+        let committee = self.network.committee.clone();
+        let signer = Signer::new(committee.clone(), key).unwrap();
+        let config = Config {
+            signer: Some(
+                if lane == 0 {
+                    &signer
+                } else {
+                    &self.network.signers[0]
+                }
+                .clone(),
+            ),
+            sources: vec![false, true, true],
+            link_bytes_per_second: 1e9,
+        };
+        self.plane.enter_epoch(NOW, config, committee);
+        signer
+    }
+}
+
+/// A replay reports the forgery again after the replacement.
+#[test]
+fn ban_of_a_forger_ends_with_the_replacement_of_its_key() {
+    let mut fixture = Fixture::new();
+    let report_forgery = |height| {
+        let batch = BatchId {
+            height,
+            ..seal_batch(1, 0).get_id()
+        };
+        Input::Local(BulkInput::Forgery {
+            batch,
+            timestamp_ms: 5_000,
+        })
+    };
+    fixture.apply_input(report_forgery(0));
+    let signer = fixture.replace_key(1);
+    let mut parent = Digest::ZERO;
+    for (height, forged_height, is_held) in
+        [(1, None, true), (2, Some(0), true), (3, Some(1), false)]
+    {
+        if let Some(forged_height) = forged_height {
+            fixture.apply_input(report_forgery(forged_height));
+        }
+        let payment = fixture.network.sign_payment("alice", height, "bob", 1);
+        let batch = Batch::seal_transactions(&signer, height, parent, vec![payment]);
+        parent = batch.get_id().digest;
+        let token = fixture.receive_batch(PeerIndex(1), &batch).token;
+        let held_ids = fixture.list_held(Input::Synced(token, 0));
+        assert_eq!(
+            held_ids.contains(&batch.get_id()),
+            is_held,
+            "height {height}"
+        );
+    }
+}
+
+#[test]
+fn acknowledgement_of_an_ended_epoch_does_not_cover_a_batch_that_is_sealed_again() {
+    let mut fixture = Fixture::new();
+    let signer = fixture.replace_key(0);
+    let payment = fixture.network.sign_payment("alice", 0, "bob", 1);
+    fixture.apply_input(Input::OwnBatch(
+        Batch::seal_transactions(&signer, 1, Digest::ZERO, vec![payment]).into(),
+    ));
+    for (epoch, is_disseminated) in [(0, false), (1, true)] {
+        let (peer, height) = (ValidatorIndex(1), 1);
+        let actions = fixture.apply_input(Input::Local(BulkInput::Acknowledged {
+            epoch,
+            peer,
+            height,
+        }));
+        let is_report = |action: &Action<usize>| matches!(action, Action::OwnDisseminated(1));
+        assert_eq!(actions.iter().any(is_report), is_disseminated);
     }
 }

@@ -66,6 +66,14 @@ fn get_retry_delay(config: &Config) -> Duration {
     }
 }
 
+fn create_broadcast_limiter(config: &Config) -> RateLimiter {
+    let block_interval = Duration::from_millis(config.parameters.block_interval_ms);
+    RateLimiter::new(RateLimit::per_interval(
+        (block_interval / 8).min(SIGNATURE_INTERVAL),
+        1,
+    ))
+}
+
 struct PendingBlock<Results> {
     results: Results,
     is_checkpoint: bool,
@@ -100,8 +108,6 @@ impl Certifier {
     pub fn new(config: Config, complete_height: Height) -> Self {
         let rotation = config.role.get_validator_index().map_or(0, usize::from);
         let sources: Vec<_> = config.peers.iter().map(|peer| peer.is_source).collect();
-        let block_interval = Duration::from_millis(config.parameters.block_interval_ms);
-        let signature_interval = (block_interval / 8).min(SIGNATURE_INTERVAL);
         let signers = Arc::new(config.committee.extend_to_earlier_blocks());
         Self {
             recertification: None,
@@ -115,7 +121,7 @@ impl Certifier {
             certified_blocks: VecDeque::new(),
             executed_blocks: VecDeque::new(),
             unsent_signatures: Vec::new(),
-            broadcast_limiter: RateLimiter::new(RateLimit::per_interval(signature_interval, 1)),
+            broadcast_limiter: create_broadcast_limiter(&config),
             lacks_certificate: false,
             signature_list_limiters: vec![
                 RateLimiter::new(SIGNATURE_LIST_LIMIT);
@@ -146,6 +152,7 @@ impl Certifier {
         self.recertification = config.role.get_signer().map(Recertification::new);
         let is_next = config.committee.get_epoch() == self.config.committee.get_epoch() + 1;
         self.previous_signer = self.config.role.get_signer().filter(|_| is_next).cloned();
+        self.broadcast_limiter = create_broadcast_limiter(&config);
         self.config = config;
         self.add_boundary_certificates()
     }

@@ -44,7 +44,7 @@ impl From<&Membership> for Config {
     fn from(membership: &Membership) -> Self {
         Self {
             committee: membership.committee.clone(),
-            parameters: membership.genesis.parameters,
+            parameters: membership.timing,
             role: membership.role.clone(),
             peers: membership.peers.clone(),
         }

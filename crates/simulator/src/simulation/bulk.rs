@@ -145,7 +145,9 @@ impl World {
                 }
             }
             Action::LaneForked { .. } => self.coverage.add_mark(Mark::LaneForked),
-            Action::Control(ControlInput::Held(batch)) => self.post_held_batch(host, batch),
+            Action::Control(ControlInput::Held { epoch, batch }) => {
+                self.post_held_batch(host, epoch, batch)
+            }
             Action::Control(input) => self.post_control_input(host, input),
             Action::Chain(event) => self.post_chain_input(host, ChainInput::Peer(event)),
             Action::Execution(event) => {

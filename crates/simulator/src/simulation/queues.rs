@@ -67,11 +67,11 @@ impl World {
         );
     }
 
-    pub fn post_held_batch(&mut self, host: HostIndex, batch: BatchId) {
+    pub fn post_held_batch(&mut self, host: HostIndex, epoch: u64, batch: BatchId) {
         if self.drops_queue_item(host, Queue::Control) {
             self.get_process(host).bulk.plane.defer_held_batch(batch);
         } else {
-            let event = ControlEvent::Input(ControlInput::Held(batch));
+            let event = ControlEvent::Input(ControlInput::Held { epoch, batch });
             self.post_process_event(host, ProcessEvent::Control(event));
         }
     }

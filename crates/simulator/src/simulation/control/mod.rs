@@ -93,7 +93,7 @@ impl World {
     }
 
     pub fn push_control_event(&mut self, host: HostIndex, event: ControlEvent) {
-        if let ControlEvent::Input(ControlInput::Held(batch)) = event {
+        if let ControlEvent::Input(ControlInput::Held { batch, .. }) = event {
             self.record_held_batch(host, batch);
         }
         self.get_control_thread(host).mesh.push_event(event);
@@ -292,7 +292,14 @@ impl World {
             }
             Action::Acknowledged { peer, batch } => {
                 let height = batch.height;
-                self.post_bulk_input(host, BulkInput::Acknowledged { peer, height });
+                self.post_bulk_input(
+                    host,
+                    BulkInput::Acknowledged {
+                        epoch: 0,
+                        peer,
+                        height,
+                    },
+                );
             }
             Action::FinalityRestored => unreachable!("`execute_action` drops it"),
             _ if !is_honest => {}
