@@ -20,6 +20,7 @@ use crate::{
         choose_value, get_client_host, get_disk, get_node_host, iter_hosts,
     },
     store_volume::unmount_store,
+    wal_damage::{damage_wal_record, list_wal_records},
 };
 
 /// With this free space, a node accepts payments, but pauses its backfill and its repairs.
@@ -60,6 +61,7 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     CorruptSectors,
+    DamagedWal,
     DeletedFiles,
 }
 
@@ -84,6 +86,7 @@ impl Fault {
         Self::EmptyDisk,
         Self::OldDisk,
         Self::CorruptSectors,
+        Self::DamagedWal,
         Self::DeletedFiles,
     ];
 
@@ -157,14 +160,22 @@ impl Fault {
             Self::EmptyDisk => delete_path(&disk, Path::new(DATA_DIRECTORY))?,
             Self::OldDisk => restore_data_directory(member, backup)?,
             Self::CorruptSectors => {
-                node.has_corrupt_files = true;
+                (node.has_corrupt_files, node.may_have_damaged_wal) = (true, true);
                 for path in choose_files(&disk, 5) {
                     node.has_corrupt_manifest
                         .fetch_or(path.iter().any(|name| name == "manifest"), Relaxed);
                     corrupt_file(node, &disk, &path);
                 }
             }
+            Self::DamagedWal => {
+                node.may_have_damaged_wal = true;
+                if let Some(record) = list_wal_records(member).choose(&mut rand::rng()) {
+                    damage_wal_record(member, record.clone())?;
+                }
+            }
             Self::DeletedFiles => {
+                // Without its watermark, a torn tail counts as damage.
+                node.may_have_damaged_wal = true;
                 for file in choose_files(&disk, 3) {
                     let paths = file
                         .ancestors()
@@ -293,16 +304,21 @@ fn overlaps_framing(disk: &MemoryDisk, path: &Path, range: Range<u64>) -> bool {
         return false;
     }
     let content = disk.get_path(path).read_file(u64::MAX).unwrap_or_default();
-    let Some(marker) = content.get(MARKER_RANGE) else {
-        return true;
-    };
-    let mut record_offsets = (0..)
-        .zip(content.windows(marker.len()))
-        .filter(|&(_, bytes)| bytes == marker);
-    record_offsets.any(|(offset, _)| {
-        offset < range.end.max(MARKER_RANGE.end as u64)
-            && range.start < offset + RECORD_HEADER_BYTES
-    })
+    let offsets = list_record_offsets(&content);
+    offsets.is_empty()
+        || offsets.into_iter().any(|offset| {
+            offset < range.end.max(MARKER_RANGE.end as u64)
+                && range.start < offset + RECORD_HEADER_BYTES
+        })
+}
+
+/// Returns where the marker of the segment `content` occurs: in its header, and at the start of each record.
+pub fn list_record_offsets(content: &[u8]) -> Vec<u64> {
+    let marker = content.get(MARKER_RANGE);
+    (0..)
+        .zip(content.windows(MARKER_RANGE.len()))
+        .filter_map(|(offset, bytes)| (Some(bytes) == marker).then_some(offset))
+        .collect()
 }
 
 /// Replaces the data directory with that of `backup`, and keeps the keys and the other files beside it.

@@ -7,7 +7,7 @@ use vatrena_client::Committed;
 use vatrena_payments::Status;
 use vatrena_types::{AccountProof, Height, SettlementReceipt};
 
-use crate::{clients::Order, votes::Votes};
+use crate::{clients::Order, holding_probe::HoldingProbe, votes::Votes};
 
 pub type SharedHistory = Arc<Mutex<History>>;
 
@@ -26,4 +26,5 @@ pub struct History {
     /// The highest block of which any client has a settlement receipt.
     pub settled_height: Height,
     pub votes: Votes,
+    pub holding_probe: HoldingProbe,
 }

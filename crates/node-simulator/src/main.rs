@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod faults;
 mod history;
+mod holding_probe;
 mod inspection;
 mod network;
 mod node_process;
@@ -18,6 +19,7 @@ mod scenarios;
 mod seeds;
 mod store_volume;
 mod votes;
+mod wal_damage;
 
 use std::process::ExitCode;
 

@@ -53,6 +53,10 @@ impl<S: Subscriber> Layer<S> for Logger {
     }
 }
 
+pub fn has_logged(text: &str) -> bool {
+    (MESSAGES.lock().iter()).any(|message| message.contains(text))
+}
+
 /// Logs the events of all hosts, and makes a panic in any thread the failure of the run.
 pub fn install_handlers() {
     tracing_subscriber::registry()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use tracing::info;
 use vatrena_simulated_kernel::{access_kernel, start_kernel};
@@ -11,7 +11,7 @@ use crate::{
     clients::spawn_client,
     inspection::{audit_nodes, check_served_data, wait_for_recovery},
     network::{CLIENT_COUNT, create_hosts, create_runtime},
-    report::install_handlers,
+    report::{has_logged, install_handlers},
     scenarios::Scenario,
 };
 
@@ -52,6 +52,11 @@ pub fn run_seed(scenario: Scenario, seed: u64) -> Result<()> {
         .lock()
         .votes
         .check_consistency(&cluster.genesis.build_committee())?;
+    ensure!(
+        !has_logged("the write-ahead log is damaged")
+            || cluster.nodes.iter().any(|node| node.may_have_damaged_wal),
+        "an intact write-ahead log has counted as damaged"
+    );
     let statistics = access_kernel(|kernel| kernel.get_statistics());
     if statistics.triggered_crash_count > 0 && statistics.torn_inode_count > 0 {
         info!("a crash was triggered, and a power loss has dropped writes");

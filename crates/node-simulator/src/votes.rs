@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use vatrena_consensus::{FastVote, Message};
 use vatrena_network::{FilterOutput, Frame, FrameFilter, Priority};
 use vatrena_node::Hooks;
@@ -59,12 +60,15 @@ impl VoteRecorder {
     }
 }
 
-fn decode_vote(frame: &Frame) -> Option<(BlockRef, Signature)> {
-    let envelope = ControlFrame::decode(frame.to_bytes())
+fn decode_message(frame: Bytes) -> Option<(ControlFrame, Message)> {
+    let envelope = ControlFrame::decode(frame)
         .filter(|envelope| envelope.channel == ControlChannel::Consensus)?;
-    match Message::decode_bounded(&envelope.payload, MAX_MEMBER_COUNT)
-        .expect("the sender is honest")
-    {
+    let message = Message::decode_bounded(&envelope.payload, MAX_MEMBER_COUNT).ok()?;
+    Some((envelope, message))
+}
+
+fn find_vote(message: Message) -> Option<(BlockRef, Signature)> {
+    match message {
         Message::Echo {
             proposal,
             fast_vote,
@@ -86,8 +90,14 @@ impl FrameFilter for VoteRecorder {
         frame: Frame,
         output: &mut FilterOutput,
     ) {
-        if let Some(vote @ (block, _)) = decode_vote(&frame) {
-            let mut history = self.history.lock();
+        let Some((_, message)) = decode_message(frame.to_bytes()) else {
+            return output.send_frame(peer, priority, frame);
+        };
+        let mut history = self.history.lock();
+        if !(history.holding_probe).admit_outbound(self.voter.into(), &message) {
+            return;
+        }
+        if let Some(vote @ (block, _)) = find_vote(message) {
             let votes = history
                 .votes
                 .0
@@ -98,5 +108,26 @@ impl FrameFilter for VoteRecorder {
             }
         }
         output.send_frame(peer, priority, frame);
+    }
+
+    fn filter_inbound(&mut self, _: Instant, peer: usize, frame: Bytes, output: &mut FilterOutput) {
+        output.deliver_frame(peer, frame.clone());
+        let probe = &mut self.history.lock().holding_probe;
+        if let Some((envelope, message)) = decode_message(frame)
+            && let Some(poll) = probe.follow_inbound(self.voter.into(), &message)
+        {
+            let payload = poll
+                .encode_bounded(MAX_MEMBER_COUNT)
+                .expect("the poll has one batch")
+                .into();
+            output.deliver_frame(
+                peer,
+                ControlFrame {
+                    payload,
+                    ..envelope
+                }
+                .encode(),
+            );
+        }
     }
 }

@@ -53,6 +53,8 @@ fn random_faults_and_changes_break_no_promise() {
             "change: Admission",
             "change: TransportKey",
             "change: VotingKey",
+            "fault: DamagedWal",
+            "fault: StallAcrossChanges",
             "fetched the whole log below the transferred snapshot",
             "outcome: duplicate",
             "outcome: voided",
@@ -97,6 +99,24 @@ fn validator_that_misses_a_change_and_loses_its_disk_votes_again() {
 #[test]
 fn quorum_with_restored_data_directories_stays_in_the_new_epoch() {
     run_simulator("--scenario restored-quorum --seeds 4");
+}
+
+#[test]
+fn each_thread_may_stall_across_a_suspension_and_a_resumption() {
+    assert_coverage(
+        "--scenario stalled-thread --seeds 12",
+        &["change: Resumption"],
+    );
+}
+
+#[test]
+fn resumed_validator_does_not_attest_a_batch_of_a_retired_key() {
+    run_simulator("--scenario stale-holding --seeds 2");
+}
+
+#[test]
+fn validator_with_a_damaged_write_ahead_log_waits_for_its_peers() {
+    run_simulator("--scenario damaged-wal --seeds 4");
 }
 
 #[test]

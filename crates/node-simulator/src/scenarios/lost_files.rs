@@ -15,7 +15,8 @@ use crate::{
     cluster::Cluster,
     faults::{LOW_FREE_BYTES, delete_path, set_free_bytes},
     inspection::{check_served_data, read_status, wait_for_recovery, wait_until},
-    network::{DATA_DIRECTORY, DISK_BYTES, get_disk},
+    network::{DATA_DIRECTORY, DISK_BYTES, choose_value, get_disk},
+    wal_damage::{damage_wal_record, list_wal_records},
 };
 
 const VICTIM: usize = 0;
@@ -101,6 +102,51 @@ pub fn corrupt_framing(cluster: &mut Cluster) -> Result<()> {
     wait_for_recovery(cluster)
 }
 
+/// One peer lags and the other is down, so the victim's log has the only lock on the last blocks.
+pub fn damage_wal(cluster: &mut Cluster, has_change: bool) -> Result<()> {
+    let [lagging_peer, late_peer] = PEERS;
+    let startup_timeout = Duration::from_millis(cluster.genesis.parameters.startup_timeout_ms);
+    cluster.nodes[VICTIM].may_have_damaged_wal = true;
+    if has_change {
+        apply_change(cluster, ChangeKind::Parameter, VICTIM)?;
+        wait_for_recovery(cluster)?;
+    }
+    // The mark, the epoch if there is one, the last record, and any.
+    for round in 0..4 {
+        cluster.stop_node(lagging_peer);
+        let height = read_status(VICTIM)?.finalized.height;
+        wait_for_status(cluster, VICTIM, "blocks are finalized", |status| {
+            status.finalized.height > height + 3
+        })?;
+        cluster.stop_node(late_peer);
+        let records = list_wal_records(VICTIM);
+        let record = match round {
+            0 | 1 => records[round].clone(),
+            2 => records[records.len() - 1].clone(),
+            _ => choose_value(&records),
+        };
+        cluster.run_for(Duration::from_secs(1));
+        let downtime = Duration::ZERO;
+        cluster.crash_node(
+            VICTIM,
+            choose_value(&[Crash::Kill, Crash::PowerLoss { downtime }]),
+            downtime,
+        );
+        damage_wal_record(VICTIM, record.clone())?;
+        cluster.start_node(lagging_peer);
+        cluster.run_for(startup_timeout + Duration::from_secs(1));
+        let status = read_status(VICTIM)?;
+        ensure!(
+            status.get_finding(FindingCode::DataLost).is_some()
+                && (status.control).is_some_and(|control| control.phase == Phase::Starting),
+            "the validator does not wait for its peers after damage to the bytes {record:?} of its write-ahead log"
+        );
+        cluster.start_node(late_peer);
+        wait_for_recovery(cluster)?;
+    }
+    Ok(())
+}
+
 fn check_losses(cluster: &mut Cluster, has_change: bool, losses: &[Loss]) -> Result<()> {
     if has_change {
         apply_change(cluster, ChangeKind::Parameter, VICTIM)?;
@@ -174,7 +220,7 @@ fn wait_for_execution(cluster: &mut Cluster) -> Result<StatusReport> {
     })
 }
 
-fn wait_for_status(
+pub fn wait_for_status(
     cluster: &mut Cluster,
     member: usize,
     description: &str,

@@ -4,6 +4,7 @@ mod epochs;
 mod lost_files;
 mod random;
 pub mod recovery;
+mod stalls;
 mod upgrade;
 
 use anyhow::Result;
@@ -35,6 +36,12 @@ pub enum Scenario {
     MissedChange,
     /// A quorum restores its data directories from before a change.
     RestoredQuorum,
+    /// One thread stalls across a suspension, the replacement of a key and a resumption. The seed selects it.
+    StalledThread,
+    /// A validator is resumed while its control queue has a batch whose key was replaced meanwhile.
+    StaleHolding,
+    /// Records of a write-ahead log are damaged while no running peer has the last blocks. With an odd seed, a change precedes that.
+    DamagedWal,
     /// Validators upgrade and roll back, and all hosts crash during an activation with a false readiness.
     Upgrade,
     /// A validator loses each part of its log. With an odd seed, a change precedes that.
@@ -55,7 +62,8 @@ impl Scenario {
     pub fn create_cluster(self) -> Result<Cluster> {
         if self != Self::Random {
             let validator_count = match self {
-                Self::BoundaryLiars | Self::SmoothChanges => 5,
+                Self::BoundaryLiars | Self::SmoothChanges | Self::StaleHolding => 5,
+                Self::StalledThread => 4,
                 _ => VALIDATOR_COUNT,
             };
             let mut coalitions =
@@ -95,6 +103,12 @@ impl Scenario {
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
             Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
             Self::CorruptFraming => lost_files::corrupt_framing(cluster),
+            Self::StalledThread => {
+                let index = seed as usize % stalls::EPOCH_THREADS.len();
+                stalls::stall_across_changes(cluster, stalls::EPOCH_THREADS[index])
+            }
+            Self::StaleHolding => stalls::resume_with_stale_holding(cluster),
+            Self::DamagedWal => lost_files::damage_wal(cluster, seed % 2 == 1),
             Self::Upgrade => upgrade::upgrade_validators(cluster),
             Self::LostLog => lost_files::lose_log(cluster, seed % 2 == 1),
             Self::LostDerivedFiles => lost_files::lose_derived_files(cluster),

@@ -12,6 +12,7 @@ use vatrena_simulated_kernel::get_elapsed_time;
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::ValidatorIndex;
 
+use super::stalls::{EPOCH_THREADS, stall_across_changes};
 use crate::{
     changes::{PlannedChange, wait_for_change},
     cluster::{Cluster, Coalition},
@@ -29,7 +30,11 @@ pub fn run_rounds(cluster: &mut Cluster) -> Result<()> {
     for round in 0..ROUND_COUNT {
         update_backups(&mut backups, cluster.nodes.len());
         cluster.run_for(draw_duration());
-        run_round(cluster, &backups).with_context(|| format!("round {round}"))?;
+        match cluster.coalition.is_none() && random_bool(0.1) {
+            true => stall_across_changes(cluster, choose_value(&EPOCH_THREADS)),
+            false => run_round(cluster, &backups),
+        }
+        .with_context(|| format!("round {round}"))?;
     }
     Ok(())
 }
