@@ -24,6 +24,7 @@ from vatrena import (
     WithheldError,
 )
 from vatrena._plaintext import Payload
+from vatrena.transaction import Void
 
 _VECTORS: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/payloads.json").read_text())
 
@@ -64,6 +65,20 @@ def test_shared_vector(case: dict[str, Any], tmp_path: Path) -> None:
             ).has_unreadable_payload()
 
 
+def test_only_a_removed_member_needs_no_key() -> None:
+    rules = json.loads((REPOSITORY / "test-vectors/rules.json").read_text())
+    genesis = replace(
+        Genesis.parse_toml(rules["histories"][0]["toml"]),
+        encryption_keys=(b"key", None, None, None),
+        inactive_members=frozenset((1, 2)),
+        removed_members=frozenset((2,)),
+    )
+    assert genesis.select_recipients(0, 2) == genesis.select_recipients(2, 0) == (b"key", b"key")
+    for members in ((0, 1), (2, 2)):
+        with pytest.raises(MissingKeyError):
+            genesis.select_recipients(*members)
+
+
 def test_payment_is_readable_at_two_members_and_repeatable_after_a_rotation(
     binary: str, devnet: Path
 ) -> None:
@@ -81,6 +96,8 @@ def test_payment_is_readable_at_two_members_and_repeatable_after_a_rotation(
     payment = {"payer": "alice", "payee": "bob", "amount": "1.00", "currency": "EUR"}
     idle_client = create_client("submitter")
     idle_client.get_head_height()
+    void = idle_client.sign_operation(key, "alice", 0, Void(), b"Secret", details=details)
+    assert b"Secret" not in void.encode_bytes()
     for is_repeated in (False, True):
         with create_client("submitter") as client:
             for identity in identities:

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use vatrena_payload::Keyring;
-use vatrena_types::{AccountId, EncryptionKey, Genesis};
+use vatrena_types::{AccountId, EncryptionKey, Genesis, MemberStatus, ValidatorIndex};
 
 use crate::{
     KeyDirectory,
@@ -56,10 +56,10 @@ pub fn add_keys(keyring: &mut Keyring, path: &Path) -> Result<()> {
     result.with_context(|| format!("cannot use the keys in {}", path.display()))
 }
 
-/// Describes the active members that have no encryption key, if there are any.
+/// Describes the active and the suspended members that have no encryption key, if there are any.
 pub fn describe_missing_keys(genesis: &Genesis) -> Option<String> {
-    let validators = genesis
-        .iter_active_members()
+    let validators = ValidatorIndex::enumerate(&genesis.validators)
+        .filter(|&(member, _)| genesis.get_member_status(member) != MemberStatus::Removed)
         .map(|(_, validator)| validator);
     let names = Vec::from_iter(
         validators

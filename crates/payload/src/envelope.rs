@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
 use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
 use vatrena_types::{
-    AccountId, EncryptionKey, Genesis, PaymentDetails, Plaintext, Transaction, ValidatorIndex,
+    AccountId, EncryptionKey, Genesis, MemberStatus, PaymentDetails, Plaintext, Transaction,
+    ValidatorIndex,
 };
 
 use crate::plaintext::{compress_bytes, copy_clear_fields, decode_fields, decompress_bytes};
@@ -172,7 +173,14 @@ impl Keyring {
                 .encryption_key
                 .ok_or(PayloadError::NoEncryptionKey(validator.name))
         };
-        let recipients = [get_key(members[0])?, get_key(members[1])?];
+        // A member that was removed without a key reads no payload, so the other one gets both slots.
+        let select_key = |[member, other]: [ValidatorIndex; 2]| {
+            get_key(member).or_else(|error| match genesis.get_member_status(member) {
+                MemberStatus::Removed => get_key(other),
+                _ => Err(error),
+            })
+        };
+        let recipients = [select_key(members)?, select_key([members[1], members[0]])?];
         let digest_key = self.select_digest_key(genesis.validators[members[0]].name)?;
         if let Some((session, use_count @ ..MAX_SESSION_USES)) =
             self.sessions.outgoing.lock().get_mut(&recipients)

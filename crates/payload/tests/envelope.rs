@@ -2,7 +2,9 @@
 
 use vatrena_payload::{Keyring, MAX_PLAINTEXT_BYTES, Payload, PayloadError};
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
-use vatrena_types::{PaymentDetails, Transaction, ValidatorIndex};
+use vatrena_types::{
+    ChangeAction, Height, MemberStatus, PaymentDetails, Transaction, ValidatorIndex,
+};
 
 fn create_details(creditor_name: &str, source: &str) -> PaymentDetails {
     PaymentDetails {
@@ -153,4 +155,32 @@ fn a_payload_is_refused_only_above_the_size_limit() {
     let transaction = sign_payment("alice", &sealed);
     receiver.decrypt_transaction(&transaction).unwrap();
     assert_eq!(transaction.get_document(), &text[100..]);
+}
+
+#[test]
+fn only_a_removed_member_needs_no_key() {
+    let details = create_details("Bob", "source");
+    for status in [MemberStatus::Suspended, MemberStatus::Removed] {
+        let (mut network, mut keyring) = (TestNetwork::new(3), Keyring::default());
+        let member = parse_account("member-2");
+        network.apply_change(
+            vec![ChangeAction::SetStatus { member, status }],
+            Height(1),
+            1,
+        );
+        let validator = &mut network.genesis.validators[0];
+        validator.encryption_key = Some(keyring.generate_key(validator.name));
+        for members in [[0, 2], [2, 0], [2, 2]] {
+            let result = keyring.create_encryptor(&network.genesis, members.map(ValidatorIndex));
+            if status == MemberStatus::Suspended || members == [2, 2] {
+                assert_eq!(result.err(), Some(PayloadError::NoEncryptionKey(member)));
+                continue;
+            }
+            let sealed =
+                (result.unwrap()).encrypt_payload(parse_account("alice"), create_payload(&details));
+            let transaction = sign_payment("alice", &sealed.unwrap());
+            keyring.decrypt_transaction(&transaction).unwrap();
+            assert_eq!(transaction.get_details(), Some(&details));
+        }
+    }
 }

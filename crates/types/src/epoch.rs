@@ -286,7 +286,7 @@ impl Genesis {
         next.epoch.history = None;
         next.epoch.rules = Some(self.get_rules().apply_change(change)?);
         for action in &change.actions {
-            next.apply_action(action)?;
+            next.apply_action(action, self.get_rules())?;
         }
         next.validate_fields()?;
         next.check_substituted_names(change)?;
@@ -357,7 +357,8 @@ impl Genesis {
         })
     }
 
-    fn apply_action(&mut self, action: &ChangeAction) -> Result<(), ChangeError> {
+    /// `rules` are those of the epoch that approves `action`.
+    fn apply_action(&mut self, action: &ChangeAction, rules: Rules) -> Result<(), ChangeError> {
         match action.clone() {
             ChangeAction::AddMember {
                 member,
@@ -437,7 +438,11 @@ impl Genesis {
             }),
             ChangeAction::ProtectNames { .. } => self.epoch.names.is_protected = true,
             ChangeAction::Versioned(VersionedAction::SetEncryptionKey { member, key }) => {
-                let member = self.find_changeable_member(member)?;
+                let member = match self.find_member(&member) {
+                    // The customers of a removed member still pay each other.
+                    Some(member) if rules.has_version_3() => member,
+                    _ => self.find_changeable_member(member)?,
+                };
                 self.validators[member].encryption_key = Some(key);
             }
             // `Rules::apply_change` has applied it.

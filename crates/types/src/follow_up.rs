@@ -175,6 +175,13 @@ impl Rules {
 }
 
 impl Genesis {
+    /// Returns the business date under which a return, a recall or a refusal of `date` is sent. The first horizon
+    /// after protocol version 1 guards against earlier releases' payments, and those releases had no follow-ups.
+    pub fn select_follow_up_date(&self, date: Day) -> Day {
+        let first_height = self.get_rules().activation_height.unwrap_or_default();
+        date.max(self.find_epoch(first_height).get_rules().min_id_horizon)
+    }
+
     /// Returns whether a block of this epoch with `timestamp_ms` has every return, recall and refusal of a payment
     /// that settled in the block with `header`. Otherwise, a lookup that finds none proves nothing.
     pub fn remembers_follow_ups(&self, header: &ResultHeader, timestamp_ms: u64) -> bool {

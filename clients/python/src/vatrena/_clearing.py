@@ -8,7 +8,7 @@ from decimal import Decimal
 
 from ._arguments import check_type
 from ._borsh import encode_text
-from ._details_codec import convert_to_day
+from ._details_codec import EPOCH, convert_to_day
 from ._settlement import SettlementCalls
 from ._submission import find_follow_up
 from .assertion import compute_reservation_key
@@ -168,6 +168,10 @@ class ClearingCalls(SettlementCalls):
             reference=reference,
             original=original.encode_original(),
         )
+        # No release with protocol version 1 had follow-ups, so the first horizon excludes none.
+        first_date = self.genesis.compute_first_follow_up_date(0, EPOCH)
+        if type(business_date) is date and EPOCH <= business_date < first_date:
+            business_date = first_date
         return self._send_operation(key, signer, operation, details, business_date)
 
     def find_follow_up(

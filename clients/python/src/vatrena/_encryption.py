@@ -13,7 +13,18 @@ from .errors import MissingKeyError, NotSentError, UnavailableError, Verificatio
 from .genesis import PAYMENT_IDS_PROTOCOL
 from .payment import PaymentDetails
 from .status import Answer
-from .transaction import Pay, Recall, RefuseRecall, Reserve, Return, Transaction, TransactionBody
+from .transaction import (
+    Accept,
+    Pay,
+    Recall,
+    RefuseRecall,
+    Reject,
+    Reserve,
+    Return,
+    Transaction,
+    TransactionBody,
+    Void,
+)
 from .v1 import ledger_pb2
 
 _MAX_CACHED_ACCOUNTS = 1 << 16
@@ -36,11 +47,16 @@ class Encryptor:
         That is so for an empty payload, and until the network activates protocol version 2.
         """
         operation = body.operation
-        if not isinstance(operation, Pay | Reserve | Return | Recall | RefuseRecall):
+        if isinstance(operation, Pay | Reserve | Return | Recall):
+            other_account = operation.payee
+        elif isinstance(operation, RefuseRecall):
+            other_account = operation.payer
+        elif isinstance(operation, Void | Accept | Reject):
+            other_account = body.payer
+        else:
             return None
         if Payload(details or PaymentDetails(0), remittance).is_empty():
             return None
-        other_account = operation.payer if isinstance(operation, RefuseRecall) else operation.payee
         try:
             is_recent = time.time() <= self._pool.epoch_confirmed_at_s + _MAX_EPOCH_AGE_S
             if not is_recent or self._pool.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:

@@ -382,7 +382,10 @@ def _alter_member(
         case SetStatus(_, status):
             others = genesis.inactive_members - {index}
             inactive = others if status is MemberStatus.ACTIVE else others | {index}
-            return replace(genesis, inactive_members=inactive)
+            removed = genesis.removed_members | (
+                {index} if status is MemberStatus.REMOVED else set()
+            )
+            return replace(genesis, inactive_members=inactive, removed_members=removed)
         case SetValidatorKey(_, key):
             validator = replace(genesis.validators[index], key=key)
             return replace(genesis, validators=_replace_item(genesis.validators, index, validator))

@@ -105,6 +105,7 @@ class Genesis(_LeadingFields):
     first_height: int = 0
     inactive_members: frozenset[int] = frozenset()
     """The indexes of the suspended and the removed members."""
+    removed_members: frozenset[int] = frozenset()
     change_proof: bytes = field(default=b"", repr=False)
     """The encoded `CertifiedChange` that began the epoch."""
     previous: "Genesis | None" = field(default=None, compare=False, repr=False)
@@ -260,6 +261,15 @@ class Genesis(_LeadingFields):
             f"{self.validators[index].name} has no encryption key, so no payment from or to it can "
             "have a remittance or details; that member runs `vatrena member new-encryption-key`"
         )
+
+    def select_recipients(self, member: int, other_member: int) -> tuple[bytes, bytes]:
+        """Return the two members' keys. One that was removed without a key gets the other's."""
+
+        def select_key(index: int, other_index: int) -> bytes:
+            is_absent = index in self.removed_members and not self.encryption_keys[index]
+            return self.get_encryption_key(other_index if is_absent else index)
+
+        return select_key(member, other_member), select_key(other_member, member)
 
     def find_settling_member(self, account: str) -> int | None:
         """Return the member whose name and a currency code form the name `account`."""

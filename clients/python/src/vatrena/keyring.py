@@ -78,10 +78,7 @@ class Keyring:
     ) -> PaymentDetails:
         """Return the details that `signer` signs, with no remittance, in place of `payload`."""
         details, nonce = payload.details, secrets.token_bytes(_NONCE_BYTES)
-        recipients = (
-            genesis.get_encryption_key(details.member),
-            genesis.get_encryption_key(other_member),
-        )
+        recipients = genesis.select_recipients(details.member, other_member)
         digest_key = self._select_digest_key(genesis.validators[details.member].name)
         slots, cipher = self._use_session(recipients)
         stream = compress_bytes(payload.encode_fields(), details)

@@ -338,6 +338,30 @@ fn adopt_substitute(
     Ok(())
 }
 
+/// Gives `validator` the encryption key under which `genesis` lists it, if that is in the keyring of `directory`.
+/// A network that began under protocol version 1 may also list none, since only a later change can set one.
+fn adopt_encryption_key(
+    validator: &mut Validator,
+    genesis: &Genesis,
+    directory: &Path,
+) -> Result<()> {
+    let Some(entry) = (genesis.validators.iter()).find(|entry| entry.key == validator.key) else {
+        return Ok(());
+    };
+    let is_valid = match entry.encryption_key {
+        Some(_) if entry.encryption_key == validator.encryption_key => true,
+        Some(key) => (locate_default_keys(directory)
+            .read_keyring(&[validator.name, entry.name])?)
+        .iter_encryption_keys()
+        .any(|own_key| own_key == key),
+        None => !genesis.find_epoch(Height(0)).get_rules().has_payment_ids(),
+    };
+    if is_valid {
+        validator.encryption_key = entry.encryption_key;
+    }
+    Ok(())
+}
+
 fn join_network(arguments: JoinArguments) -> Result<()> {
     let JoinArguments { dir, chain_id, .. } = &arguments;
     let genesis = read_genesis(&arguments.genesis)?;
@@ -347,10 +371,7 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         "{genesis_name} has chain id {actual_chain_id}, expected {chain_id}"
     );
     let mut descriptor = Descriptor::read_file(&dir.join(DESCRIPTOR_NAME))?;
-    if !genesis.get_rules().has_payment_ids() {
-        // The activation of the next protocol version will set it.
-        descriptor.validator.encryption_key = None;
-    }
+    adopt_encryption_key(&mut descriptor.validator, &genesis, dir)?;
     let substitutions = apply_substitutes(&mut descriptor, &genesis);
     let name = descriptor.validator.name;
     ensure!(

@@ -1,6 +1,8 @@
 //! The runbook of `docs/upgrades.md`, under load. `test_protocol = true` stands for the new release.
 
-use vatrena_types::ProtocolVersion;
+use vatrena_node::descriptor::Descriptor;
+use vatrena_types::testing::TestNetwork;
+use vatrena_types::{ChangeAction, EncryptionKey, Height, ProtocolVersion, VersionedAction};
 
 use super::*;
 
@@ -200,6 +202,60 @@ fn propose_names_the_cause_of_an_impossible_activation() {
             &format!("change propose --output change.toml {options}"),
         );
         output.assert_exit(1).assert_contains(expected);
+    }
+}
+
+#[test]
+fn member_joins_with_any_own_encryption_key_or_none_after_an_activation() {
+    let network = Network {
+        processes: BTreeMap::new(),
+        chain_id: String::new(),
+        directory: tempfile::tempdir().unwrap(),
+    };
+    network.initialize_member("bank-d", "");
+    let descriptor_path = network.get_path().join("bank-d/descriptor.toml");
+    let validator = Descriptor::read_file(&descriptor_path).unwrap().validator;
+    let member = validator.name;
+    let keys = vatrena_keys::KeyDirectory(network.get_path().join("bank-d/keys"));
+    let later_key = keys.generate_encryption_key(member).unwrap();
+    for (key, exit_code) in [
+        (Some(EncryptionKey([9; 32])), 1),
+        (None, 0),
+        (Some(later_key), 0),
+    ] {
+        let mut genesis = TestNetwork::new(3).genesis;
+        for (founder, port) in genesis.validators.iter_mut().zip(1..) {
+            [
+                founder.control_address,
+                founder.bulk_address,
+                founder.api_address,
+            ] = [1, 2, 3].map(|host| format!("127.0.0.{host}:{port}"));
+        }
+        let mut founders = TestNetwork::from_genesis(genesis);
+        let admission = ChangeAction::AddMember {
+            member,
+            key: validator.key,
+            transport_key: validator.transport_key,
+            admin_key: validator.admin_key,
+            addresses: validator.get_addresses().map(str::to_owned),
+        };
+        founders.apply_change(vec![admission], Height(10), 1);
+        let activation = VersionedAction::SetProtocolVersion {
+            version: ProtocolVersion::LATEST,
+            min_ready_count: 3,
+        };
+        let key_action = key.map(|key| VersionedAction::SetEncryptionKey { member, key });
+        let actions = [activation].into_iter().chain(key_action).map(Into::into);
+        founders.apply_change(actions.collect(), Height(20), 2);
+        fs::write(
+            network.get_path().join("current.toml"),
+            founders.genesis.format_toml(),
+        )
+        .unwrap();
+        let chain_id = founders.genesis.compute_chain_id();
+        let command =
+            format!("member join --dir bank-d --genesis current.toml --chain-id {chain_id}");
+        run_command(network.get_path(), &command).assert_exit(exit_code);
     }
 }
 

@@ -1,8 +1,8 @@
 //! The rules that a genesis file and its certified changes lead to. The expected values are stated here.
 
 use vatrena_types::{
-    CertifiedChange, ChangeAction, Day, Genesis, IdRetention, ProtocolVersion, VersionedAction,
-    compute_default_ready_count, decode,
+    CertifiedChange, ChangeAction, Day, EncryptionKey, Genesis, IdRetention, MemberStatus,
+    ProtocolVersion, VersionedAction, compute_default_ready_count, decode,
 };
 
 use super::*;
@@ -123,6 +123,30 @@ fn rules_of_version_3_apply_only_after_its_activation() {
         ];
         assert_eq!(actual, [expected; 2], "{genesis_version} {activations:?}");
     }
+}
+
+#[test]
+fn removed_member_can_get_an_encryption_key_from_version_3_on() {
+    let (member, status) = (parse_account("member-3"), MemberStatus::Removed);
+    let key = EncryptionKey([9; 32]);
+    for (genesis_version, expected) in [(5, false), (6, true)] {
+        let removal = vec![ChangeAction::SetStatus { member, status }];
+        let network = create_history(genesis_version, None, vec![(DAY, removal)]);
+        let actions = vec![VersionedAction::SetEncryptionKey { member, key }.into()];
+        let result = (network.genesis).preview_change(&network.create_change(actions));
+        assert_eq!(result.is_ok(), expected);
+    }
+}
+
+#[test]
+fn follow_up_is_never_dated_before_the_first_horizon() {
+    let changes = vec![
+        (DAY, vec![create_activation(3)]),
+        (DAY + 50, vec![create_window(Some(5))]),
+    ];
+    let genesis = create_history(4, Some(7), changes).genesis;
+    let dates = [DAY, DAY + 3].map(|day| genesis.select_follow_up_date(Day(day)));
+    assert_eq!(dates, [Day(DAY + 2), Day(DAY + 3)]);
 }
 
 #[test]
