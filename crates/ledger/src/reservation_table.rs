@@ -131,15 +131,16 @@ impl ReservationTable {
         &mut self.counts[index]
     }
 
-    /// Returns the slots whose deadline is before `timestamp_ms`. The caller must remove them.
+    /// Returns the first `max_count` slots whose deadline is before `timestamp_ms`. The caller must remove them.
     pub fn take_expired_slots(
         &mut self,
         accounts: &[AccountState],
         timestamp_ms: u64,
+        max_count: usize,
     ) -> Vec<SlotIndex> {
         let mut expired = Vec::new();
         for (page, page_index) in self.pages.iter_mut().zip(0..) {
-            if page.min_deadline_ms >= timestamp_ms {
+            if page.min_deadline_ms >= timestamp_ms || expired.len() == max_count {
                 continue;
             }
             page.min_deadline_ms = u64::MAX;
@@ -148,7 +149,9 @@ impl ReservationTable {
                 .zip(0..)
             {
                 match slot {
-                    Some(reservation) if reservation.deadline_ms < timestamp_ms => {
+                    Some(reservation)
+                        if reservation.deadline_ms < timestamp_ms && expired.len() < max_count =>
+                    {
                         expired.push((page_index, index))
                     }
                     Some(reservation) => {

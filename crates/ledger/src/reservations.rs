@@ -11,26 +11,33 @@ use crate::{AccountIndex, Ledger, transfers};
 
 /// The open reservations of all payers of one member.
 pub const MAX_MEMBER_RESERVATIONS: u32 = 65_536;
+/// From protocol version 3 on, further timeouts wait for the next block, so that its results fit one record.
+const MAX_BLOCK_TIMEOUTS: usize = 100_000;
 
 /// The block in progress. It is no part of the state between two blocks.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct OpenBlock {
     height: Height,
+    timestamp_ms: u64,
     reservation_count: u32,
     resolutions: Vec<Resolution>,
 }
 
 impl Ledger {
     /// Call it before the first transaction of a block, also of an empty one. It ends the reservations whose
-    /// deadline is before `timestamp_ms`. A repeated call for the same block has no effect.
+    /// deadline is before `timestamp_ms`, up to a limit. A repeated call for the same block has no effect.
     pub fn begin_block(&mut self, height: Height, timestamp_ms: u64) {
         if std::mem::replace(&mut self.block.height, height) == height {
             return;
         }
-        self.block.reservation_count = 0;
+        (self.block.timestamp_ms, self.block.reservation_count) = (timestamp_ms, 0);
+        let max_count = match self.rules.has_version_3() {
+            true => MAX_BLOCK_TIMEOUTS,
+            false => usize::MAX,
+        };
         for slot in self
             .reservations
-            .take_expired_slots(&self.accounts, timestamp_ms)
+            .take_expired_slots(&self.accounts, timestamp_ms, max_count)
         {
             let reservation = release_funds(self, slot);
             record_resolution(self, &reservation, Outcome::TimedOut, None);
@@ -65,12 +72,15 @@ pub(crate) fn reserve_funds(
     transfers::check_funds(payer, amount, Some(payer.credit_limit))?;
     let member = payer.get_member().ok_or(Outcome::NotPermitted)?;
     let has_capacity = ledger.reservations.count_reservations(member) < MAX_MEMBER_RESERVATIONS;
-    check_condition(has_capacity, Outcome::MemberLimit)?;
+    // After an outage that is longer than the id window, a deferred timeout can outlast its ids.
+    let digests = transaction.get_id_digests();
+    let has_open_id = ledger.rules.has_version_3()
+        && (digests.iter()).any(|&digest| ledger.reservations.find_slot(digest.into()).is_some());
+    check_condition(has_capacity && !has_open_id, Outcome::MemberLimit)?;
 
     // The sum is at most the balance plus the credit limit, each of which is below 2^63.
     let status = &mut ledger.edit_account(payer_index).status;
     status.set_reserved_amount(status.get_reserved_amount() + amount);
-    let digests = transaction.get_id_digests();
     ledger.insert_reservation(Reservation {
         origin: ReservationOrigin {
             transaction_id: transaction.get_id(),
@@ -126,8 +136,12 @@ fn find_answered_slot(
     key: ReservationKey,
 ) -> OperationResult<SlotIndex> {
     let slot = ledger.reservations.find_slot(key);
-    slot.filter(|&slot| ledger.get_reservation(slot).origin.payee_index == signer)
-        .ok_or(Outcome::NotReserved)
+    let is_answerable = |&slot: &SlotIndex| {
+        let reservation = ledger.get_reservation(slot);
+        reservation.origin.payee_index == signer
+            && reservation.deadline_ms >= ledger.block.timestamp_ms
+    };
+    slot.filter(is_answerable).ok_or(Outcome::NotReserved)
 }
 
 fn release_funds(ledger: &mut Ledger, slot: SlotIndex) -> Reservation {

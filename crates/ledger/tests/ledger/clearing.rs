@@ -5,8 +5,8 @@ use vatrena_types::merkle::MerkleTree;
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
     ChangeAction, Day, Digest, Height, Operation, Original, Outcome, PaymentDetails,
-    ProtocolVersion, ReasonCode, ResultHeader, SettlementProof, SettlementReceipt, Transaction,
-    TransactionBody, Uetr, VersionedAction, hash_batch_results, hash_result,
+    ProtocolVersion, ReasonCode, ReservationKey, ResultHeader, SettlementProof, SettlementReceipt,
+    Transaction, TransactionBody, Uetr, VersionedAction, hash_batch_results, hash_result,
 };
 
 use crate::{SIGNING_KEY, create_body, create_ledger, get_account, parse_currency};
@@ -141,6 +141,44 @@ fn open_reservations_of_a_member_are_bounded() {
         execute_operation(&mut ledger, ("alice", limit + 2), reserve, 7_001),
         Outcome::Reserved
     );
+    ledger.check_conservation().unwrap();
+}
+
+#[test]
+fn timeouts_of_a_block_are_bounded_and_a_deferred_one_takes_no_answer() {
+    let (mut ledger, mut used_ids) = (create_ledger(), UsedIds::default());
+    let limit = u64::from(MAX_MEMBER_RESERVATIONS);
+    for (index, payer) in (0..).zip(["alice", "bob"]) {
+        let (account, amount) = (parse_account(payer), limit);
+        let issue = Operation::Issue { account, amount };
+        let reserves = (0..limit).map(|serial| ((payer, serial), create_reserve("carol", 1, None)));
+        for (signer, operation) in [(("issuer-eur", index), issue)].into_iter().chain(reserves) {
+            let transaction = sign_operation(&ledger, signer, operation, None, None);
+            ledger.execute_transaction(&transaction, 0, &mut used_ids);
+        }
+    }
+    let reserve = create_reserve("carol", 1, None);
+    let last_reserve = sign_operation(&ledger, ("bob", limit - 1), reserve, None, None);
+    let payment = ReservationKey::from_transaction(&last_reserve).unwrap();
+    let acceptance = sign_operation(
+        &ledger,
+        ("carol", 0),
+        Operation::Accept { payment },
+        None,
+        None,
+    );
+
+    ledger.begin_block(Height(1), 7_001);
+    let outcomes = [&acceptance, &last_reserve].map(|transaction| {
+        // The ids may have been forgotten during an outage.
+        (ledger.execute_transaction(transaction, 7_001, &mut UsedIds::default())).outcome
+    });
+    assert_eq!(ledger.finish_block().len(), 100_000);
+    assert_eq!(outcomes, [Outcome::NotReserved, Outcome::MemberLimit]);
+    ledger.begin_block(Height(2), 7_002);
+    let resolutions = ledger.finish_block();
+    assert_eq!(resolutions.len() as u64, 2 * limit - 100_000);
+    assert!((resolutions.iter()).all(|resolution| resolution.outcome == Outcome::TimedOut));
     ledger.check_conservation().unwrap();
 }
 
