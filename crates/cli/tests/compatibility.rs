@@ -207,6 +207,19 @@ fn ids_and_encrypted_payloads_of_0_6_0_stay_in_force() {
 }
 
 #[test]
+fn recall_that_is_dated_before_the_first_horizon_is_sent_once() {
+    let devnet = Devnet::start_in(extract_network("0.5.0"), VALIDATOR_COUNT);
+    (devnet.run_command(&format!("{ID_PAYMENT} --reference NEW-1"))).assert_exit(0);
+    let yesterday = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24);
+    let recall = format!(
+        "payment recall --from alice --reference NEW-1 --reason DUPL --id R-1 --business-date {}",
+        yesterday.strftime("%F")
+    );
+    devnet.run_command(&recall).assert_exit(0);
+    (devnet.run_command(&recall).assert_exit(0)).assert_contains("first attempt");
+}
+
+#[test]
 fn second_key_of_0_4_0_stays_in_force() {
     let devnet = Devnet::start_in(extract_network("0.4.0"), VALIDATOR_COUNT);
     (devnet.run_command("issue carol --amount 1"))

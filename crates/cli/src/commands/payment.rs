@@ -321,7 +321,8 @@ async fn send_follow_up(
         namespace: kind.get_namespace(),
         member: get_member(&account)?,
         reference: Some(arguments.message_id.clone()),
-        business_date: arguments.date.business_date,
+        business_date: (arguments.date.business_date)
+            .map(|date| session.genesis.select_follow_up_date(date)),
         original: Some(Original::from_receipt(&receipt)),
         ..PaymentDetails::default()
     };
