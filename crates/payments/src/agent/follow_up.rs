@@ -115,7 +115,7 @@ impl Agent<'_> {
             member: self.member,
             namespace: kind.get_namespace(),
             reference: Some(fields.id.clone()),
-            business_date: Some(fields.business_date),
+            business_date: Some(self.genesis.select_follow_up_date(fields.business_date)),
             attributes: fields.attributes.clone(),
             ..PaymentDetails::default()
         };

@@ -1,7 +1,8 @@
 //! A message selects only a payment that agrees with all that it quotes.
 
 use vatrena_payments::PaymentKind;
-use vatrena_types::{ChangeAction, Height, MemberStatus};
+use vatrena_types::testing::TestNetwork;
+use vatrena_types::{ChangeAction, Height, MemberStatus, ProtocolVersion, VersionedAction};
 
 use super::banks::{Banks, NOW_MS, create_plain_payment, get_account};
 use super::xml::*;
@@ -373,6 +374,23 @@ fn a_return_that_is_not_due_is_deferred() {
     }
     let in_other_zone = xml.replace("2027-01-15T08:00:00Z", "2027-01-16T01:00:00+13:00");
     assert_eq!(banks.post_message(1, &in_other_zone), "ACSC");
+}
+
+#[test]
+fn a_recall_on_the_day_of_the_activation_is_dated_on_the_first_horizon() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment(&payment);
+    banks.network.genesis.version = 4;
+    banks.network = TestNetwork::from_genesis(banks.network.genesis);
+    let activation = VersionedAction::SetProtocolVersion {
+        version: ProtocolVersion::LATEST,
+        min_ready_count: 3,
+    };
+    (banks.network).apply_change(vec![activation.into()], Height(9), NOW_MS);
+    let recall = payment.format_recall("C1", [BICS[0], BICS[1]]);
+    assert_eq!(banks.post_message(0, &recall), "ACTC");
+    let horizon = banks.network.genesis.get_rules().min_id_horizon;
+    assert_eq!(banks.log[1].transaction.get_business_date(), Some(horizon));
 }
 
 #[test]
