@@ -6,8 +6,8 @@ use libfuzzer_sys::fuzz_target;
 use vatrena_fuzz::write_seeds;
 use vatrena_gateway::{GatewayConfig, InboxQuery};
 use vatrena_payment_file::{
-    Action, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts, ReadOptions, Request,
-    TransferStatus, format_status_report, validate_message,
+    Action, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts,
+    ReadOptions, Request, TransferStatus, format_status_report, validate_message,
 };
 
 const TIME: &str = "<CreDtTm>2027-01-08T09:00:00Z</CreDtTm>";
@@ -84,11 +84,23 @@ fn check_document(message_type: MessageType, document: Document) {
     validate_message(message_type, &document.format_xml()).unwrap();
     let payment = PaymentSummary::default();
     let forwarded = match message_type {
-        MessageType::CreditTransfer => (document.read_transfer()).and_then(|_| document.write_transfer(&payment)),
+        MessageType::CreditTransfer => {
+            (document.read_transfer()).and_then(|_| document.write_transfer(&payment))
+        }
         _ => document.read_follow_up().and_then(|fields| {
-            let header = MessageHeader { id: "M".to_owned(), created_at_ms: 0 };
-            let original = Document::create_transfer(&header, &payment, false, &PaymentTexts::default());
-            let follow_up = FollowUpSummary { message_type, id: None, reason: fields.reason, amount: None, date: None };
+            let header = MessageHeader {
+                id: "M".to_owned(),
+                created_at_ms: 0,
+            };
+            let original =
+                Document::create_transfer(&header, &payment, false, &PaymentTexts::default());
+            let follow_up = FollowUpSummary {
+                message_type,
+                id: None,
+                reason: fields.reason,
+                amount: None,
+                date: None,
+            };
             document.write_follow_up(&follow_up, &payment, &original)
         }),
     };

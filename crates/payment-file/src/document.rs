@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::tz::TimeZone;
-use vatrena_types::CurrencyCode;
+use vatrena_types::{CurrencyCode, ReasonCode};
 
 use crate::pacs008::{is_instant, parse_amount, read_agent};
 use crate::references::{FollowUpFields, read_accounts, read_only_follow_up};
@@ -41,11 +41,16 @@ pub(crate) fn encode_document(
     definition: &str,
 ) -> Result<String> {
     let expected = message_type.get_definition();
+    let terms = (definition != expected).then(|| read_terms(&root, message_type));
     let result = match definition == expected {
         true => check_message(&mut root, expected),
         false => convert_message(&root, expected).map(|converted| root = converted),
     };
     result.with_context(|| format!("the message is not valid as {expected}"))?;
+    ensure!(
+        terms.is_none_or(|terms| terms == read_terms(&root, message_type)),
+        "the conversion to {expected} would change LclInstrm or the reason; state the code in Cd"
+    );
     adjust_totals(&mut root, message_type);
     let mut text = String::with_capacity(2_048);
     root.write_children(&mut text);
@@ -53,11 +58,28 @@ pub(crate) fn encode_document(
     Ok(text)
 }
 
-/// Fails if the other bank's gateway would refuse `text`, which was written from a valid tree. The grammar
-/// bounds all but the content of an `Envlp`, which can exceed a limit of the reader once it is written.
+/// Returns whether the transaction in `root` is instant, and its reason. The ledger gets both from the message as
+/// it was sent, and the other bank compares them with the converted one.
+fn read_terms(root: &Element, message_type: MessageType) -> (bool, Option<ReasonCode>) {
+    match root
+        .find_element("GrpHdr")
+        .zip(root.find_element("CdtTrfTxInf"))
+    {
+        Some((header, transaction)) => (is_instant(header, transaction), None),
+        None => (
+            false,
+            read_only_follow_up(root, message_type)
+                .ok()
+                .map(|fields| fields.reason),
+        ),
+    }
+}
+
+/// Fails if the other bank's gateway would refuse `text`, which is valid apart from its `SplmtryData`. The grammar
+/// does not bound the content of that, which can exceed a limit of the reader once it is written.
 pub(crate) fn check_round_trip(message_type: MessageType, text: &str) -> Result<()> {
     check_document_size(text)?;
-    if text.contains("<Envlp>") {
+    if text.contains("<SplmtryData") {
         Document::parse(message_type, text)
             .context("the other bank could not read the SplmtryData as it is forwarded")?;
     }

@@ -267,6 +267,11 @@ fn a_supplement_is_delivered_as_it_is_or_refused() {
             assert_eq!(Banks::new().post_message(0, &xml), "400", "{content}");
         }
     }
+    let without_envelope = format_element("SplmtryData/PlcAndNm", "x") + "</FIToFICstmrCdtTrf>";
+    assert_eq!(
+        Banks::new().post_message(0, &xml.replace("</FIToFICstmrCdtTrf>", &without_envelope)),
+        "400"
+    );
     for content in [
         "<Data xmlns=\"\"><Id>1</Id></Data>",
         "<x xmlns=\"http://example.com:80/a?b#c\" a=\"1&#9;2&#10;3\" xml:lang=\"de\"><TxInf>1&#13;</TxInf></x>",
@@ -453,6 +458,26 @@ fn the_charges_of_an_older_version_are_converted() {
             &[],
         );
     }
+}
+
+#[test]
+fn a_message_whose_conversion_changes_its_meaning_is_refused() {
+    let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
+    let xml = payment
+        .format_instant_transfer()
+        .replace("<Cd>INST</Cd>", "INST");
+    assert_eq!(
+        banks.post_message(0, &xml.replace(".001.08", ".001.02")),
+        "400"
+    );
+    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    let xml = payment
+        .format_return("R1", "")
+        .replace("<Cd>AC04</Cd>", "AC04");
+    assert_eq!(
+        banks.post_message(1, &xml.replace(".001.09", ".001.02")),
+        "400"
+    );
 }
 
 #[test]
