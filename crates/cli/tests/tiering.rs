@@ -6,8 +6,12 @@ use std::{fs, path::PathBuf};
 
 use harness::cluster::{Cluster, overwrite_range};
 use harness::{Process, Signal, wait_until};
+use vatrena_node::control::ControlReport;
 use vatrena_node::operator::FindingCode;
+use vatrena_node::recovery::REPORT_VERSION;
 use vatrena_node::store::StoreConfig;
+use vatrena_recovery::Report;
+use vatrena_storage::read_checksummed;
 
 const FIRST: &str = "validator-0";
 
@@ -88,8 +92,7 @@ fn restore_first_validator(cluster: &mut Cluster) {
     assert!(summary["snapshot_height"].as_u64() > Some(0), "{summary}");
     cluster
         .run_command("restore --dir validator-0")
-        .assert_exit(1)
-        .assert_contains("already has a log");
+        .assert_exit(0);
     cluster.start_node(FIRST);
     cluster.send_payments(10);
     cluster.assert_serves_payments(FIRST);
@@ -117,6 +120,10 @@ fn a_log_larger_than_the_budget_survives_kills_an_outage_and_a_restore() {
     cluster.assert_serves_payments(FIRST);
     restore_first_validator(&mut cluster);
     cluster.assert_passes_audit(FIRST);
+    cluster
+        .run_command("restore --dir validator-0")
+        .assert_exit(1)
+        .assert_contains("already has a log");
     cluster.assert_passes_audit("validator-1");
     fs::rename(&mounted, &unmounted).unwrap();
     cluster
@@ -245,9 +252,18 @@ fn report_for_a_recovery_never_advises_to_replace_later_blocks_with_the_store() 
     fs::remove_dir_all(cluster.get_path("validator-0/data/batches")).unwrap();
     let warnings = inspect().assert_exit(0).stderr;
     assert!(
-        warnings.contains("Keep data/") && warnings.contains("mount it"),
+        warnings.contains("mount it") && !warnings.contains("restore"),
         "{warnings}"
     );
+    let report: Report = read_checksummed(cluster.get_path("first.report"), REPORT_VERSION)
+        .unwrap()
+        .unwrap();
+    assert!((report.complete_ranges.iter()).any(|&(first, last)| first == 1 && last >= height));
+
+    // A failed inspection leaves no earlier report.
+    fs::rename(&mounted, &unmounted).unwrap();
+    inspect().assert_exit(1).assert_contains("is unavailable");
+    assert!(!cluster.get_path("first.report").exists());
 }
 
 #[test]
@@ -284,18 +300,88 @@ fn validators_whose_stores_are_ahead_of_their_old_disks_wait_instead_of_forking(
     for name in &names {
         cluster.stop_node(name, Signal::KILL);
     }
-    for name in &names {
-        // On a busy machine, the check of the store can time out. A validator without peers finalizes nothing.
-        wait_until("the store has answered a start", || {
+    let restore_old_disks = |cluster: &Cluster| {
+        for name in &names {
             fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
             copy_directory(cluster.get_path(name), "old", "data");
-            cluster.start_node(name);
-            cluster.wait_for_report(name, "its start", |_| true);
-            (cluster.stop_node(name, Signal::TERM)).contains("the object store is ahead")
-        });
-    }
+        }
+    };
+    let move_stores = |cluster: &Cluster, source: &str, destination: &str| {
+        for name in &names {
+            let [source, destination] =
+                [source, destination].map(|prefix| cluster.get_path(format!("{prefix}-{name}")));
+            fs::rename(source, destination).unwrap();
+        }
+    };
+    let start_without_stores = |cluster: &mut Cluster| {
+        move_stores(cluster, "store", "unmounted");
+        restore_old_disks(cluster);
+        cluster.start_validators();
+        for name in &names {
+            cluster.wait_for_report(name, "that it waits for its store", |report| {
+                let is_linked = |control: &ControlReport| {
+                    control
+                        .links
+                        .iter()
+                        .filter(|link| link.is_connected)
+                        .count()
+                        >= 2
+                };
+                let failure = report
+                    .store
+                    .as_ref()
+                    .and_then(|store| store.failure.as_ref());
+                report.control.as_ref().is_some_and(is_linked)
+                    && failure.is_some_and(|text| text.contains("confirm-disk"))
+            });
+        }
+    };
+    let wait_for_lost_data = |cluster: &mut Cluster| {
+        for name in &names {
+            cluster.wait_for_report(name, "lost data", |report| {
+                report.get_finding(FindingCode::DataLost).is_some()
+            });
+        }
+        for name in &names {
+            assert!(
+                !cluster
+                    .stop_node(name, Signal::KILL)
+                    .contains("start-up finished")
+            );
+        }
+    };
+    restore_old_disks(&cluster);
     cluster.start_validators();
-    wait_for_finding(&cluster, FindingCode::DataLost, true);
+    wait_for_lost_data(&mut cluster);
+
+    start_without_stores(&mut cluster);
+    cluster
+        .run_command("pay --from alice --to bob --amount 1 --timeout 2")
+        .assert_exit(4);
+    move_stores(&cluster, "unmounted", "store");
+    wait_for_lost_data(&mut cluster);
+
+    // After a false confirmation, the validators find the fork when their stores return.
+    start_without_stores(&mut cluster);
+    for name in &names {
+        cluster
+            .run_command(&format!("store confirm-disk --dir {name}"))
+            .assert_exit(0);
+    }
+    fs::remove_file(cluster.get_path("client.toml.state")).unwrap();
+    cluster
+        .run_command("pay --from alice --to bob --amount 1 --timeout 100")
+        .assert_exit(0);
+    cluster.wait_for_report(FIRST, "a new block", |report| report.has_finalized);
+    move_stores(&cluster, "unmounted", "store");
+    let process = cluster.processes.get_mut(FIRST).unwrap();
+    wait_until("the validator exits", || !process.is_running());
+    assert!(process.read_output().contains("two blocks are finalized"));
+    cluster
+        .run_command(
+            "evidence --genesis genesis.toml validator-0/data/evidence/chain-fork.evidence",
+        )
+        .assert_exit(0);
 }
 
 #[test]

@@ -71,6 +71,22 @@ pub enum Input {
     RequestReadIndex(u64),
     /// Hands over to another leader, if this validator leads the view and a quorum of peers is live.
     Resign,
+    /// `Pending` must be the first input of a validator whose disk is being checked. The others count until the
+    /// check has passed, or the start-up has ended.
+    DiskChecked(DiskCheck),
+}
+
+/// The comparison of a starting validator's disk with its object store (C7).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum DiskCheck {
+    /// The store has no block that the disk lacks, or there is no store.
+    #[default]
+    Passed,
+    Pending,
+    /// The store is down. The check is being repeated.
+    Failed,
+    /// The disk is an old copy, and counts as lost.
+    Outdated,
 }
 
 /// Whether a message may wait for others to the same peer. Either way, each link stays FIFO.

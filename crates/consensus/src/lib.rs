@@ -59,7 +59,8 @@ pub use config::RemovedRule;
 pub use config::{Config, IDLE_BLOCK_INTERVAL, MAX_STALL};
 pub use evidence::{Equivocation, EvidenceError, SignedProposal};
 pub use interface::{
-    Action, BarrierToken, BlameReason, ConsensusStatus, Event, Input, SyncToken, Urgency, Violation,
+    Action, BarrierToken, BlameReason, ConsensusStatus, DiskCheck, Event, Input, SyncToken,
+    Urgency, Violation,
 };
 pub use machine::{
     Consensus,

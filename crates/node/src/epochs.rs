@@ -20,7 +20,7 @@ use crate::{
     fork::record_fork,
 };
 
-pub(crate) const CHANGES_FILE_VERSION: u32 = 1;
+pub(crate) use vatrena_storage::CHANGES_FILE_VERSION;
 
 /// The node needs a change that none of its files has.
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,9 @@ use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::WalRecord;
 use vatrena_replica::{Membership, Peer, Role};
 use vatrena_storage::HeightStore;
-use vatrena_types::{Genesis, MemberStatus, SecretKey, Signer, Validator, ValidatorIndex};
+use vatrena_types::{
+    Genesis, MemberStatus, PublicKey, SecretKey, Signer, Validator, ValidatorIndex,
+};
 
 use crate::{
     config::{NodeConfig, NodeDirectory},
@@ -131,6 +133,37 @@ fn read_later_keys_with(
     first_path: &Path,
     report_error: impl Fn(anyhow::Error),
 ) -> Result<Vec<SecretKey>> {
+    // A file that is prepared for a later change must not stop the node.
+    let read_key = |path: &PathBuf| read_secret_key(path).map_err(&report_error).ok();
+    Ok(list_later_key_paths(first_path)?
+        .iter()
+        .filter_map(read_key)
+        .collect())
+}
+
+/// Returns `node.key`, or a later voting key if that one was destroyed.
+pub(crate) fn find_key_path(directory: &NodeDirectory) -> PathBuf {
+    let path = directory.get_key_path();
+    match path.symlink_metadata() {
+        Ok(_) => path,
+        Err(_) => list_later_key_paths(&path)
+            .ok()
+            .and_then(|mut paths| paths.pop())
+            .unwrap_or(path),
+    }
+}
+
+/// Returns every readable key that may be, or may have been, the node's voting key. There is at least one.
+pub(crate) fn list_voting_keys(directory: &NodeDirectory) -> Result<Vec<PublicKey>> {
+    let mut keys = read_later_keys(&directory.get_key_path())?;
+    match read_secret_key(&directory.get_key_path()) {
+        Err(_) if !keys.is_empty() => {}
+        result => keys.push(result?),
+    }
+    Ok(keys.iter().map(SecretKey::get_public_key).collect())
+}
+
+fn list_later_key_paths(first_path: &Path) -> Result<Vec<PathBuf>> {
     let directory = first_path.parent().expect("a key is in a node directory");
     let stem = first_path.file_stem().unwrap_or_default().to_string_lossy();
     let list_paths = || -> std::io::Result<Vec<PathBuf>> {
@@ -141,13 +174,7 @@ fn read_later_keys_with(
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         name.starts_with(&format!("{stem}-")) && name.ends_with(".key")
     };
-    // A file that is prepared for a later change must not stop the node.
-    let read_key = |path: &PathBuf| read_secret_key(path).map_err(&report_error).ok();
-    Ok(paths
-        .iter()
-        .filter(is_later_key)
-        .filter_map(read_key)
-        .collect())
+    Ok(paths.iter().filter(is_later_key).cloned().collect())
 }
 
 /// Returns whether the directory has a key that a coming change may put in force.

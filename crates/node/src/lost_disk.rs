@@ -33,11 +33,23 @@ pub(crate) fn track_lost_disk(
     directory: &NodeDirectory,
     status: Arc<Status>,
 ) -> Result<()> {
+    if WalRecord::shows_lost_data(&read_wal_records(directory)?)
+        || directory.get_lost_disk_path().try_exists()?
+    {
+        mark_lost_disk(supervisor, directory, status)?;
+    }
+    Ok(())
+}
+
+/// Writes the mark, and starts the thread that deletes it.
+pub(crate) fn mark_lost_disk(
+    supervisor: &Supervisor,
+    directory: &NodeDirectory,
+    status: Arc<Status>,
+) -> Result<()> {
     let path = directory.get_lost_disk_path();
-    if WalRecord::shows_lost_data(&read_wal_records(directory)?) {
+    if !path.try_exists()? {
         write_atomically(&path, &[])?;
-    } else if !path.try_exists()? {
-        return Ok(());
     }
     status.has_lost_data.store(true, Relaxed);
     status.is_log_incomplete.store(true, Relaxed);

@@ -55,7 +55,7 @@ pub fn switch_to_node_user(node: &NodeDirectory) -> Result<()> {
 
 /// Like [`switch_to_node_user`], for a node without data. Its user is the owner of its key.
 pub fn switch_to_key_owner(node: &NodeDirectory) -> Result<()> {
-    let path = node.get_key_path();
+    let path = crate::identity::find_key_path(node);
     let metadata = path
         .symlink_metadata()
         .with_context(|| format!("cannot read {}", path.display()))?;

@@ -85,7 +85,7 @@ pub fn confirm_first_start(directory: &NodeDirectory) -> Result<()> {
 /// Returns the confirmed Unix time.
 pub fn confirm_clock(directory: &NodeDirectory) -> Result<u64> {
     // The node could not write a log that another user has created.
-    if let Ok(metadata) = std::fs::metadata(directory.get_key_path()) {
+    if let Ok(metadata) = std::fs::metadata(crate::identity::find_key_path(directory)) {
         let owner = std::os::unix::fs::MetadataExt::uid(&metadata);
         ensure!(
             owner == rustix::process::geteuid().as_raw()

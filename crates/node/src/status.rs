@@ -80,6 +80,8 @@ pub struct Status {
     pub has_lost_data: AtomicBool,
     /// Whether the node of an inactive member would count as having lost its disk if it were resumed.
     pub lacks_first_start_mark: AtomicBool,
+    /// The thread `tiering` writes it too, and the control thread acts on it.
+    pub(crate) disk_check: crate::store::SharedDiskCheck,
     /// `None` on a follower. The control thread never waits for this lock.
     pub control: Mutex<Option<Arc<ControlReport>>>,
 

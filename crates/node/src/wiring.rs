@@ -121,7 +121,7 @@ pub(crate) fn start_subsystems(
     let tiered_settlements = crate::store::start_thread(
         supervisor,
         (directory, config),
-        &first_membership,
+        membership,
         &link_budget,
         log.clone(),
         status.clone(),

@@ -1,6 +1,7 @@
 //! The choice of the agreed block: the highest proven one up to which the validators have every batch.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     fmt,
 };
@@ -8,7 +9,7 @@ use std::{
 use vatrena_types::{AccountId, BlockHeader, Digest, Genesis, Height};
 
 use crate::{
-    BlockCertificate, ChainHashes, Decision, Report,
+    BlockCertificate, ChainHashes, Decision, MemberKeys, Report,
     availability::find_complete_height,
     block_graph::BlockGraph,
     records::{
@@ -22,9 +23,9 @@ pub enum DecisionError {
     ForeignReport(String),
     #[error("two reports are of {0}; pass only that of the directory with which it will start")]
     DuplicateReport(AccountId),
-    #[error("the chain has forked; pass --chain with the hash of the one that continues:{}", format_chains(.0))]
+    #[error("the chain has forked; pass --chain with the hash of the one that continues:{}", format_lines(.0))]
     Fork(Vec<ChainSummary>),
-    #[error("no chain ends with the hash in --chain; the reports have:{}", format_chains(.0))]
+    #[error("no chain ends with the hash in --chain; the reports have:{}", format_lines(.0))]
     UnknownChain(Vec<ChainSummary>),
     #[error("the reports have no proven block up to which every batch is stored")]
     NoBlock,
@@ -41,9 +42,15 @@ pub enum DecisionError {
     },
     #[error(
         "only followers or inactive members have the batches of block {0}, and validators fetch from neither; \
-         move one validator's data/ away, copy that of such a node in its place, and inspect it again"
+         move one validator's data/ away, copy that of such a node in its place, give the validator a copy of that \
+         node's object store too if it has one, and inspect it again"
     )]
     NoValidatorHasBlock(Height),
+    #[error(
+        "the reports show data that may have later blocks than the decision can keep; repair it and inspect those \
+         nodes again, or pass --abandon-unverified:{}", format_lines(.0)
+    )]
+    Unverified(Vec<String>),
 }
 
 /// A finalized block of which no report has a finalized descendant.
@@ -77,8 +84,8 @@ impl fmt::Display for ChainSummary {
     }
 }
 
-fn format_chains(chains: &[ChainSummary]) -> String {
-    chains.iter().map(|chain| format!("\n  {chain}")).collect()
+fn format_lines(items: &[impl fmt::Display]) -> String {
+    items.iter().map(|item| format!("\n  {item}")).collect()
 }
 
 struct Chain {
@@ -98,12 +105,59 @@ impl Chain {
 
 /// Returns the decision, and the chains whose last finalized blocks it abandons. The order of `reports` is
 /// irrelevant. After a fork, `chosen_hash` must be the [`ChainSummary::hash`] of the chain that continues.
+///
+/// It fails if a report has unreadable or unverifiable data above the agreed block.
 pub fn decide_recovery(
     genesis: &Genesis,
     reports: &[Report],
     chosen_hash: Option<Digest>,
 ) -> Result<(Decision, Vec<ChainSummary>), DecisionError> {
-    let inventory = Inventory::new(genesis, reports)?;
+    let reports = resolve_members(genesis, reports);
+    let inventory = Inventory::new(genesis, &reports)?;
+    let result = select_decision(genesis, &inventory, chosen_hash);
+    let unverified = match &result {
+        Ok((decision, _)) => inventory.list_unverified(decision.agreed.height),
+        Err(DecisionError::NoBlock) => inventory.list_unverified(Height(0)),
+        Err(_) => Vec::new(),
+    };
+    match unverified.is_empty() {
+        true => result,
+        false => Err(DecisionError::Unverified(unverified)),
+    }
+}
+
+/// Like [`decide_recovery`], but it abandons what [`DecisionError::Unverified`] would name, and returns that too.
+pub fn decide_without_unverified(
+    genesis: &Genesis,
+    reports: &[Report],
+    chosen_hash: Option<Digest>,
+) -> Result<(Decision, Vec<ChainSummary>, Vec<String>), DecisionError> {
+    let reports = resolve_members(genesis, reports);
+    let inventory = Inventory::new(genesis, &reports)?;
+    let (decision, abandoned) = select_decision(genesis, &inventory, chosen_hash)?;
+    let unverified = inventory.list_unverified(decision.agreed.height);
+    Ok((decision, abandoned, unverified))
+}
+
+/// Returns `reports` with the member of each key that only another report's changes name.
+fn resolve_members<'a>(genesis: &Genesis, reports: &'a [Report]) -> Cow<'a, [Report]> {
+    let mut resolved = Cow::from(reports);
+    if reports.iter().any(|report| report.unknown_member.is_some()) {
+        let epochs = collect_epochs(genesis, &Vec::from_iter(reports));
+        for report in resolved.to_mut() {
+            let find_member = |keys: &MemberKeys| keys.find_member(&epochs);
+            report.member =
+                (report.member).or_else(|| report.unknown_member.as_ref().and_then(find_member));
+        }
+    }
+    resolved
+}
+
+fn select_decision(
+    genesis: &Genesis,
+    inventory: &Inventory,
+    chosen_hash: Option<Digest>,
+) -> Result<(Decision, Vec<ChainSummary>), DecisionError> {
     let chains = inventory.list_chains();
     let mut summaries = Vec::from_iter(chains.iter().map(|chain| chain.summary.clone()));
     let chain = match chosen_hash {
@@ -241,6 +295,34 @@ impl<'a> Inventory<'a> {
         }
     }
 
+    /// Describes the data of each report that may have a finalized block above `agreed_height`, and is in no chain.
+    fn list_unverified(&self, agreed_height: Height) -> Vec<String> {
+        let mut descriptions = Vec::new();
+        for report in &self.reports {
+            let name = report.get_node_name();
+            let omissions =
+                (report.omissions.iter()).filter(|omission| omission.last_height > agreed_height);
+            descriptions.extend(
+                omissions
+                    .map(|omission| format!("{name}: {}", omission.description.escape_debug())),
+            );
+            let blocks = report.certificates.iter().map(BlockCertificate::get_block);
+            let invalid_blocks =
+                blocks.filter(|(_, hash)| self.graph.get_certificates(hash).is_empty());
+            if let Some((height, _)) = invalid_blocks
+                .max()
+                .filter(|(height, _)| *height > agreed_height)
+            {
+                descriptions.push(format!(
+                    "{name}: no known committee has signed its certificate of block {height}, so the reports lack a \
+                     change or an earlier recovery. Put a genesis file that has it into that node's directory. A node \
+                     that was restored from a store of 0.6.0 regains its changes if it is started once"
+                ));
+            }
+        }
+        descriptions
+    }
+
     /// Returns the chains, longest first.
     fn list_chains(&self) -> Vec<Chain> {
         let list_first_blocks = |epoch: &Genesis| -> ChainHashes {
@@ -338,7 +420,8 @@ impl<'a> Inventory<'a> {
             reported_tips: self
                 .reports
                 .iter()
-                .filter_map(|report| report.highest_hash)
+                .flat_map(|report| [report.highest_hash, report.forked_store_hash])
+                .flatten()
                 .collect(),
             chain: chain.hashes.clone(),
             certificates: headers

@@ -84,6 +84,12 @@ impl Decision {
         Ok(continued)
     }
 
+    /// Returns whether the members have known the block `header` when they decided, or have kept it.
+    pub fn is_reported(&self, header: &BlockHeader) -> bool {
+        let hash = header.get_hash();
+        self.reported_tips.contains(&hash) || self.chain.get(&header.height) == Some(&hash)
+    }
+
     /// `highest` is the node's highest stored header. `read_own_header` returns those of its own chain.
     pub fn plan_node<E>(
         &self,

@@ -12,9 +12,10 @@ mod decision;
 mod records;
 mod report;
 
-pub use decide::{ChainSummary, DecisionError, decide_recovery};
+pub use decide::{ChainSummary, DecisionError, decide_recovery, decide_without_unverified};
 pub use decision::{Decision, NodePlan};
 pub use records::MAX_KEPT_BLOCKS;
 pub use report::{
-    BlockCertificate, ChainHashes, MemberDirectory, Report, iter_sample_heights, list_batches,
+    BlockCertificate, ChainHashes, MemberDirectory, MemberKeys, Omission, Report,
+    iter_sample_heights, list_batches,
 };

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_consensus::VoteCertificate;
 use vatrena_types::{
-    AccountId, BatchId, BlockHeader, CertifiedChange, CommitCertificate, Committee, Digest, Height,
-    RecoveryRecord, ResultCertificate,
+    AccountId, BatchId, BlockHeader, CertifiedChange, CommitCertificate, Committee, Digest,
+    Genesis, Height, PublicKey, RecoveryRecord, ResultCertificate,
 };
 
 /// The consecutive samples with one distance.
@@ -50,12 +50,45 @@ pub struct MemberDirectory {
     pub directory_id: Digest,
 }
 
+/// The directory of a validator whose own files may lack the change that has put its key in force.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberKeys {
+    pub keys: Vec<PublicKey>,
+    /// See [`MemberDirectory::directory_id`].
+    pub directory_id: Digest,
+}
+
+impl MemberKeys {
+    /// Returns the member that has one of the keys in the first such epoch of `epochs`.
+    pub fn find_member<'a>(
+        &self,
+        epochs: impl IntoIterator<Item = &'a Genesis>,
+    ) -> Option<MemberDirectory> {
+        let mut validators = epochs.into_iter().flat_map(|epoch| &epoch.validators);
+        let validator = validators.find(|validator| self.keys.contains(&validator.key))?;
+        Some(MemberDirectory {
+            name: validator.name,
+            directory_id: self.directory_id,
+        })
+    }
+}
+
+/// Data that a node has or has had, and that may hold finalized blocks which no decision can keep.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Omission {
+    /// No block above it is affected. It is 0 for damage that hides no block.
+    pub last_height: Height,
+    pub description: String,
+}
+
 /// Nothing in it is verified, and its parts may be of different chains.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub chain_id: Digest,
     /// `None` for a follower.
     pub member: Option<MemberDirectory>,
+    /// Replaces `member` if no change that the node knows names one of its keys.
+    pub unknown_member: Option<MemberKeys>,
     /// The number of the last recovery that the node has applied, or 0.
     pub recovery_number: u16,
     /// The recoveries in the node's genesis file, and in each earlier copy of that.
@@ -63,8 +96,11 @@ pub struct Report {
     pub has_fork_evidence: bool,
     /// The changes in each file that has some.
     pub change_lists: Vec<Vec<Arc<CertifiedChange>>>,
-    /// The hash of the highest block in the block store.
+    /// The hash of the highest block of the disk and the object store.
     pub highest_hash: Option<Digest>,
+    /// The hash of the last block of the object store, if that has another chain than the disk.
+    pub forked_store_hash: Option<Digest>,
+    pub omissions: Vec<Omission>,
     /// Samples of the node's *own chain*: the blocks that it has assembled, and their stored descendants.
     pub own_chain: ChainHashes,
     /// The first and the last height of each range of the own chain whose headers and batches are stored.
@@ -80,8 +116,11 @@ pub struct Report {
 
 impl Report {
     pub fn get_node_name(&self) -> String {
-        self.member
-            .map_or("a follower".to_owned(), |member| member.name.to_string())
+        match (self.member, &self.unknown_member) {
+            (Some(member), _) => member.name.to_string(),
+            (None, Some(_)) => "a validator whose key only a later change names".to_owned(),
+            (None, None) => "a follower".to_owned(),
+        }
     }
 
     /// Returns the greatest height up to which the own chain is known to be a part of `chain`.

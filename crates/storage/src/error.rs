@@ -142,7 +142,7 @@ impl StorageError {
 
 /// Returns whether a failed read shows that the disk has lost the bytes. Other failures, such as a lack
 /// of descriptors, say nothing about the file.
-pub(crate) fn is_bad_sector(cause: &io::Error) -> bool {
+pub fn is_bad_sector(cause: &io::Error) -> bool {
     cause.raw_os_error() == Some(libc::EIO)
 }
 

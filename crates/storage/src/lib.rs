@@ -68,7 +68,7 @@ pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
 pub use direct_reader::{DirectReader, lower_io_priority};
 pub use disk_budget::{DiskBudget, DiskSpace, LocalSegmentMeter};
-pub use error::{Result, StorageError};
+pub use error::{Result, StorageError, is_bad_sector};
 pub use files::{
     DirectoryLock, MAX_CHECKSUMMED_BYTES, create_directory, decode_checksummed, read_checksummed,
     sync_directory, write_atomically, write_checksummed,
@@ -88,13 +88,17 @@ pub use segment::MAX_RECORD_BYTES;
 pub use segment_monitor::{SegmentMonitor, SegmentReport};
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
 pub use tier::{
-    ObjectClient, PutMode, RestoreSummary, SealedLog, TierConfig, TierReport, TierWorker,
-    initialize_store, inspect_store, is_disk_outdated, restore_node,
+    ObjectClient, PutMode, RestoreSummary, SealedLog, StoreFork, StoreInspection, StoreOwner,
+    TierConfig, TierReport, TierWorker, UnreadableBlocks, initialize_store, inspect_store,
+    list_missing_segments, restore_node,
 };
 pub use wal::Wal;
 
 /// The subdirectory of a store that holds its segments.
 pub const SEGMENT_DIRECTORY: &str = "segments";
+
+/// The version of a node's files with its certified changes.
+pub const CHANGES_FILE_VERSION: u32 = 1;
 
 /// The file in a store's directory that says where the scan at start-up begins.
 const CHECKPOINT_FILE: &str = "checkpoint";

@@ -1,6 +1,6 @@
 //! The outcomes and certificates of executed blocks.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -19,19 +19,25 @@ const MAX_RECENT_BYTES: usize = 48 << 20;
 
 /// Reads the record at `height` of a result store's `store`.
 pub fn read_result_record(store: &HeightStore, height: Height) -> Result<Option<ResultRecord>> {
-    let Some(bytes) = store.get_record(height)? else {
-        return Ok(None);
-    };
+    let bytes = store.get_record(height)?;
+    (bytes.map(|bytes| decode_result_record(store.get_directory(), height, &bytes))).transpose()
+}
+
+/// `path` is only for the errors.
+pub(crate) fn decode_result_record(
+    path: &Path,
+    height: Height,
+    bytes: &[u8],
+) -> Result<ResultRecord> {
     let Some(encoding) = bytes.strip_prefix(&[FORMAT_VERSION]) else {
         return Err(StorageError::UnsupportedVersion {
-            path: store.get_directory().to_owned(),
+            path: path.to_owned(),
             found: bytes.first().copied().unwrap_or(0).into(),
             expected: FORMAT_VERSION.into(),
         });
     };
-    decode(encoding).map(Some).map_err(|error| {
-        StorageError::new_corrupt(store.get_directory(), format!("height {height}: {error}"))
-    })
+    decode(encoding)
+        .map_err(|error| StorageError::new_corrupt(path, format!("height {height}: {error}")))
 }
 
 #[derive(Default)]

@@ -32,6 +32,11 @@ pub struct SegmentMonitor {
 }
 
 impl SegmentMonitor {
+    /// Returns whether a segment may have neither a local file nor an archived copy. It accesses no archive.
+    pub fn has_absent_segment(&self) -> bool {
+        !(self.store.list_absent_numbers()).is_ok_and(|numbers| numbers.is_empty())
+    }
+
     /// Reads the manifest. The `create_monitor` of an open store shares it instead.
     pub fn open(store_directory: impl Into<DiskPath>) -> Result<Self> {
         SegmentStore::open_read_only(&store_directory.into()).map(Self::new)

@@ -114,7 +114,7 @@ impl SegmentStore {
             Some(sealed_log) => sealed_log.read_record(key).or(Err(local_error)),
             None if self.is_evicted(key) => Err(StorageError::StoreUnavailable {
                 location: format!("of {}", self.manifest.get_data_directory().display()),
-                cause: "node.toml has no table [store]".to_owned(),
+                cause: "node.toml has no table [store]; a copy of another node's data/ needs a copy of that node's store".to_owned(),
             }),
             None => Err(local_error),
         }

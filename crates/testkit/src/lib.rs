@@ -3,6 +3,7 @@
 
 mod archive;
 mod disk;
+mod memory_store;
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use vatrena_runtime::ports::PortReservation;
 
 pub use self::archive::{archive_segment, list_closed_segments};
 pub use self::disk::MemoryDisk;
+pub use self::memory_store::MemoryStore;
 
 /// Bounds a hung test. It asserts nothing about speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

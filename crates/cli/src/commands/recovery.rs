@@ -6,9 +6,14 @@ use anyhow::{Context as _, Result, ensure};
 use vatrena_node::node_user::{switch_to_key_owner, switch_to_node_user};
 use vatrena_node::{
     config::{NodeDirectory, read_genesis},
-    recovery::{Application, FILE_VERSION, apply_decision, inspect_node, read_member},
+    recovery::{
+        Application, FILE_VERSION, REPORT_VERSION, StoppedNode, apply_decision, find_member,
+        inspect_node, read_member_keys,
+    },
 };
-use vatrena_recovery::{Decision, MAX_KEPT_BLOCKS, Report, decide_recovery};
+use vatrena_recovery::{
+    Decision, MAX_KEPT_BLOCKS, Report, decide_recovery, decide_without_unverified,
+};
 use vatrena_sender::output_file::write_file;
 use vatrena_storage::{read_checksummed, write_checksummed};
 use vatrena_types::{Digest, Height};
@@ -25,7 +30,7 @@ pub enum Command {
         /// The report's file
         #[arg(long)]
         output: PathBuf,
-        /// How much of the end of the log to check for damage; older blocks count as intact
+        /// How much of the end of the log to check for damage; of older blocks, only that their files exist
         #[arg(long, default_value_t = 16)]
         verify_gib: u32,
         /// Also report the hash of every block in this range, as `decide` may request after a fork
@@ -46,6 +51,9 @@ pub enum Command {
         /// Decide although clients cannot tell all kept blocks of a fork from the abandoned ones, and refuse both
         #[arg(long)]
         allow_missing_hashes: bool,
+        /// Decide although a report names damaged, missing or unverifiable data that may have later blocks
+        #[arg(long)]
+        abandon_unverified: bool,
         /// The reports of all nodes that can be inspected
         #[arg(required = true)]
         reports: Vec<PathBuf>,
@@ -79,8 +87,15 @@ pub fn run_command(command: Command) -> Result<Exit> {
             output,
             chain,
             allow_missing_hashes,
+            abandon_unverified,
             reports,
-        } => write_decision(&genesis, &reports, chain, allow_missing_hashes, &output)?,
+        } => write_decision(
+            &genesis,
+            &reports,
+            chain,
+            (allow_missing_hashes, abandon_unverified),
+            &output,
+        )?,
         Command::Apply {
             dir,
             genesis,
@@ -108,16 +123,26 @@ fn write_report(
     verify_gib: u32,
     hashed_ranges: &[(Height, Height)],
 ) -> Result<()> {
-    let report = inspect_node(
-        directory.into(),
-        read_member(directory)?,
+    // If the inspection fails, an earlier report must not pass for its result.
+    if read_checksummed::<Report>(output, REPORT_VERSION).is_ok_and(|report| report.is_some()) {
+        std::fs::remove_file(output)
+            .with_context(|| format!("cannot delete {}", output.display()))?;
+    }
+    let keys = read_member_keys(directory)?;
+    let member = keys
+        .as_ref()
+        .map_or(Ok(None), |keys| find_member(directory, keys, &[]))?;
+    let mut report = inspect_node(
+        &StoppedNode::open(directory)?,
+        member,
         u64::from(verify_gib) << 30,
         hashed_ranges,
     )?;
-    for warning in vatrena_node::recovery::check_coverage(directory, &report)? {
-        crate::output::print_diagnostic(format_args!("warning: {warning}"));
+    report.unknown_member = keys.filter(|_| member.is_none());
+    for omission in &report.omissions {
+        crate::output::print_diagnostic(format_args!("warning: {}", omission.description));
     }
-    write_checksummed(std::path::absolute(output)?, FILE_VERSION, &report)?;
+    write_checksummed(std::path::absolute(output)?, REPORT_VERSION, &report)?;
     let content = match report.headers.iter().map(|header| header.height).max() {
         Some(height) => format!("headers up to block {height}"),
         None => "no header".to_owned(),
@@ -133,16 +158,23 @@ fn write_decision(
     genesis: &Path,
     paths: &[PathBuf],
     chain: Option<Digest>,
-    allows_missing_hashes: bool,
+    (allows_missing_hashes, abandons_unverified): (bool, bool),
     output: &Path,
 ) -> Result<()> {
     let read_report = |path: &PathBuf| -> Result<Report> {
-        let report = read_checksummed(path, FILE_VERSION)
-            .context("expected a file of `vatrena recovery inspect`")?;
+        let report = read_checksummed(path, REPORT_VERSION)
+            .context("expected a file of this release's `vatrena recovery inspect`")?;
         report.with_context(|| format!("{} does not exist", path.display()))
     };
     let reports = paths.iter().map(read_report).collect::<Result<Vec<_>>>()?;
-    let (decision, abandoned) = decide_recovery(&read_genesis(genesis)?, &reports, chain)?;
+    let genesis = read_genesis(genesis)?;
+    let (decision, abandoned, unverified) = match abandons_unverified {
+        true => decide_without_unverified(&genesis, &reports, chain)?,
+        false => {
+            let (decision, abandoned) = decide_recovery(&genesis, &reports, chain)?;
+            (decision, abandoned, Vec::new())
+        }
+    };
     let ranges = decision.list_incomplete_ranges();
     let options = String::from_iter(
         ranges
@@ -157,13 +189,14 @@ fn write_decision(
     );
     write_checksummed(std::path::absolute(output)?, FILE_VERSION, &decision)?;
     print_decision(&decision)?;
-    if abandoned.is_empty() {
+    if abandoned.is_empty() && unverified.is_empty() {
         return print_line("it keeps every finalized block in the reports");
     }
     print_line("it ABANDONS the end of these chains, whose payments may be confirmed:")?;
-    abandoned
-        .iter()
-        .try_for_each(|chain| print_line(format_args!("  {chain}")))
+    let lines = abandoned.iter().map(ToString::to_string).chain(unverified);
+    lines
+        .into_iter()
+        .try_for_each(|line| print_line(format_args!("  {line}")))
 }
 
 fn print_decision(decision: &Decision) -> Result<()> {
@@ -216,16 +249,20 @@ fn apply_to_node(directory: &Path, decision: Decision, abandons_unreported: bool
     } else {
         switch_to_key_owner(&node)?;
     }
-    let member = read_member(directory)?;
+    let keys = read_member_keys(directory)?;
+    let member = keys.as_ref().map_or(Ok(None), |keys| {
+        find_member(directory, keys, &decision.changes)
+    })?;
     let application = apply_decision(
-        directory.into(),
+        &StoppedNode::open(directory)?,
         member,
         decision.clone(),
         abandons_unreported,
     )?;
     print_decision(&decision)?;
     if application != Application::Repeated
-        && member.is_some_and(|member| !decision.members.contains(&member))
+        && keys.is_some()
+        && member.is_none_or(|member| !decision.members.contains(&member))
     {
         print_line(
             "no report was of this directory, so its validator starts as after a lost disk, and waits for the others",

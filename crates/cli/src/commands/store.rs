@@ -1,11 +1,11 @@
-//! `vatrena store init` and `vatrena restore`: the commands on a node's object store.
+//! `vatrena store` and `vatrena restore`: the commands on a node's object store.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use indicatif::HumanBytes;
 use vatrena_node::config::NodeDirectory;
-use vatrena_node::store::{initialize_store, restore_node};
+use vatrena_node::store::{confirm_disk, initialize_store, restore_node};
 
 use crate::output::{Exit, print_diagnostic, print_line};
 
@@ -14,6 +14,12 @@ pub enum Command {
     /// Give the store in node.toml its identity; a directory must be mounted
     Init {
         /// The node's directory; the node may be running
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Let a running validator start although its store is down; this forks the chain if data/ is an old copy
+    ConfirmDisk {
+        /// The node's directory
         #[arg(long)]
         dir: PathBuf,
     },
@@ -29,10 +35,16 @@ pub struct RestoreArguments {
     json: bool,
 }
 
-pub fn run_command(Command::Init { dir }: Command) -> Result<Exit> {
-    print_line(match initialize_store(&NodeDirectory(dir))? {
-        true => "initialized the store",
-        false => "the store is already initialized",
+pub fn run_command(command: Command) -> Result<Exit> {
+    print_line(match command {
+        Command::Init { dir } => match initialize_store(&NodeDirectory(dir))? {
+            true => "initialized the store",
+            false => "the store is already initialized",
+        },
+        Command::ConfirmDisk { dir } => {
+            confirm_disk(&NodeDirectory(dir))?;
+            "confirmed the disk until the node restarts"
+        }
     })?;
     Ok(Exit::Success)
 }

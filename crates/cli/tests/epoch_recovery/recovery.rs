@@ -48,6 +48,19 @@ fn recover_validators(cluster: &mut Cluster) -> Output {
     output
 }
 
+/// Like [`recover_validators`], for reports that `decide` first refuses with `expected_cause`.
+fn recover_despite_refusal(cluster: &mut Cluster, expected_cause: &str) -> Output {
+    let names = cluster.list_validators();
+    decide_recovery(cluster, &names, "")
+        .assert_exit(1)
+        .assert_contains(expected_cause);
+    let output = decide_recovery(cluster, &names, "--abandon-unverified").assert_exit(0);
+    start_recovered_nodes(cluster, &names);
+    output
+        .assert_contains("ABANDONS")
+        .assert_contains(expected_cause)
+}
+
 /// Asserts that the network settles again in `epoch`, with exactly the payments that led to `expected_balance`.
 pub fn assert_network_continues(cluster: &mut Cluster, epoch: u64, expected_balance: &str) {
     cluster
@@ -193,6 +206,23 @@ fn payment_whose_header_only_the_write_ahead_log_has_is_kept() {
     assert_network_continues(&mut cluster, 0, &balance);
 }
 
+#[test]
+fn validator_that_has_only_its_replaced_key_counts_in_a_recovery() {
+    let mut cluster = start_cluster(3);
+    let key = generate_key(&cluster, "validator-1/node-2.key");
+    apply_change(&cluster, &format!("--validator-key member-1={key}"));
+    wait_for_voter(&cluster, "validator-1", 1);
+    let balance = stop_settled_network(&mut cluster);
+    delete_data(&cluster, &MAJORITY);
+    for name in ["node.key", "known-changes"] {
+        fs::remove_file(cluster.get_path("validator-1").join(name)).unwrap();
+    }
+    let names = ["validator-1", SURVIVOR].map(str::to_owned);
+    decide_recovery(&cluster, &names, "").assert_exit(0);
+    start_recovered_nodes(&mut cluster, &names);
+    assert_network_continues(&mut cluster, 1, &balance);
+}
+
 /// Removes the survivor's stored headers above `last_height`.
 fn truncate_headers(cluster: &Cluster, last_height: Height) {
     copy_headers(cluster, "validator-2/data", "truncated", last_height);
@@ -216,7 +246,8 @@ fn network_continues_from_a_boundary_block_whose_change_no_node_has_stored() {
         fs::remove_file(cluster.get_path(name).join("known-changes")).unwrap();
     }
     delete_data(&cluster, &MAJORITY);
-    recover_validators(&mut cluster).assert_contains(&format!("after block {height} of epoch 0"));
+    recover_despite_refusal(&mut cluster, "the reports lack a change")
+        .assert_contains(&format!("after block {height} of epoch 0"));
     assert_network_continues(&mut cluster, 1, &balance);
 }
 
@@ -291,7 +322,7 @@ fn recovery_keeps_the_batches_of_a_node_without_headers() {
     );
     delete_data(&cluster, &MAJORITY[..1]);
     delete_headers(&cluster, MAJORITY[1]);
-    recover_validators(&mut cluster);
+    recover_despite_refusal(&mut cluster, "validator-1/data/blocks are missing");
     assert_network_continues(&mut cluster, 0, &balance);
 }
 
@@ -310,7 +341,8 @@ fn recovery_does_not_settle_a_lost_payment_of_nodes_without_headers() {
     MAJORITY
         .iter()
         .for_each(|name| delete_headers(&cluster, name));
-    recover_validators(&mut cluster).assert_contains("ABANDONS");
+    recover_despite_refusal(&mut cluster, "data/blocks are missing")
+        .assert_contains("finalized up to block");
     assert_network_continues(&mut cluster, 0, &balance);
 }
 

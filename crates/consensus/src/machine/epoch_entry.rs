@@ -54,6 +54,7 @@ impl Consensus {
         let mut next = Self::new(config, signer, self.build_checkpoint(), nonce, now);
         next.history.handover_height = self.history.handover_height;
         next.back_off = self.back_off.clone();
+        next.disk_check = self.disk_check;
         let (Some(change), Continuity::Connected { overflowed_peers }) =
             (next.committee.get_last_change(), continuity)
         else {

@@ -7,7 +7,7 @@ use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use super::Consensus;
 use crate::{
-    BarrierToken, BlameReason, Event, Message, StateSource, Urgency, WalRecord,
+    BarrierToken, BlameReason, DiskCheck, Event, Message, StateSource, Urgency, WalRecord,
     config::RemovedRule,
     ledger_clock::{LedgerClock, ORDINARY_OUTAGE_MS},
 };
@@ -98,10 +98,39 @@ impl Consensus {
 
     pub(super) fn get_state_source(&self) -> StateSource {
         match self.recovery {
-            _ if self.has_lost_data => StateSource::Lost,
+            _ if self.may_lack_data() => StateSource::Lost,
             Some(_) => StateSource::Stored,
             None => StateSource::Current,
         }
+    }
+
+    fn may_lack_data(&self) -> bool {
+        self.has_lost_data || self.disk_check != DiskCheck::Passed
+    }
+
+    pub(super) fn handle_disk_check(&mut self, check: DiskCheck) {
+        let is_open = check == DiskCheck::Pending || self.disk_check != DiskCheck::Passed;
+        let Some(recovery) = (self.recovery.as_mut()).filter(|state| state.is_startup && is_open)
+        else {
+            return;
+        };
+        self.disk_check = check;
+        if check == DiskCheck::Outdated && !std::mem::replace(&mut self.has_lost_data, true) {
+            recovery.informed_barrier = None;
+            self.append_record(WalRecord::DataLost);
+            self.report_event(Event::DataLost);
+        }
+    }
+
+    /// C7: returns whether the answers make up for whatever the own disk may lack.
+    fn has_stored_answers(&self, recovery: &Recovery) -> bool {
+        // Every quorum that this validator was part of has another member among f + 1 peers.
+        !self.may_lack_data()
+            || recovery.stored_responders.len() > self.settings.fault_limit
+            // One store that is down must not stop a network in which f validators are down.
+            || (self.disk_check == DiskCheck::Failed
+                && !self.has_lost_data
+                && recovery.stored_responders == recovery.responders)
     }
 
     /// S4: asks again for the peers' states. The input was complete until `interrupted_at`.
@@ -167,14 +196,13 @@ impl Consensus {
 
     fn has_sufficient_answers(&mut self) -> bool {
         let is_joining = self.is_joining();
+        let has_stored_answers =
+            (self.recovery.as_ref()).is_some_and(|recovery| self.has_stored_answers(recovery));
         let (settings, clock) = (&self.settings, &mut self.clock);
         let Some(recovery) = &self.recovery else {
             return false;
         };
-        // Every quorum that this validator was part of has another member among f + 1 peers.
-        if recovery.responders.len() + 1 < settings.quorum
-            || (self.has_lost_data && recovery.stored_responders.len() <= settings.fault_limit)
-        {
+        if recovery.responders.len() + 1 < settings.quorum || !has_stored_answers {
             return false;
         }
         if recovery.responders.contains_all(&recovery.expected_peers) {
@@ -282,6 +310,7 @@ impl Consensus {
             self.report_event(Event::RecoveryFinished);
             return;
         }
+        self.disk_check = DiskCheck::Passed;
         if std::mem::take(&mut self.has_lost_data) {
             self.append_record(WalRecord::Joined);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatrena_consensus::{
-    Action, BlameReason, Event, Input, Message, Phase, StateSource, WalRecord,
+    Action, BlameReason, DiskCheck, Event, Input, Message, Phase, StateSource, WalRecord,
 };
 use vatrena_types::{BatchId, BlockHeader, Digest};
 
@@ -253,6 +253,39 @@ fn a_validator_without_its_log_needs_more_than_f_peers_that_have_theirs() {
         assert_eq!(
             subject.records.contains(&WalRecord::Joined),
             expected_s.is_some()
+        );
+    }
+}
+
+#[test]
+fn a_disk_that_its_store_has_not_vouched_for_needs_peers_whose_disks_are_checked() {
+    use DiskCheck::{Failed, Outdated, Passed, Pending};
+    // Of the six peers, the first ones answer from a checked disk, and the next ones from another.
+    for (check, stored_count, lost_count, is_started) in [
+        (Passed, 0, 6, true),
+        (Pending, 3, 0, false),
+        (Pending, 4, 2, true),
+        (Failed, 0, 6, false),
+        (Failed, 3, 1, false),
+        (Failed, 3, 0, true),
+        (Outdated, 3, 0, false),
+        (Outdated, 4, 2, true),
+    ] {
+        let mut subject = Subject::new();
+        subject.restart_machine();
+        subject.apply_input(Input::DiskChecked(Pending));
+        subject.connect_peers();
+        subject.apply_input(Input::DiskChecked(check));
+        assert_eq!(
+            WalRecord::shows_lost_data(&subject.records),
+            check == Outdated
+        );
+        receive_answers(&mut subject, stored_count + lost_count, StateSource::Lost);
+        receive_answers(&mut subject, stored_count, StateSource::Stored);
+        assert_eq!(
+            measure_startup_s(&mut subject).is_some(),
+            is_started,
+            "{check:?} with {stored_count} and {lost_count} answers"
         );
     }
 }

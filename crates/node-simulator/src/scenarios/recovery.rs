@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tracing::info;
-use vatrena_node::recovery::{apply_decision, inspect_node};
+use vatrena_node::recovery::{StoppedNode, apply_decision, inspect_node};
 use vatrena_recovery::{Decision, MemberDirectory, decide_recovery};
 use vatrena_simulated_kernel::Crash;
 use vatrena_types::{Digest, Genesis, RecoveryRecord};
@@ -59,7 +59,7 @@ pub fn recover_network(cluster: &mut Cluster) -> Result<()> {
     let inspect_member = |member| {
         run_on_host(get_node_host(member), move |root| {
             inspect_node(
-                get_node_directory(&root).0.into(),
+                &StoppedNode::open(&get_node_directory(&root).0)?,
                 Some(identify_directory(member)),
                 u64::MAX,
                 &[],
@@ -122,7 +122,7 @@ fn apply_with_crashes(member: usize, decision: &Decision) -> Result<()> {
         let decision = decision.clone();
         let result = try_run_on_host(get_node_host(member), move |root| {
             apply_decision(
-                get_node_directory(&root).0.into(),
+                &StoppedNode::open(&get_node_directory(&root).0)?,
                 Some(identify_directory(member)),
                 decision,
                 false,

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::{error, info, warn};
 use vatrena_api::FreshnessInput;
-use vatrena_consensus::{Action, Config, ConsensusStatus, Event, Now, get_message_limit};
+use vatrena_consensus::{
+    Action, Config, ConsensusStatus, DiskCheck, Event, Now, get_message_limit,
+};
 use vatrena_network::{
     BulkShares, Event as MeshEvent, Mesh, MeshConfig, MeshHooks, RateController, ReceiveLimit,
 };
@@ -52,6 +54,8 @@ pub(super) struct Driver {
     /// `budget_lowered_at`, since peers switch at other times.
     receive_budget: ReceiveBudget,
     budget_lowered_at: Option<Instant>,
+    /// What the plane was last told.
+    disk_check: DiskCheck,
 }
 
 struct Host {
@@ -172,6 +176,7 @@ impl Driver {
         let mut driver = Self {
             receive_budget: plane.get_receive_budget(),
             budget_lowered_at: None,
+            disk_check: DiskCheck::Passed,
             plane,
             host,
             rate_controller: RateController::new(context.config.bulk_mbit_s),
@@ -210,7 +215,18 @@ impl Driver {
         (0..mesh.get_peer_count()).for_each(|peer| mesh.set_receive_limit(peer, Some(limit)));
     }
 
+    fn forward_disk_check(&mut self) {
+        let check = self.host.context.status.disk_check.get_value();
+        if check != self.disk_check {
+            if std::mem::replace(&mut self.disk_check, check) == DiskCheck::Passed {
+                (self.plane).set_disk_check(&mut self.host, DiskCheck::Pending);
+            }
+            self.plane.set_disk_check(&mut self.host, check);
+        }
+    }
+
     fn run_iteration(&mut self) -> Result<()> {
+        self.forward_disk_check();
         self.plane.run_iteration(&mut self.host);
         let (_, now) = self.host.last_reading;
         if self.plane.get_receive_budget() != self.receive_budget
@@ -386,7 +402,13 @@ impl Host {
             Event::StartupFinished {
                 view,
                 first_votable_round,
-            } => info!(view, first_votable_round, "start-up finished"),
+            } => {
+                self.context
+                    .status
+                    .disk_check
+                    .update_value(DiskCheck::Passed);
+                info!(view, first_votable_round, "start-up finished");
+            }
             Event::RecoveryStarted => warn!(
                 "peers may have given up on this validator; not voting until they have answered"
             ),

@@ -3,17 +3,24 @@
 //! Storing the decision commits the node to it. Every later step is idempotent, and the node finishes them before
 //! it starts. No step deletes anything: the stores keep what they set aside, and a file is copied before it is replaced.
 
+use std::sync::Arc;
+
 use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::{VoteCertificate, WalRecord};
 use vatrena_recovery::{Decision, MemberDirectory, NodePlan};
 use vatrena_storage::{
     BlockStore, DirectoryLock, LogCursor, NodeDirectory, RecoveryPlan, Wal, commit_recovery,
-    create_directory, disk::DiskPath, sync_directory, write_atomically, write_checksummed,
+    create_directory, disk::DiskPath, read_checksummed, sync_directory, write_atomically,
+    write_checksummed,
 };
-use vatrena_types::{Height, RecoveryPoint, encode, get_recovery_number};
+use vatrena_types::{
+    CertifiedChange, Genesis, Height, RecoveryPoint, SignedBatchHeader, ValidatorIndex, encode,
+    get_recovery_number,
+};
 
 use super::{
-    BACKUP_PREFIX, FILE_VERSION, NodeFiles, StoredDecision, read_wal_records, stored_log::StoredLog,
+    BACKUP_PREFIX, FILE_VERSION, NodeFiles, StoppedNode, StoredDecision, read_wal_records,
+    stored_log::{StoredLog, ignore_corruption},
 };
 use crate::{epochs::CHANGES_FILE_VERSION, fork};
 
@@ -27,19 +34,26 @@ pub enum Application {
     Repeated,
 }
 
-/// Applies `decision` to the node in `directory`, which is that of `member`. Unless `abandons_unreported`, it
+/// Applies `decision` to `node`, which is that of `member`. Unless `abandons_unreported`, it
 /// refuses a node with blocks that the decision abandons without the members' knowledge.
 pub fn apply_decision(
-    directory: DiskPath,
+    node: &StoppedNode,
     member: Option<MemberDirectory>,
     decision: Decision,
     abandons_unreported: bool,
 ) -> Result<Application> {
-    let files = NodeFiles(directory);
-    decision.verify_blocks(&files.read_genesis()?)?;
+    let files = NodeFiles(node.directory.clone());
+    let genesis = files.read_genesis()?;
+    decision.verify_blocks(&genesis)?;
     let point = decision.compute_point();
-    if let Some(last) = resume_recovery(files.0.clone())?.filter(|last| last.number >= point.number)
-    {
+    // Applying an earlier decision again would hide blocks that the node has reported.
+    let last = match files.read_decision()? {
+        Some(stored) if stored.is_finished && stored.decision.number < decision.number => {
+            files.read_committed_point()?
+        }
+        _ => resume_recovery(files.0.clone())?,
+    };
+    if let Some(last) = last.filter(|last| last.number >= point.number) {
         ensure!(
             last == point,
             "this node has applied recovery {} with id {}, and the decision is recovery {} with id {}; nothing was \
@@ -49,25 +63,70 @@ pub fn apply_decision(
             point.number,
             point.id
         );
+        // After a restore, only data/ knows of the recovery.
+        if (files.read_decision()?).is_none_or(|stored| stored.decision != decision) {
+            let _lock = DirectoryLock::acquire_exclusive(&files.0)?;
+            store_decision(&files, decision, false)?;
+        }
         return Ok(Application::Repeated);
     }
     let _lock = DirectoryLock::acquire_exclusive(&files.0)?;
-    let plan = plan_node(&files, &decision)?;
+    let kept = prepare_log(node, &genesis, &decision, abandons_unreported)?;
+    let has_reported = member.is_some_and(|member| decision.members.contains(&member));
+    store_decision(&files, decision, has_reported)?;
+    Ok(Application::KeptUpTo(kept.height))
+}
+
+/// Decides what the node keeps of its disk and its store, and records that. The later steps do not read the store.
+fn prepare_log(
+    node: &StoppedNode,
+    genesis: &Genesis,
+    decision: &Decision,
+    abandons_unreported: bool,
+) -> Result<LogCursor> {
+    let files = NodeFiles(node.directory.clone());
+    let (sealed_log, store) = node.inspect_store(genesis)?.unzip();
+    // A store that knows of the recovery has only blocks of the continued chain.
+    let store = store.filter(|store| store.get_recovery_number() < decision.number);
+    let log = StoredLog::open(&files, sealed_log, store.as_ref())?;
+    let plan = plan_node(&log, decision)?;
+    let last_number = files
+        .read_committed_point()?
+        .map_or(0, |point| point.number);
+    let forked_end = (log.forked_store.as_ref())
+        .filter(|_| {
+            store
+                .as_ref()
+                .is_some_and(|store| store.get_recovery_number() >= last_number)
+        })
+        .and_then(|fork| fork.blocks.last());
     ensure!(
-        abandons_unreported || !plan.has_unreported_blocks,
-        "this node has finalized blocks that no report had, and that the decision abandons; nothing was changed. If \
-         the network has not continued, inspect every node and decide again. Otherwise pass --abandon-unreported"
+        abandons_unreported
+            || !(plan.has_unreported_blocks
+                || forked_end.is_some_and(|block| !decision.is_reported(&block.header))),
+        "this node or its store has finalized blocks that no report had, and that the decision abandons; nothing was \
+         changed. If the network has not continued, inspect every node and decide again. Otherwise pass \
+         --abandon-unreported"
     );
+    if let Some(store) = store.filter(|_| log.forked_store.is_none()) {
+        store.adopt_blocks(
+            files.get_path(NodeDirectory::get_data_directory),
+            log.adopted.as_ref(),
+        )?;
+    }
+    let kept = plan.kept.as_ref().map(LogCursor::from).unwrap_or_default();
+    write_kept_block(&files, decision, &kept)?;
+    Ok(kept)
+}
+
+fn store_decision(files: &NodeFiles, decision: Decision, has_reported: bool) -> Result<()> {
     let stored = StoredDecision {
-        has_reported: member.is_some_and(|member| decision.members.contains(&member)),
+        has_reported,
         decision,
         is_finished: false,
     };
     write_checksummed(files.get_decision_path(), FILE_VERSION, &stored)?;
-    finish_application(&files, stored)?;
-    Ok(Application::KeptUpTo(
-        plan.kept.map_or(Height(0), |header| header.height),
-    ))
+    finish_application(files, stored)
 }
 
 /// Returns the last recovery of the node in `directory`. It first finishes an interrupted [`apply_decision`], and
@@ -101,17 +160,91 @@ fn apply_stored_decision(files: &NodeFiles) -> Result<Option<RecoveryPoint>> {
     );
     match stored.is_finished {
         // The validator may have voted since the recovery, so it starts as after any lost disk.
-        true => reset_data_directory(files, &stored.decision, WalRecord::DataLost)?,
+        true => reset_data_directory(files, &stored, WalRecord::DataLost)?,
         false => finish_application(files, stored)?,
     }
     Ok(Some(point))
 }
 
-fn plan_node(files: &NodeFiles, decision: &Decision) -> Result<NodePlan> {
-    let log = StoredLog::open(files)?;
+fn plan_node(log: &StoredLog, decision: &Decision) -> Result<NodePlan> {
     decision.plan_node(log.read_header(log.highest_height)?.as_ref(), |height| {
         log.read_own_header(height)
     })
+}
+
+/// The file with the last block that this data directory has kept under `decision`.
+fn get_kept_path(files: &NodeFiles, decision: &Decision) -> DiskPath {
+    let name = format!(
+        "{BACKUP_PREFIX}{}/kept-{}",
+        decision.number,
+        decision.compute_point().id
+    );
+    files.get_path(NodeDirectory::get_data_directory).join(name)
+}
+
+fn write_kept_block(files: &NodeFiles, decision: &Decision, kept: &LogCursor) -> Result<()> {
+    let path = get_kept_path(files, decision);
+    create_directory(path.get_parent())?;
+    Ok(write_checksummed(path, FILE_VERSION, kept)?)
+}
+
+/// Returns the last block that the node keeps. Once the agreed headers are stored, they no longer show which batches
+/// are abandoned, so the result exceeds that of the first application only if the node has continued the chain.
+fn find_kept_block(files: &NodeFiles, stored: &StoredDecision) -> Result<LogCursor> {
+    let decision = &stored.decision;
+    let recorded: Option<LogCursor> = ignore_corruption(read_checksummed(
+        get_kept_path(files, decision),
+        FILE_VERSION,
+    ))?;
+    if let Some(kept) = recorded.clone().filter(|_| !stored.is_finished) {
+        return Ok(kept);
+    }
+    let sealed_log = crate::store::open_listed_log(&NodeDirectory(files.0.to_path_buf()))?;
+    let log = StoredLog::open(files, sealed_log, None)?;
+    if let Some(continued) = find_continued_block(&log, decision)? {
+        return Ok(continued);
+    }
+    let planned = plan_node(&log, decision)?
+        .kept
+        .as_ref()
+        .map(LogCursor::from)
+        .unwrap_or_default();
+    let kept = recorded
+        .filter(|kept| kept.height < planned.height)
+        .unwrap_or(planned);
+    write_kept_block(files, decision, &kept).map(|()| kept)
+}
+
+/// Returns the last assembled block if it was proposed after the recovery, and the index has its batches. Then only
+/// the manifest has lost the recovery.
+fn find_continued_block(log: &StoredLog, decision: &Decision) -> Result<Option<LogCursor>> {
+    let height = log.assembled.height.min(log.highest_height);
+    let [Some(header), parent] = [
+        log.read_header(height)?,
+        log.read_header(height.saturating_sub(1))?,
+    ] else {
+        return Ok(None);
+    };
+    // The first block of an epoch has no view.
+    let view = parent.map_or(0, |parent| parent.view).max(header.view);
+    if get_recovery_number(view) != decision.number {
+        return Ok(None);
+    }
+    for (lane, entry) in
+        ValidatorIndex::enumerate(&header.lanes).filter(|(_, entry)| entry.height > 0)
+    {
+        if entry.height > log.assembled.get_lane_height(lane.into()) {
+            return Ok(None);
+        } else if let Some(bytes) = log.read_ordered_batch(lane, entry.height)?
+            && SignedBatchHeader::decode_prefix(&bytes)?
+                .header
+                .compute_id()
+                != entry.get_tip_id(lane)
+        {
+            return Ok(None);
+        }
+    }
+    Ok(Some(LogCursor::from(&header)))
 }
 
 fn finish_application(files: &NodeFiles, mut stored: StoredDecision) -> Result<()> {
@@ -123,13 +256,24 @@ fn finish_application(files: &NodeFiles, mut stored: StoredDecision) -> Result<(
         true => WalRecord::Joined,
         false => WalRecord::DataLost,
     };
-    reset_data_directory(files, decision, mark)?;
-    replace_changes(
+    reset_data_directory(files, &stored, mark)?;
+    let (genesis, known_path) = (
+        files.read_genesis()?,
+        files.get_path(NodeDirectory::get_known_changes_path),
+    );
+    // A genesis file that lists the recovery was exported after it, so its later changes are of the continued chain.
+    let is_continued = genesis.recoveries.last() == decision.list_records().last();
+    if !(is_continued && has_continued_changes(&genesis, decision, &known_path)?) {
+        replace_changes(files, decision, known_path)?;
+    }
+    rewrite_genesis(
         files,
         decision,
-        files.get_path(NodeDirectory::get_known_changes_path),
+        &match is_continued {
+            true => genesis,
+            false => decision.build_genesis(&genesis)?,
+        },
     )?;
-    rewrite_genesis(files, decision)?;
     if stored.has_reported {
         store_agreed_blocks(files, decision)?;
     }
@@ -143,19 +287,27 @@ fn finish_application(files: &NodeFiles, mut stored: StoredDecision) -> Result<(
 
 /// Sets aside what the decision abandons, and starts a write-ahead log with `mark`. The stores' commit comes
 /// last, so it shows that all of this is done.
-fn reset_data_directory(files: &NodeFiles, decision: &Decision, mark: WalRecord) -> Result<()> {
-    let point = decision.compute_point();
+fn reset_data_directory(files: &NodeFiles, stored: &StoredDecision, mark: WalRecord) -> Result<()> {
+    let (decision, point) = (&stored.decision, stored.decision.compute_point());
     if files.read_committed_point()?.as_ref() == Some(&point) {
         return Ok(());
     }
-    let kept = match plan_node(files, decision)?.kept {
-        Some(header) => LogCursor::from(&header),
-        None => LogCursor {
-            height: Height(0),
-            lane_heights: Vec::new(),
-        },
-    };
+    let kept = find_kept_block(files, stored)?;
     replace_wal(files, decision, mark)?;
+    if kept.height <= point.agreed.height {
+        replace_abandoned_files(files, decision)?;
+    }
+    let plan = RecoveryPlan {
+        agreed_height: point.agreed.height,
+        agreed_hash: point.agreed.get_hash(),
+        kept,
+        decision: encode(&point),
+    };
+    commit_recovery(files.get_path(NodeDirectory::get_data_directory), &plan)?;
+    Ok(())
+}
+
+fn replace_abandoned_files(files: &NodeFiles, decision: &Decision) -> Result<()> {
     replace_changes(
         files,
         decision,
@@ -176,13 +328,6 @@ fn reset_data_directory(files: &NodeFiles, decision: &Decision, mark: WalRecord)
             .with_context(|| format!("cannot move {}", path.display()))?;
         sync_directory(path.get_parent())?;
     }
-    let plan = RecoveryPlan {
-        agreed_height: point.agreed.height,
-        agreed_hash: point.agreed.get_hash(),
-        kept,
-        decision: encode(&point),
-    };
-    commit_recovery(files.get_path(NodeDirectory::get_data_directory), &plan)?;
     Ok(())
 }
 
@@ -278,6 +423,15 @@ fn is_wal_current(records: &[WalRecord], has_stamp: bool, point: &RecoveryPoint)
     }
 }
 
+/// Returns whether the file at `path` has the changes of `decision`, and only valid later ones.
+fn has_continued_changes(genesis: &Genesis, decision: &Decision, path: &DiskPath) -> Result<bool> {
+    let changes: Vec<Arc<CertifiedChange>> =
+        ignore_corruption(read_checksummed(path, CHANGES_FILE_VERSION))?.unwrap_or_default();
+    let mut continued = genesis.clone();
+    continued.set_recovery(decision.compute_point());
+    Ok(changes.len() > decision.changes.len() && continued.apply_changes(&changes).is_ok())
+}
+
 fn replace_changes(files: &NodeFiles, decision: &Decision, path: DiskPath) -> Result<()> {
     if path.try_exists()? || !decision.changes.is_empty() {
         back_up_file(files, decision, &path)?;
@@ -288,13 +442,10 @@ fn replace_changes(files: &NodeFiles, decision: &Decision, path: DiskPath) -> Re
 
 /// Adds the recovery to the genesis file, which the member's clients read too, and removes the abandoned changes.
 /// The file is replaced, so that the directory never matches its report again.
-fn rewrite_genesis(files: &NodeFiles, decision: &Decision) -> Result<()> {
+fn rewrite_genesis(files: &NodeFiles, decision: &Decision, genesis: &Genesis) -> Result<()> {
     let path = files.get_path(NodeDirectory::get_genesis_path);
-    let text = decision
-        .build_genesis(&files.read_genesis()?)?
-        .format_toml();
     back_up_file(files, decision, &path)?;
-    Ok(write_atomically(path, text.as_bytes())?)
+    Ok(write_atomically(path, genesis.format_toml().as_bytes())?)
 }
 
 /// Stores the decision's headers, some of which may be in no block store. The node then fetches the others.

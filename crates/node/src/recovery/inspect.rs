@@ -1,42 +1,41 @@
 //! Summarizes a stopped node in a [`Report`]. It modifies no file.
 
-use std::path::Path;
+use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use vatrena_consensus::{VoteCertificate, WalRecord};
 use vatrena_recovery::{
     BlockCertificate, MAX_KEPT_BLOCKS, MemberDirectory, Report, iter_sample_heights, list_batches,
 };
 use vatrena_storage::{
-    BatchReader, HeightStore, LogCursor, LogGap, Manifest, NodeDirectory, disk::DiskPath,
-    has_segments, read_checksummed, read_result_record,
+    HeightStore, LogCursor, LogGap, Manifest, NodeDirectory, RecordKey, disk::DiskPath,
+    list_missing_segments, read_checksummed, read_result_record,
 };
 use vatrena_types::{BatchHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex};
 
 use super::{
-    BACKUP_PREFIX, NodeFiles, read_wal_records,
-    stored_log::{StoredLog, ignore_corruption},
+    BACKUP_PREFIX, NodeFiles, StoppedNode, coverage, read_wal_records,
+    stored_log::{RECENT_BLOCK_COUNT, StoredLog, ignore_corruption},
 };
 use crate::{epochs::CHANGES_FILE_VERSION, fork};
 
 /// The incomplete blocks that a report lists below the assembled height, and again above it. That is about
 /// 14 minutes of blocks.
 const MAX_LISTED_BLOCKS: usize = 16_384;
-/// The last blocks of the own chain are always listed: after a fork, the other chain may need one as its end.
-const RECENT_BLOCK_COUNT: u64 = 256;
 
-/// Returns the report of the node in `directory`, which is that of `member`. The assembled log is read from its
-/// end until `verified_bytes` are checked, and older blocks count as intact. Beside its samples, the report has
-/// the hash of each block in `hashed_ranges`.
+/// Returns the report on the disk and the store of `node`, which is that of `member`. The assembled log is read from
+/// its end until `verified_bytes` are checked. Older blocks count as intact, unless their files are missing or known
+/// to be damaged. Beside its samples, the report has the hash of each block in `hashed_ranges`.
 pub fn inspect_node(
-    directory: DiskPath,
+    node: &StoppedNode,
     member: Option<MemberDirectory>,
     verified_bytes: u64,
     hashed_ranges: &[(Height, Height)],
 ) -> Result<Report> {
-    let files = NodeFiles(directory);
+    let files = NodeFiles(node.directory.clone());
     let genesis = files.read_genesis()?;
-    let log = StoredLog::open(&files)?;
+    let (sealed_log, store) = node.inspect_store(&genesis)?.unzip();
+    let log = StoredLog::open(&files, sealed_log, store.as_ref())?;
     let mut inspection = Inspection {
         files: &files,
         log: &log,
@@ -61,56 +60,12 @@ pub fn inspect_node(
     inspection.report.certificates.extend(certificates);
     inspection.add_result_certificates()?;
     inspection.add_earlier_recoveries()?;
-    Ok(inspection.report)
-}
-
-/// Returns warnings about the data that the node in `directory` has stored, and that its `report` lacks. Fails if a
-/// restore from its object store would add blocks to the report, and remove none.
-pub fn check_coverage(directory: &Path, report: &Report) -> Result<Vec<String>> {
-    let node = NodeDirectory(directory.into());
-    let (manifest, mut warnings) = (Manifest::open(node.get_data_directory())?, Vec::new());
-    for path in node.list_log_directories() {
-        if manifest.lists_store(&path) && !has_segments(&path)? {
-            warnings.push(format!(
-                "the segments of {} are missing; if that is a volume, mount it and repeat this command",
-                path.display()
-            ));
-        }
+    let mut report = inspection.report;
+    coverage::add_disk_omissions(&mut report, &files, &log)?;
+    if let Some(store) = store {
+        coverage::add_store(&mut report, &log, store)?;
     }
-    let log = StoredLog::open(&NodeFiles(directory.into()))?;
-    let (sealed, sealed_hash) = crate::store::read_sealed_end(&node, log.own_height)
-        .context("the store may have the only copy of a payment; if it is lost for good, remove [store] from node.toml")?;
-    let (sealed_height, common_height) = (sealed.height, sealed.height.min(log.own_height));
-    if let Some((header, hash)) = log.read_header(common_height)?.zip(sealed_hash)
-        && header.get_hash() != hash
-    {
-        warnings.push(format!(
-            "the chain has forked: the store has another block {common_height} than data/, and its chain ends at block \
-             {sealed_height}. This report has only the chain of data/. To let the members choose, also run `vatrena restore` \
-             and this command in a copy of the node's directory without data/"
-        ));
-        return Ok(warnings);
-    }
-    // The assembled height is that of the last checkpoint, so after a kill only the ranges show the newest blocks.
-    let assembled_height = log.assembled_height;
-    let mut ranges = report.complete_ranges.iter();
-    if sealed_height <= assembled_height
-        || ranges.any(|&(first, last)| first <= assembled_height + 1 && last >= sealed_height)
-    {
-        return Ok(warnings);
-    }
-    let has_later_data = (report.headers.iter()).any(|header| header.height > sealed_height)
-        || (report.batch_parents.keys())
-            .any(|id| id.height > sealed.get_lane_height(id.lane.into()));
-    ensure!(
-        has_later_data,
-        "the store has the blocks up to {sealed_height}, and data/ has neither all of those nor a later one; rename data/, run `vatrena restore`, and repeat this command"
-    );
-    warnings.push(format!(
-        "the report lacks some of the blocks up to {sealed_height} that the store has. Keep data/, which has later ones. \
-         Only if the decision ends below block {sealed_height}, rename data/, run `vatrena restore`, and begin again"
-    ));
-    Ok(warnings)
+    Ok(report)
 }
 
 struct Inspection<'a> {
@@ -128,7 +83,7 @@ struct OrderedBatches {
 
 /// Reads the ordered batches from the newest to the oldest.
 struct DescendingWalk<'a> {
-    reader: &'a BatchReader,
+    log: &'a StoredLog,
     /// The highest batch of each lane that has not been read.
     lane_heights: Vec<u64>,
     /// The end of a complete range may become the agreed block, so blocks are listed until one has a certificate.
@@ -148,8 +103,9 @@ impl DescendingWalk<'_> {
             for height in
                 lower_height.max(last_height.saturating_sub(MAX_LANE_BATCHES)) + 1..=last_height
             {
-                let Some(bytes) = ignore_corruption(self.reader.read_ordered(lane, height))? else {
+                let Some(bytes) = self.log.read_ordered_batch(lane, height)? else {
                     batches.missing_count += 1;
+                    (batches.intact).extend(self.log.search_unindexed_batches(lane, height)?);
                     continue;
                 };
                 self.read_bytes += bytes.len() as u64;
@@ -242,27 +198,39 @@ impl Inspection<'_> {
         }
     }
 
+    /// Returns the heights that may be incomplete, as far as that shows without reading their records.
+    fn list_suspect_ranges(&self) -> Result<Vec<RangeInclusive<Height>>> {
+        let (log, last_height) = (self.log, self.log.assembled.height);
+        let manifest = Manifest::open(self.files.get_path(NodeDirectory::get_data_directory))?;
+        let damage = manifest.get_damage();
+        let mut ranges =
+            (log.sealed_log.as_deref()).map_or(Ok(Vec::new()), list_missing_segments)?;
+        ranges.extend(
+            log.heights
+                .iter_gaps(last_height)
+                .chain(log.gap.get_missing_heights()),
+        );
+        if log.lacks_segments() || damage.values().any(Option::is_none) {
+            let sealed_height = log.sealed_log.as_ref().map(|log| log.get_sealed_height());
+            ranges.push(sealed_height.unwrap_or_default() + 1..=last_height);
+        }
+        ranges.extend(damage.into_values().flatten().map(|height| height..=height));
+        ranges.retain(|range| !range.is_empty());
+        Ok(ranges)
+    }
+
     /// Reads the blocks from the assembled height down.
     fn add_assembled_blocks(&mut self, verified_bytes: u64) -> Result<()> {
-        let log = self.log;
-        let Some((reader, recovered)) = &log.batches else {
-            return Ok(());
-        };
-        let gap = LogGap::read_file(self.files.get_path(NodeDirectory::get_batches_directory))?;
-        let stored_heights = log
-            .blocks
-            .as_ref()
-            .map(|store| store.get_heights())
-            .unwrap_or_default();
+        let (log, suspect_ranges) = (self.log, self.list_suspect_ranges()?);
         let mut walk = DescendingWalk {
-            reader,
-            lane_heights: recovered.lane_heights.clone(),
+            log,
+            lane_heights: log.assembled.lane_heights.clone(),
             needs_certificate: true,
             read_bytes: 0,
         };
-        let mut height = recovered.assembled_height;
+        let mut height = log.assembled.height;
         while height > 0 {
-            if let LogGap::Open { filled, base } = &gap
+            if let LogGap::Open { filled, base } = &log.gap
                 && (filled.height + 1..=base.height).contains(&height)
             {
                 (height, walk.lane_heights) = (filled.height, filled.lane_heights.clone());
@@ -270,15 +238,12 @@ impl Inspection<'_> {
                 continue;
             }
             if walk.read_bytes >= verified_bytes && !walk.needs_certificate {
-                // The blocks down to the next one that is known to be absent count as intact.
-                let absent = stored_heights
-                    .iter_gaps(height)
-                    .chain(gap.get_missing_heights());
-                let last_absent = absent
-                    .map(|range| *range.end())
-                    .filter(|&end| end <= height)
-                    .max();
-                let first_height = last_absent.unwrap_or_default() + 1;
+                // The blocks down to the next suspect one count as intact.
+                let ranges = suspect_ranges
+                    .iter()
+                    .filter(|range| *range.start() <= height);
+                let last_suspect = ranges.map(|range| *range.end()).max();
+                let first_height = last_suspect.unwrap_or_default() + 1;
                 if first_height < height {
                     self.add_complete_range(first_height + 1, height);
                     height = first_height;
@@ -330,18 +295,11 @@ impl Inspection<'_> {
     /// Reads the blocks above the assembled height, and the batches that they may order.
     fn add_unassembled_blocks(&mut self) -> Result<()> {
         let log = self.log;
-        if let Some((reader, recovered)) = &log.batches {
-            let batches = recovered
-                .pending
-                .iter()
-                .copied()
-                .chain(reader.list_quarantined());
-            self.add_batches(batches.map(|(signed, _)| signed.header));
-        }
+        self.add_batches(log.unassembled_batches.iter().copied());
         let max_header_count = self.report.headers.len() + MAX_LISTED_BLOCKS;
         // The complete blocks since the last one with a certificate.
         let mut range_end = Vec::new();
-        for height in Height::iter_range(log.assembled_height + 1..=log.highest_height) {
+        for height in Height::iter_range(log.assembled.height + 1..=log.highest_height) {
             let Some(block) = log.read_block(height)? else {
                 continue;
             };
@@ -386,35 +344,56 @@ impl Inspection<'_> {
         Ok(certificates)
     }
 
-    /// Adds the certificates on the last results, and on those of the highest listed block that has some. Results
-    /// may be durable before the commit certificate is.
+    /// Adds the certificates on the last results, on those of the highest listed block that has some, and on those that
+    /// end a complete range. Results may be durable before the commit certificate is.
     fn add_result_certificates(&mut self) -> Result<()> {
-        let Some(directory) = self
-            .files
-            .find_store(NodeDirectory::get_results_directory)?
-        else {
-            return Ok(());
-        };
-        let results = HeightStore::open_read_only(directory)?;
-        results.attach_sealed_log(self.files.open_sealed_log()?.as_ref());
+        let (log, directory) = (
+            self.log,
+            self.files
+                .find_store(NodeDirectory::get_results_directory)?,
+        );
+        let results = directory.map(HeightStore::open_read_only).transpose()?;
+        (results.iter()).for_each(|results| results.attach_sealed_log(log.sealed_log.as_ref()));
         self.report
             .headers
             .sort_by_key(|header| (header.height, header.get_hash()));
         self.report.headers.dedup();
-        let read_certificate = |height| {
-            let record = ignore_corruption(read_result_record(&results, height)).transpose()?;
-            Some(record.map(|record| BlockCertificate::Results(record.certificates.results)))
+        let read_record = |height| {
+            let local = results
+                .as_ref()
+                .map_or(Ok(None), |results| read_result_record(results, height));
+            if let Some(record) = ignore_corruption(local)? {
+                return anyhow::Ok(Some(record.certificates.results));
+            }
+            Ok(log
+                .read_sealed(RecordKey::Results(height), |log| {
+                    log.read_result_certificate(height)
+                })?
+                .flatten())
         };
+        let read_certificate = |height: Height| {
+            let certificate = (height > 0).then(|| read_record(height).transpose())??;
+            Some(certificate.map(BlockCertificate::Results))
+        };
+        let last_heights = results.as_ref().map(HeightStore::get_heights);
         let listed = self
             .report
             .headers
             .iter()
             .rev()
             .find_map(|header| read_certificate(header.height));
-        for certificate in listed
-            .into_iter()
-            .chain(read_certificate(results.get_heights().get_highest_height()))
-        {
+        // The end of a range may have no commit certificate, and no intact descendant.
+        let range_ends = self.report.complete_ranges.iter().map(|&(_, last)| last);
+        for certificate in Vec::from_iter(
+            range_ends
+                .take(MAX_LISTED_BLOCKS)
+                .filter_map(read_certificate),
+        )
+        .into_iter()
+        .chain(listed)
+        .chain(read_certificate(
+            last_heights.unwrap_or_default().get_highest_height(),
+        )) {
             self.report.certificates.push(certificate?);
         }
         Ok(())

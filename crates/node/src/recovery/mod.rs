@@ -1,32 +1,41 @@
 //! The IO of a recovery: [`inspect_node`] and [`apply_decision`]. `vatrena_recovery` makes the decisions.
 
 mod apply;
+mod coverage;
 mod inspect;
 mod stored_log;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context as _, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_consensus::WalRecord;
-use vatrena_recovery::{Decision, MemberDirectory};
+use vatrena_recovery::{Decision, MemberDirectory, MemberKeys};
 use vatrena_storage::{
-    MAX_TEXT_FILE_BYTES, NodeDirectory, SEGMENT_DIRECTORY, Wal, disk::DiskPath, list_recoveries,
+    MAX_TEXT_FILE_BYTES, NodeDirectory, ObjectClient, SEGMENT_DIRECTORY, SealedLog,
+    StoreInspection, StoreOwner, Wal, disk::DiskPath, inspect_store, list_recoveries,
     read_checksummed,
 };
-use vatrena_types::{Digest, Genesis, RecoveryPoint, decode};
+use vatrena_types::{CertifiedChange, Digest, Genesis, RecoveryPoint, decode};
 
 pub use self::{
     apply::{Application, apply_decision, resume_recovery},
-    inspect::{check_coverage, inspect_node},
+    inspect::inspect_node,
 };
 use crate::{
-    config::read_genesis, epochs::apply_stored_changes, first_start::identify_file,
-    identity::read_node_key,
+    config::{NodeConfig, read_genesis},
+    epochs::apply_stored_changes,
+    first_start::identify_file,
+    identity::list_voting_keys,
 };
 
-/// The version of a report's file, of a decision's, and of a node's copy of that.
+/// The version of a decision's file, and of a node's copy of that.
 pub const FILE_VERSION: u32 = 1;
+/// A report of version 1 may silently omit blocks of the object store, so it is refused.
+pub const REPORT_VERSION: u32 = 2;
 /// Followed by the number of a recovery, it names the directory in `data/` with the files that it has replaced.
 const BACKUP_PREFIX: &str = "before-recovery-";
 
@@ -39,20 +48,81 @@ struct StoredDecision {
     is_finished: bool,
 }
 
-/// Returns the member whose key the node in `directory` has, or `None` for a follower.
-pub fn read_member(directory: &Path) -> Result<Option<MemberDirectory>> {
+/// The directory and the object store of a stopped node.
+pub struct StoppedNode {
+    pub directory: DiskPath,
+    pub store: Option<Arc<dyn ObjectClient>>,
+    /// With `None`, the keys in `directory` determine whose store it must be.
+    pub owner: Option<StoreOwner>,
+}
+
+impl StoppedNode {
+    /// Reads `node.toml`. It does not access the store.
+    pub fn open(directory: &Path) -> Result<Self> {
+        Ok(Self {
+            store: crate::store::create_reading_client(&NodeDirectory(directory.to_owned()))?,
+            directory: directory.into(),
+            owner: None,
+        })
+    }
+
+    /// Returns the store with all its blocks, if the node has one.
+    fn inspect_store(
+        &self,
+        genesis: &Genesis,
+    ) -> Result<Option<(Arc<SealedLog>, StoreInspection)>> {
+        let Some(client) = self.store.clone() else {
+            return Ok(None);
+        };
+        let data_directory =
+            NodeFiles(self.directory.clone()).get_path(NodeDirectory::get_data_directory);
+        let sealed_log = SealedLog::open(&data_directory, client, genesis.compute_chain_id())?;
+        let inspection = inspect_store(&data_directory, &sealed_log).context(
+            "the store may have the only copy of a payment; if it is lost for good, run `vatrena store init` on an empty one",
+        )?;
+        match &self.owner {
+            Some(owner) => inspection.check_owner(&sealed_log, owner)?,
+            None => crate::store::check_owner(
+                &NodeDirectory(self.directory.to_path_buf()),
+                &sealed_log,
+                &inspection,
+            )?,
+        }
+        Ok(Some((sealed_log, inspection)))
+    }
+}
+
+/// Returns the voting keys of the node in `directory`, or `None` for a follower.
+pub fn read_member_keys(directory: &Path) -> Result<Option<MemberKeys>> {
     let directory = NodeDirectory(directory.to_owned());
-    let mut genesis = read_genesis(&directory.get_genesis_path())?;
-    // After a fork, the files may have conflicting changes. Those before the conflict stay applied.
-    _ = apply_stored_changes(&directory, &mut genesis);
-    let (member, _) = read_node_key(&directory, &genesis)?;
+    if !NodeConfig::read_file(&directory.get_config_path())?
+        .upstreams
+        .is_empty()
+    {
+        return Ok(None);
+    }
     let path = directory.get_genesis_path();
     let identity = identify_file(&path, &path)
         .with_context(|| format!("cannot inspect {}", path.display()))?;
-    Ok(member.map(|member| MemberDirectory {
-        name: genesis.validators[member].name,
+    Ok(Some(MemberKeys {
+        keys: list_voting_keys(&directory)?,
         directory_id: Digest::hash_value("vatrena/6/directory", &identity),
     }))
+}
+
+/// Returns the member that has one of `keys`, by the changes of the node in `directory` or else by `other_changes`.
+pub fn find_member(
+    directory: &Path,
+    keys: &MemberKeys,
+    other_changes: &[Arc<CertifiedChange>],
+) -> Result<Option<MemberDirectory>> {
+    let directory = NodeDirectory(directory.to_owned());
+    let mut genesis = read_genesis(&directory.get_genesis_path())?;
+    let mut other_genesis = genesis.clone();
+    // After a fork, the files may have conflicting changes. Those before the conflict stay applied.
+    _ = apply_stored_changes(&directory, &mut genesis);
+    _ = other_genesis.apply_changes(other_changes);
+    Ok(keys.find_member(genesis.iter_epochs().chain(other_genesis.iter_epochs())))
 }
 
 /// Returns `genesis` with the records of `applied`, the node's last recovery. The file lacks them if an older copy
@@ -111,16 +181,19 @@ impl NodeFiles {
             .then_some(path))
     }
 
-    fn open_sealed_log(&self) -> Result<Option<std::sync::Arc<vatrena_storage::SealedLog>>> {
-        crate::store::open_sealed_log(&NodeDirectory(self.0.to_path_buf()))
-    }
-
     fn get_decision_path(&self) -> DiskPath {
         self.0.join("recovery-decision")
     }
 
+    /// A damaged file counts as absent. If the node needs it, its start asks for the decision.
     fn read_decision(&self) -> Result<Option<StoredDecision>> {
-        Ok(read_checksummed(self.get_decision_path(), FILE_VERSION)?)
+        match read_checksummed(self.get_decision_path(), FILE_VERSION) {
+            Err(error) if error.is_corruption() => {
+                tracing::warn!(%error, "ignoring the stored decision; `vatrena recovery apply` writes it again");
+                Ok(None)
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Returns the last recovery that the stores have committed.

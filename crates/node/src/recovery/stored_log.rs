@@ -1,18 +1,54 @@
-//! A read-only view of a stopped node's headers and batches, any part of which may be lost.
+//! A read-only view of the headers and batches of a stopped node's disk and object store, any part of which may be lost.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
-use vatrena_storage::{BatchReader, BatchStore, BlockStore, NodeDirectory, Recovered};
-use vatrena_types::{BlockHeader, FinalizedBlock, Height, MAX_VALIDATORS};
+use bytes::Bytes;
+use vatrena_recovery::list_batches;
+use vatrena_storage::{
+    BatchReader, BatchSearch, BatchStore, BlockStore, LogCursor, LogGap, Manifest, NodeDirectory,
+    RecordKey, SealedLog, StorageError, StoreInspection,
+};
+use vatrena_types::{
+    BatchHeader, BlockHeader, FinalizedBlock, Height, HeightSet, MAX_VALIDATORS, ValidatorIndex,
+};
 
 use super::NodeFiles;
 
+/// The last blocks of a chain are always listed: after a fork, the other chain may need one as its end.
+pub(super) const RECENT_BLOCK_COUNT: u64 = 256;
+
 pub(super) struct StoredLog {
     pub blocks: Option<BlockStore>,
-    pub batches: Option<(BatchReader, Recovered)>,
-    pub assembled_height: Height,
+    batches: Option<BatchReader>,
+    pub sealed_log: Option<Arc<SealedLog>>,
+    /// The heights of the headers.
+    pub heights: HeightSet,
+    /// The ordered batches up to this block are read by their lane heights.
+    pub assembled: LogCursor,
+    /// The batches above `assembled`, which a block may order.
+    pub unassembled_batches: Vec<BatchHeader>,
+    pub gap: LogGap,
+    /// The last block that only the store has, if the manifest does not count that as evicted yet.
+    pub adopted: Option<LogCursor>,
+    /// Set if the store has another chain than the disk. The other fields then describe only the disk's.
+    pub forked_store: Option<ForkedStore>,
     pub highest_height: Height,
     /// The end of the node's own chain. A block above it is not linked, and may be of another chain.
     pub own_height: Height,
+    /// The damaged entries of the indexes whose records have been searched for.
+    searched_records: RefCell<BTreeSet<RecordKey>>,
+}
+
+pub(super) struct ForkedStore {
+    /// A height at which the two chains differ.
+    pub height: Height,
+    /// The last intact blocks of the store, in ascending height.
+    pub blocks: Vec<FinalizedBlock>,
 }
 
 /// Treats a corrupt record as absent. Any other failure says nothing about the record, and stays an error.
@@ -26,8 +62,13 @@ pub(super) fn ignore_corruption<T>(
 }
 
 impl StoredLog {
-    /// Fails while the node runs.
-    pub fn open(files: &NodeFiles) -> Result<Self> {
+    /// Fails while the node runs. `store` describes `sealed_log`; without it, the store only
+    /// supplies what the disk has evicted or damaged.
+    pub fn open(
+        files: &NodeFiles,
+        sealed_log: Option<Arc<SealedLog>>,
+        store: Option<&StoreInspection>,
+    ) -> Result<Self> {
         let blocks = files.find_store(NodeDirectory::get_blocks_directory)?;
         let blocks = blocks.map(BlockStore::open_read_only).transpose()?;
         // A batch may be of a lane that no known change has added.
@@ -36,47 +77,265 @@ impl StoredLog {
             .find_store(NodeDirectory::get_batches_directory)?
             .map(open_batches)
             .transpose()?;
-        let sealed_log = files.open_sealed_log()?;
-        blocks.iter().for_each(|store| {
+        let evicted =
+            Manifest::open(files.get_path(NodeDirectory::get_data_directory))?.get_evicted_cursor();
+        let mut log = Self {
+            heights: blocks
+                .as_ref()
+                .map(BlockStore::get_heights)
+                .unwrap_or_default(),
+            blocks,
+            batches: None,
+            sealed_log: None,
+            assembled: LogCursor::default(),
+            unassembled_batches: Vec::new(),
+            gap: LogGap::read_file(files.get_path(NodeDirectory::get_batches_directory))?,
+            adopted: None,
+            forked_store: None,
+            highest_height: Height(0),
+            own_height: Height(0),
+            searched_records: RefCell::default(),
+        };
+        if let Some((reader, recovered)) = batches {
+            let unassembled = recovered
+                .pending
+                .into_iter()
+                .chain(reader.list_quarantined());
+            log.unassembled_batches = unassembled.map(|(signed, _)| signed.header).collect();
+            log.assembled = LogCursor {
+                height: recovered.assembled_height,
+                lane_heights: recovered.lane_heights,
+            };
+            log.batches = Some(reader);
+        }
+        log.advance_assembled(&evicted);
+        if let Some((sealed_log, store)) = sealed_log.as_ref().zip(store) {
+            log.forked_store =
+                log.find_fork(sealed_log, evicted.height, store.get_last_block().height)?;
+            if log.forked_store.is_some() {
+                sealed_log.hide_blocks_after(&evicted);
+            }
+        }
+        (log.blocks.iter()).for_each(|store| {
             store
                 .get_height_store()
                 .attach_sealed_log(sealed_log.as_ref())
         });
-        batches
-            .iter()
-            .for_each(|(reader, _)| reader.attach_sealed_log(sealed_log.as_ref()));
-        let assembled_height = batches
-            .as_ref()
-            .map_or(Height(0), |(_, recovered)| recovered.assembled_height);
-        let highest_height = blocks
-            .as_ref()
-            .map_or(Height(0), |store| store.get_heights().get_highest_height());
-        let own_height = assembled_height.min(highest_height);
-        let mut log = Self {
-            blocks,
-            batches,
-            assembled_height,
-            highest_height,
-            own_height,
-        };
-        let mut parent_hash = log.read_header(own_height)?.map(|header| header.get_hash());
-        while let Some(child) = log.read_header(log.own_height + 1)?
-            && (log.own_height == 0 || parent_hash == Some(child.parent))
-        {
-            (log.own_height, parent_hash) = (child.height, Some(child.get_hash()));
+        (log.batches.iter()).for_each(|reader| reader.attach_sealed_log(sealed_log.as_ref()));
+        log.sealed_log = sealed_log;
+        if let Some(store) = store.filter(|_| log.forked_store.is_none()) {
+            log.adopted = log.find_last_lacking_block(evicted.height, store)?;
+            log.advance_assembled(&log.adopted.clone().unwrap_or_default());
         }
+        log.find_own_height()?;
         Ok(log)
     }
 
-    pub fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
-        let Some(store) = self.blocks.as_ref().filter(|_| height > 0) else {
-            return Ok(None);
-        };
-        ensure!(
-            !store.is_archive_unavailable(height),
-            "block {height} is archived, and cannot be read; mount the archive"
+    /// Takes the blocks up to `evicted` from the store, as a node does whose manifest has that cursor.
+    fn advance_assembled(&mut self, evicted: &LogCursor) {
+        self.heights.insert_prefix(evicted.height);
+        if evicted.height > self.assembled.height {
+            self.assembled = evicted.clone();
+            (self.unassembled_batches)
+                .retain(|batch| batch.height > evicted.get_lane_height(batch.lane.into()));
+        }
+        match &mut self.gap {
+            LogGap::Open { base, .. } if base.height <= evicted.height => self.gap = LogGap::Absent,
+            LogGap::Open { filled, .. } if filled.height < evicted.height => {
+                *filled = evicted.clone()
+            }
+            _ => {}
+        }
+    }
+
+    /// Compares with the store each local header above the assembled height, and the last one below that.
+    fn find_fork(
+        &self,
+        sealed_log: &SealedLog,
+        evicted_height: Height,
+        sealed_height: Height,
+    ) -> Result<Option<ForkedStore>> {
+        let read_sealed = |height| ignore_corruption(sealed_log.read_block(height).map(Some));
+        let last_height = self.heights.get_highest_height().min(sealed_height + 1);
+        for height in Height::iter_range(evicted_height + 1..=last_height).rev() {
+            let Some(header) = self.read_header(height)? else {
+                continue;
+            };
+            let (height, hash) = match height > sealed_height {
+                true => (sealed_height, header.parent),
+                false => (height, header.get_hash()),
+            };
+            let Some(sealed) = (height > 0)
+                .then(|| read_sealed(height))
+                .transpose()?
+                .flatten()
+            else {
+                continue;
+            };
+            if sealed.header.get_hash() != hash {
+                let heights = sealed_height.saturating_sub(RECENT_BLOCK_COUNT) + 1..=sealed_height;
+                let blocks = Height::iter_range(heights)
+                    .filter_map(|height| read_sealed(height).transpose());
+                let blocks = blocks.collect::<Result<_>>()?;
+                return Ok(Some(ForkedStore { height, blocks }));
+            } else if header.height <= self.assembled.height {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the last block up to `end` whose header or batches the disk lacks. Below the assembled height, reads of
+    /// damaged records fall back on the store anyway, if a checkpoint lists them.
+    fn find_last_lacking_block(
+        &self,
+        evicted_height: Height,
+        store: &StoreInspection,
+    ) -> Result<Option<LogCursor>> {
+        let end = store.get_last_block();
+        let gaps = self
+            .heights
+            .iter_gaps(end.height)
+            .chain(self.gap.get_missing_heights());
+        let gaps = gaps.filter(|gap| *gap.start() <= end.height);
+        let mut lacking_height = gaps
+            .map(|gap| end.height.min(*gap.end()))
+            .max()
+            .unwrap_or_default();
+        if self.assembled.height.min(end.height) > store.get_listed_height() {
+            lacking_height = lacking_height.max(self.assembled.height.min(end.height));
+        }
+        let parents = BTreeMap::from_iter(
+            (self.unassembled_batches.iter()).map(|batch| (batch.compute_id(), batch.parent)),
         );
-        ignore_corruption(store.get_block(height))
+        for height in
+            Height::iter_range(lacking_height.max(self.assembled.height) + 1..=end.height).rev()
+        {
+            let header = self.read_header(height)?;
+            if header
+                .and_then(|header| list_batches(&header, |id| parents.get(id).copied()))
+                .is_none()
+            {
+                lacking_height = height;
+                break;
+            }
+        }
+        if lacking_height <= evicted_height {
+            return Ok(None);
+        }
+        for height in Height::iter_range(lacking_height..end.height) {
+            let sealed =
+                self.read_sealed(RecordKey::Header(height), |log| log.read_block(height))?;
+            if let Some(header) = sealed
+                .map(|block| block.header)
+                .or(self.read_header(height)?)
+            {
+                return Ok(Some(LogCursor::from(&header)));
+            }
+        }
+        Ok(Some(end))
+    }
+
+    fn find_own_height(&mut self) -> Result<()> {
+        self.highest_height = self.heights.get_highest_height();
+        self.own_height = self.assembled.height.min(self.highest_height);
+        let mut parent_hash = self
+            .read_header(self.own_height)?
+            .map(|header| header.get_hash());
+        while let Some(child) = self.read_header(self.own_height + 1)?
+            && (self.own_height == 0 || parent_hash == Some(child.parent))
+        {
+            (self.own_height, parent_hash) = (child.height, Some(child.get_hash()));
+        }
+        Ok(())
+    }
+
+    pub fn lacks_segments(&self) -> bool {
+        let blocks = self.blocks.iter().map(BlockStore::create_monitor);
+        let mut monitors = blocks.chain(self.batches.iter().map(BatchReader::create_monitor));
+        monitors.any(|monitor| monitor.has_absent_segment())
+    }
+
+    /// Reads a record that the disk could not supply. A local read hides a failure of the store behind its own error.
+    pub fn read_sealed<T>(
+        &self,
+        key: RecordKey,
+        read_record: impl FnOnce(&SealedLog) -> vatrena_storage::Result<T>,
+    ) -> Result<Option<T>> {
+        let sealed_log = self
+            .sealed_log
+            .as_deref()
+            .filter(|log| log.contains_record(key));
+        ignore_corruption(sealed_log.map(read_record).transpose())
+    }
+
+    pub fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
+        if height == 0 {
+            return Ok(None);
+        }
+        if let Some(store) = &self.blocks {
+            ensure!(
+                !store.is_archive_unavailable(height),
+                "block {height} is archived, and cannot be read; mount the archive"
+            );
+            let mut result = store.get_block(height);
+            // The index is derived data, so its damage says nothing about the record.
+            if result.as_ref().is_err_and(StorageError::is_corruption)
+                && !self
+                    .searched_records
+                    .borrow()
+                    .contains(&RecordKey::Header(height))
+                && let Some(heights) = store.find_damaged_entries(height)
+            {
+                ignore_corruption(store.restore_entries(*heights.start()).map(Some))?;
+                (self.searched_records.borrow_mut())
+                    .extend(Height::iter_range(heights).map(RecordKey::Header));
+                result = store.get_block(height);
+            }
+            if let Some(block) = ignore_corruption(result)? {
+                return Ok(Some(block));
+            }
+        }
+        match self.heights.contains_height(height) {
+            true => self.read_sealed(RecordKey::Header(height), |log| log.read_block(height)),
+            false => Ok(None),
+        }
+    }
+
+    pub fn read_ordered_batch(&self, lane: ValidatorIndex, height: u64) -> Result<Option<Bytes>> {
+        let (key, local) = (RecordKey::Batch((lane, height)), self.batches.as_ref());
+        match ignore_corruption(local.map_or(Ok(None), |reader| reader.read_ordered(lane, height)))?
+        {
+            Some(bytes) => Ok(Some(bytes)),
+            None => self.read_sealed(key, |log| log.read_record(key)),
+        }
+    }
+
+    /// Returns the batches that may be those of the damaged index entries around an unreadable batch, unless an earlier
+    /// call has. The started node restores those entries.
+    pub fn search_unindexed_batches(
+        &self,
+        lane: ValidatorIndex,
+        height: u64,
+    ) -> Result<Vec<BatchHeader>> {
+        let mut searched_records = self.searched_records.borrow_mut();
+        let search = (self.batches.as_ref())
+            .filter(|reader| {
+                !reader.is_evicted(lane, height)
+                    && !searched_records.contains(&RecordKey::Batch((lane, height)))
+            })
+            .and_then(|reader| BatchSearch::start_around(reader, (lane, height)));
+        let Some(search) = search else {
+            return Ok(Vec::new());
+        };
+        searched_records.extend(search.iter_damaged().map(RecordKey::Batch));
+        // At and below the adopted block, the node reads only indexed batches and the store.
+        let adopted_height =
+            (self.adopted.as_ref()).map_or(0, |adopted| adopted.get_lane_height(lane.into()));
+        let mut batches =
+            ignore_corruption(search.read_candidates().map(Some))?.unwrap_or_default();
+        batches.retain(|batch| batch.height > adopted_height);
+        Ok(batches)
     }
 
     pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {

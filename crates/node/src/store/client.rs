@@ -190,6 +190,15 @@ fn build_s3_store(
         .build()?)
 }
 
+fn has_bad_sector(error: &(dyn std::error::Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |error| error.source());
+    causes.any(|cause| {
+        cause
+            .downcast_ref()
+            .is_some_and(vatrena_storage::is_bad_sector)
+    })
+}
+
 /// Runs `request`, which transfers `size_bytes`. A failure that took as long as a timeout counts as one.
 async fn await_request<T>(
     size_bytes: u64,
@@ -206,6 +215,7 @@ async fn await_request<T>(
         let kind = match error {
             object_store::Error::NotFound { .. } => ErrorKind::NotFound,
             object_store::Error::AlreadyExists { .. } => ErrorKind::AlreadyExists,
+            _ if has_bad_sector(&error) => ErrorKind::InvalidData,
             _ if started_at.elapsed() >= BASE_TIMEOUT => ErrorKind::TimedOut,
             _ => ErrorKind::Other,
         };

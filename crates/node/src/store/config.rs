@@ -4,8 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatrena_storage::TierConfig;
-use vatrena_types::ValidatorIndex;
+use vatrena_storage::{StoreOwner, TierConfig};
 
 pub(super) const S3_SCHEME: &str = "s3://";
 /// A node keeps up to five sealed segments in memory.
@@ -97,13 +96,9 @@ impl StoreConfig {
         Ok(())
     }
 
-    pub(super) fn create_tier_config(
-        &self,
-        member: Option<ValidatorIndex>,
-        segment_bytes: u32,
-    ) -> TierConfig {
+    pub(super) fn create_tier_config(&self, owner: StoreOwner, segment_bytes: u32) -> TierConfig {
         TierConfig {
-            member,
+            owner,
             segment_bytes: MAX_SEALED_BYTES.min(segment_bytes.into()),
             seal_interval: Duration::from_secs(self.seal_interval_s),
             backup_interval: Duration::from_secs(self.backup_interval_s),

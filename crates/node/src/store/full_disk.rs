@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vatrena_storage::{DiskBudget, DiskSpace, FinalizedLog, ResultStore, TierWorker};
-use vatrena_types::ValidatorIndex;
+use vatrena_storage::{DiskBudget, DiskSpace, FinalizedLog, ResultStore, StoreOwner, TierWorker};
 
 use super::{ROUND_INTERVAL, run_command};
 use crate::config::{NodeConfig, NodeDirectory};
@@ -26,14 +25,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// on its volume, evicts first.
 pub(crate) fn open_with_free_space(
     (directory, config): (&NodeDirectory, &NodeConfig),
-    member: Option<ValidatorIndex>,
+    owner: StoreOwner,
     open_stores: impl Fn() -> Result<Stores>,
 ) -> Result<Stores> {
     if config.store.is_none() {
         return open_stores();
-    }
-    if let Some(member) = member {
-        super::old_disk::mark_old_disk(directory, config, member)?;
     }
     let budget = DiskBudget::new(
         directory.get_data_directory(),
@@ -44,7 +40,7 @@ pub(crate) fn open_with_free_space(
         .is_ok_and(|space| space.free_bytes < space.min_free_bytes / 2)
     {
         _ = std::fs::remove_file(directory.get_data_directory().join(RESERVE_FILE));
-        if let Err(error) = evict_blocks((directory, config), member, &open_stores()?.log) {
+        if let Err(error) = evict_blocks((directory, config), owner, &open_stores()?.log) {
             tracing::warn!(error = format!("{error:#}"), "cannot free disk space");
         }
     }
@@ -90,7 +86,7 @@ fn allocate_reserve(
 /// It attaches a sealed log to `log`, so the node must open its stores again.
 fn evict_blocks(
     (directory, config): (&NodeDirectory, &NodeConfig),
-    member: Option<ValidatorIndex>,
+    owner: StoreOwner,
     log: &Arc<FinalizedLog>,
 ) -> Result<()> {
     tracing::warn!("the disk is nearly full, so the node first moves its log to the store");
@@ -105,7 +101,7 @@ fn evict_blocks(
         let tier_config = config
             .store
             .as_ref()
-            .map(|store| store.create_tier_config(member, segment_bytes));
+            .map(|store| store.create_tier_config(owner, segment_bytes));
         let Some(mut worker) =
             tier_config.and_then(|tier_config| TierWorker::new(log.clone(), tier_config))
         else {

@@ -14,16 +14,27 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use vatrena_execution::Settlements;
 use vatrena_network::{ClientClass, Direction, LinkBudget};
-use vatrena_replica::Membership;
-use vatrena_runtime::Supervisor;
-use vatrena_storage::{FinalizedLog, LogCursor, Manifest, RestoreSummary, SealedLog, TierWorker};
-use vatrena_types::{Digest, Height, ValidatorIndex};
+use vatrena_replica::{
+    Membership,
+    fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence},
+};
+use vatrena_runtime::{SharedWatch, Supervisor};
+use vatrena_storage::{
+    FinalizedLog, Manifest, ObjectClient, RestoreSummary, SealedLog, StoreFork, StoreInspection,
+    StoreOwner, TierWorker, inspect_store,
+};
+use vatrena_types::{Digest, Height};
 
 use self::client::StoreClient;
 pub use self::config::StoreConfig;
 pub(crate) use self::full_disk::open_with_free_space;
+pub(crate) use self::old_disk::SharedDiskCheck;
+pub use self::old_disk::confirm_disk;
 use crate::{
     config::{NodeConfig, NodeDirectory, read_genesis},
+    epochs::apply_stored_changes,
+    fork::record_fork,
+    identity::read_node_key,
     status::Status,
 };
 
@@ -36,13 +47,12 @@ const MIN_RECEIVE_WINDOW_BYTES: usize = 32 << 10;
 const COMMAND_LINK_SHARE: f64 = 0.8;
 
 /// Returns `None` if `config` has no store. It does not access the store.
-fn create_sealed_log(
+fn create_client(
     directory: &NodeDirectory,
     config: &NodeConfig,
-    chain_id: Digest,
     budget: &LinkBudget,
     supervisor: &Supervisor,
-) -> Result<Option<Arc<SealedLog>>> {
+) -> Result<Option<Arc<dyn ObjectClient>>> {
     let Some(store) = &config.store else {
         return Ok(None);
     };
@@ -53,31 +63,108 @@ fn create_sealed_log(
     let link = (budget.clone(), window_bytes);
     let client = StoreClient::new(&directory.0, store, link, supervisor.clone())
         .with_context(|| format!("cannot use the store {}", store.location))?;
-    Ok(Some(SealedLog::open(
-        directory.get_data_directory(),
-        Arc::new(client),
-        chain_id,
-    )?))
+    Ok(Some(Arc::new(client)))
 }
 
-/// Returns the sealed log for a program that reads the node's files, if it has sealed any block. Reads of evicted
-/// blocks fail if that does not answer now.
-pub fn open_sealed_log(directory: &NodeDirectory) -> Result<Option<Arc<SealedLog>>> {
+fn create_sealed_log(
+    directory: &NodeDirectory,
+    config: &NodeConfig,
+    chain_id: Digest,
+    budget: &LinkBudget,
+    supervisor: &Supervisor,
+) -> Result<Option<Arc<SealedLog>>> {
+    let open_log = |client| SealedLog::open(directory.get_data_directory(), client, chain_id);
+    Ok(create_client(directory, config, budget, supervisor)?
+        .map(open_log)
+        .transpose()?)
+}
+
+/// Returns the client for a program that reads the node's files, if the node has a store.
+pub(crate) fn create_reading_client(
+    directory: &NodeDirectory,
+) -> Result<Option<Arc<dyn ObjectClient>>> {
+    let config = NodeConfig::read_file(&directory.get_config_path())?;
+    create_client(
+        directory,
+        &config,
+        &LinkBudget::new(false),
+        &Supervisor::default(),
+    )
+}
+
+fn create_reading_log(directory: &NodeDirectory) -> Result<Option<Arc<SealedLog>>> {
+    let config = NodeConfig::read_file(&directory.get_config_path())?;
+    let (budget, supervisor) = (LinkBudget::new(false), Supervisor::default());
+    create_sealed_log(
+        directory,
+        &config,
+        read_chain_id(directory)?,
+        &budget,
+        &supervisor,
+    )
+}
+
+/// Returns the sealed log as the manifest lists it, if that has any block. Reads of evicted blocks fail if the store
+/// does not answer now.
+pub(crate) fn open_listed_log(directory: &NodeDirectory) -> Result<Option<Arc<SealedLog>>> {
     if !Manifest::open(directory.get_data_directory())?.has_sealed_blocks() {
         return Ok(None);
     }
-    let (config, chain_id) = (
-        NodeConfig::read_file(&directory.get_config_path())?,
-        read_chain_id(directory)?,
+    Ok(create_reading_log(directory)?.inspect(|sealed_log| _ = sealed_log.check_store()))
+}
+
+/// Returns the sealed log for a program that reads the node's files. If the manifest is lost, the store itself shows
+/// what is sealed.
+pub fn open_sealed_log(directory: &NodeDirectory) -> Result<Option<Arc<SealedLog>>> {
+    let (data_directory, blocks_directory) = (
+        directory.get_data_directory(),
+        directory.get_blocks_directory(),
     );
-    let sealed_log = create_sealed_log(
-        directory,
-        &config,
-        chain_id,
-        &LinkBudget::new(false),
-        &Supervisor::default(),
-    )?;
-    Ok(sealed_log.inspect(|sealed_log| _ = sealed_log.check_store()))
+    if Manifest::open(&data_directory)?.lists_store(&blocks_directory)
+        || !directory.get_config_path().try_exists()?
+    {
+        return open_listed_log(directory);
+    }
+    Ok(create_reading_log(directory)?
+        .inspect(|sealed_log| _ = inspect_store(&data_directory, sealed_log)))
+}
+
+/// Returns the node of `membership` as the owner of a store.
+pub(crate) fn create_owner(membership: &Membership) -> StoreOwner {
+    let validator = (membership.member).map(|member| &membership.genesis.validators[member]);
+    StoreOwner {
+        member: membership.member,
+        key: validator.map_or_else(
+            || membership.transport_key.get_public_key(),
+            |entry| entry.key,
+        ),
+    }
+}
+
+/// Fails unless the store of `inspection` is that of the stopped node in `directory`.
+pub(crate) fn check_owner(
+    directory: &NodeDirectory,
+    sealed_log: &SealedLog,
+    inspection: &StoreInspection,
+) -> Result<()> {
+    let mut genesis = read_genesis(&directory.get_genesis_path())?;
+    // A change may have introduced the node's key. Those before an invalid one stay applied.
+    _ = apply_stored_changes(directory, &mut genesis);
+    _ = genesis.apply_changes(&inspection.changes);
+    let (member, key) = read_node_key(directory, &genesis)?;
+    let key = key.get_public_key();
+    let result = inspection.check_owner(sealed_log, &StoreOwner { member, key });
+    if member.is_none()
+        && NodeConfig::read_file(&directory.get_config_path())?
+            .upstreams
+            .is_empty()
+    {
+        return result.context(
+            "no known change names this node's key; if one has added it, replace genesis.toml with the output of \
+             `vatrena change export`",
+        );
+    }
+    Ok(result?)
 }
 
 fn read_chain_id(directory: &NodeDirectory) -> Result<Digest> {
@@ -88,7 +175,7 @@ fn read_chain_id(directory: &NodeDirectory) -> Result<Digest> {
 
 fn run_command<T>(
     directory: &NodeDirectory,
-    command: impl FnOnce(&Arc<SealedLog>) -> vatrena_storage::Result<T>,
+    command: impl FnOnce(&Arc<SealedLog>) -> Result<T>,
 ) -> Result<T> {
     let (config, supervisor) = (
         NodeConfig::read_file(&directory.get_config_path())?,
@@ -116,63 +203,36 @@ fn run_command<T>(
     let result = command(&sealed_log);
     supervisor.request_stop();
     supervisor.join_threads()?;
-    Ok(result?)
+    result
 }
 
 /// See [`vatrena_storage::initialize_store`]. The node may be running.
 pub fn initialize_store(directory: &NodeDirectory) -> Result<bool> {
     run_command(directory, |sealed_log| {
-        vatrena_storage::initialize_store(sealed_log)
+        Ok(vatrena_storage::initialize_store(sealed_log)?)
     })
 }
 
 /// See [`vatrena_storage::restore_node`].
 pub fn restore_node(directory: &NodeDirectory) -> Result<RestoreSummary> {
-    let (_, writer) = run_command(directory, |sealed_log| {
-        vatrena_storage::inspect_store(sealed_log)
-    })?;
-    if let (Some(writer), Some(member)) = (writer, find_member(directory)?) {
-        ensure!(
-            writer == member,
-            "the store belongs to validator {writer}, and this node is validator {member}; correct `store.location`"
-        );
-    }
     run_command(directory, |sealed_log| {
-        vatrena_storage::restore_node(directory.get_data_directory(), sealed_log)
+        let data_directory = directory.get_data_directory();
+        let inspection = inspect_store(&data_directory, sealed_log)?;
+        check_owner(directory, sealed_log, &inspection)?;
+        Ok(vatrena_storage::restore_node(
+            data_directory,
+            sealed_log,
+            inspection,
+        )?)
     })
 }
 
-/// Returns the validator whose key the node has, if the genesis file shows that.
-fn find_member(directory: &NodeDirectory) -> Result<Option<ValidatorIndex>> {
-    let genesis = read_genesis(&directory.get_genesis_path())?;
-    // A key that a change has introduced is unknown before the restore.
-    Ok(crate::identity::read_node_key(directory, &genesis)
-        .ok()
-        .and_then(|(member, _)| member))
-}
-
-/// Returns the last block that the node's store has, and the hash of the store's block at that height or at
-/// `max_height`, whichever is lower. Without a store the height is 0. The hash is `None` if that block is damaged.
-pub(crate) fn read_sealed_end(
-    directory: &NodeDirectory,
-    max_height: Height,
-) -> Result<(LogCursor, Option<Digest>)> {
-    if NodeConfig::read_file(&directory.get_config_path())?
-        .store
-        .is_none()
-    {
-        return Ok((LogCursor::default(), None));
-    }
-    run_command(directory, |sealed_log| {
-        let (cursor, _) = vatrena_storage::inspect_store(sealed_log)?;
-        let height = Some(cursor.height.min(max_height)).filter(|&height| height > 0);
-        match height
-            .map(|height| sealed_log.read_block_hash(height))
-            .transpose()
-        {
-            Err(error) if error.is_corruption() => Ok((cursor, None)),
-            result => Ok((cursor, result?)),
-        }
+/// Returns the evidence of `fork`, unless a recovery has settled that already.
+fn create_evidence(log: &FinalizedLog, fork: &StoreFork) -> Option<ForkEvidence> {
+    Some(ForkEvidence {
+        conflicting: ConflictingProof::Results(fork.certificate.clone()?),
+        height: fork.height,
+        own: FinalityProof::collect_blocks(fork.height, |height| log.get_block(height).ok()?),
     })
 }
 
@@ -181,12 +241,12 @@ pub(crate) fn read_sealed_end(
 pub(crate) fn start_thread(
     supervisor: &Supervisor,
     (node_directory, node_config): (&crate::config::NodeDirectory, &crate::config::NodeConfig),
-    membership: &Membership,
+    memberships: &SharedWatch<Membership>,
     budget: &LinkBudget,
     log: Arc<FinalizedLog>,
     status: Arc<Status>,
 ) -> Result<Arc<OnceLock<Settlements>>> {
-    let (directory, config, member) = (node_directory, node_config, membership.member);
+    let (directory, config, membership) = (node_directory, node_config, memberships.get_value());
     let evicted_height = log.get_evicted_cursor().height;
     ensure!(
         config.store.is_some() || evicted_height == 0,
@@ -205,14 +265,19 @@ pub(crate) fn start_thread(
     let tier_config = config
         .store
         .as_ref()
-        .map(|store| store.create_tier_config(member, config.segment_mib << 20));
+        .map(|store| store.create_tier_config(create_owner(&membership), config.segment_mib << 20));
     let Some(mut worker) =
         tier_config.and_then(|tier_config| TierWorker::new(log.clone(), tier_config))
     else {
         return Ok(settlements);
     };
     *status.store.lock() = Some(worker.create_report(Duration::ZERO));
+    if membership.member.is_some() {
+        old_disk::take_confirmation(directory);
+        status.disk_check.start_check();
+    }
     let (thread_settlements, origin) = (settlements.clone(), Instant::now());
+    let (directory, memberships) = (directory.clone(), memberships.clone());
     supervisor.spawn_thread("tiering", move |supervisor| {
         while !supervisor.is_stopping() {
             let results = thread_settlements
@@ -222,7 +287,26 @@ pub(crate) fn start_thread(
             // The status reports a failed measurement.
             let space = log.get_disk_budget().measure_space().unwrap_or_default();
             let has_work = worker.run_round(origin.elapsed(), results, space);
-            *status.store.lock() = Some(worker.create_report(origin.elapsed()));
+            let mut report = worker.create_report(origin.elapsed());
+            old_disk::advance_check(
+                (supervisor, &directory),
+                &status,
+                worker.is_disk_outdated(),
+                &mut report,
+            )?;
+            *status.store.lock() = Some(report);
+            if let Some(evidence) = worker
+                .get_fork()
+                .and_then(|fork| create_evidence(&log, fork))
+            {
+                // The other threads stop first: nothing more may be signed or answered.
+                supervisor.request_stop();
+                return Err(record_fork(
+                    &directory,
+                    &memberships.get_value().committee,
+                    evidence,
+                ));
+            }
             if !has_work {
                 std::thread::sleep(ROUND_INTERVAL);
             }

@@ -1,59 +1,105 @@
-//! Recognizes a validator's old disk by its object store, which is ahead of it.
+//! Recognizes a validator's old disk by its object store, which has later blocks.
 //!
-//! Up to f old disks need no recognition. More of them would fork the chain, unless they count as lost.
+//! Up to f old disks need no recognition. More of them would fork the chain, unless they count as lost. So until the
+//! store has answered, consensus does not rely on the disk (C7 of `docs/protocol.md`).
 
-use std::{sync::mpsc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+};
 
-use anyhow::Result;
-use vatrena_consensus::WalRecord;
-use vatrena_network::LinkBudget;
-use vatrena_runtime::{Supervisor, spawn_thread};
-use vatrena_storage::{Wal, is_disk_outdated};
-use vatrena_types::ValidatorIndex;
+use anyhow::{Result, ensure};
+use vatrena_consensus::DiskCheck;
+use vatrena_runtime::Supervisor;
+use vatrena_storage::{TierReport, write_atomically};
 
-use super::{create_sealed_log, read_chain_id};
-use crate::config::{NodeConfig, NodeDirectory};
+use crate::{config::NodeDirectory, lost_disk::mark_lost_disk, status::Status};
 
-/// A store that does not answer delays the start by this much.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const CHECKS: [DiskCheck; 4] = [
+    DiskCheck::Passed,
+    DiskCheck::Pending,
+    DiskCheck::Failed,
+    DiskCheck::Outdated,
+];
 
-/// Makes the validator start as after a lost disk if its store answers in time, and is ahead of its disk.
-pub(super) fn mark_old_disk(
-    directory: &NodeDirectory,
-    config: &NodeConfig,
-    member: ValidatorIndex,
+/// A [`DiskCheck`] that the control thread can read without a lock.
+#[derive(Debug, Default)]
+pub(crate) struct SharedDiskCheck(AtomicU8);
+
+impl SharedDiskCheck {
+    pub fn get_value(&self) -> DiskCheck {
+        CHECKS[usize::from(self.0.load(Relaxed))]
+    }
+
+    fn find_index(check: DiskCheck) -> u8 {
+        let index = CHECKS.iter().position(|other| *other == check);
+        index.expect("every value is listed") as u8
+    }
+
+    pub(super) fn start_check(&self) {
+        self.0.store(Self::find_index(DiskCheck::Pending), Relaxed);
+    }
+
+    /// Returns whether the value has changed. `Passed` is final.
+    pub fn update_value(&self, check: DiskCheck) -> bool {
+        let (index, passed_index) = (Self::find_index(check), Self::find_index(DiskCheck::Passed));
+        let update_index = |old| (old != passed_index && old != index).then_some(index);
+        self.0.fetch_update(Relaxed, Relaxed, update_index).is_ok()
+    }
+}
+
+fn get_confirmation_path(directory: &NodeDirectory) -> PathBuf {
+    directory.get_data_directory().join("disk-confirmed")
+}
+
+/// Records the operator's word that the disk of a running validator, whose store is down, is no old copy.
+pub fn confirm_disk(directory: &NodeDirectory) -> Result<()> {
+    let path = directory.get_data_directory();
+    ensure!(path.try_exists()?, "{} does not exist", path.display());
+    Ok(write_atomically(get_confirmation_path(directory), &[])?)
+}
+
+/// Deletes the record of [`confirm_disk`], and returns whether there was one. It counts only for the running process,
+/// since a copy of the disk may contain it.
+pub(super) fn take_confirmation(directory: &NodeDirectory) -> bool {
+    std::fs::remove_file(get_confirmation_path(directory)).is_ok()
+}
+
+/// Publishes the state of the check, and adds its consequence to the failure in `report`. `is_outdated` is `None`
+/// until the store has answered.
+pub(super) fn advance_check(
+    (supervisor, directory): (&Supervisor, &NodeDirectory),
+    status: &Arc<Status>,
+    is_outdated: Option<bool>,
+    report: &mut TierReport,
 ) -> Result<()> {
-    let (supervisor, budget) = (Supervisor::default(), LinkBudget::default());
-    let chain_id = read_chain_id(directory)?;
-    let config = NodeConfig {
-        // The check transfers a few kilobytes, before the link budget exists.
-        store: (config.store.clone()).map(|store| super::StoreConfig {
-            separate_link: true,
-            ..store
-        }),
-        ..config.clone()
-    };
-    let Some(sealed_log) = create_sealed_log(directory, &config, chain_id, &budget, &supervisor)?
-    else {
+    if status.disk_check.get_value() == DiskCheck::Passed {
         return Ok(());
+    }
+    let check = match (is_outdated, &mut report.failure) {
+        (Some(true), _) => DiskCheck::Outdated,
+        (Some(false), _) => DiskCheck::Passed,
+        (None, None) => DiskCheck::Pending,
+        (None, Some(_)) if take_confirmation(directory) => {
+            tracing::warn!("the operator has confirmed that the data directory is no old copy");
+            DiskCheck::Passed
+        }
+        (None, Some(failure)) => {
+            failure.push_str(
+                ". Only the store can show that data/ is no old copy, so this validator waits for it, or for peers \
+                 whose stores have answered. If you are sure, run `vatrena store confirm-disk`",
+            );
+            DiskCheck::Failed
+        }
     };
-    let ((sender, receiver), data_directory) =
-        (mpsc::sync_channel(1), directory.get_data_directory());
-    let thread = spawn_thread("store-check", move || {
-        _ = sender.send(is_disk_outdated(data_directory, member, &sealed_log));
-    })?;
-    let result = receiver.recv_timeout(CHECK_TIMEOUT);
-    supervisor.request_stop();
-    _ = thread.join();
-    if let Ok(Ok(true)) = result {
+    if status.disk_check.update_value(check) && check == DiskCheck::Outdated {
         tracing::warn!(
             "the object store is ahead of the data directory, so the validator starts as after a lost disk"
         );
-        let (mut wal, records) = Wal::open(directory.get_wal_directory())?;
-        if !records.is_empty() {
-            wal.append_record(&WalRecord::DataLost.encode_record())?;
-            wal.sync_records()?;
-        }
+        mark_lost_disk(supervisor, directory, status.clone())?;
     }
     Ok(())
 }

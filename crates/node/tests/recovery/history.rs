@@ -88,20 +88,7 @@ impl Block {
         };
         let mut genesis: Genesis = self.network.genesis.clone();
         genesis.apply_changes(&[change.into()]).unwrap();
-        let committee = Arc::new(genesis.build_committee());
-        let create_signer =
-            |index| Signer::new(committee.clone(), derive_key(&format!("validator-{index}")));
-        let signers = (0..committee.get_size())
-            .filter_map(create_signer)
-            .collect();
-        Self::create_first(
-            TestNetwork {
-                genesis,
-                committee,
-                signers,
-            }
-            .into(),
-        )
+        Self::create_first(create_network(genesis).into())
     }
 
     pub fn create_child(&self, random: &mut StdRng, is_boundary: bool) -> Self {
@@ -156,4 +143,19 @@ pub fn extend_chain(random: &mut StdRng, mut chain: Vec<Block>, block_count: usi
         chain.push(parent.create_child(random, is_boundary));
     }
     chain
+}
+
+/// Returns the network in the epoch of `genesis`.
+pub fn create_network(genesis: Genesis) -> TestNetwork {
+    let committee = Arc::new(genesis.build_committee());
+    let create_signer =
+        |index| Signer::new(committee.clone(), derive_key(&format!("validator-{index}")));
+    let signers = (0..committee.get_size())
+        .filter_map(create_signer)
+        .collect();
+    TestNetwork {
+        genesis,
+        committee,
+        signers,
+    }
 }

@@ -4,16 +4,17 @@ mod abandoned_certificates;
 mod history;
 mod node_disk;
 mod random_faults;
+mod stores;
 
 use rand::{SeedableRng, rngs::StdRng};
 use vatrena_consensus::WalRecord;
 use vatrena_node::recovery::{Application, apply_decision, inspect_node, resume_recovery};
 use vatrena_recovery::{Decision, DecisionError, decide_recovery};
-use vatrena_storage::Wal;
+use vatrena_storage::{BatchStore, BlockStore, Wal, write_atomically};
 use vatrena_types::{BlockFields, BlockHeader, Height, RecoveryPoint};
 
 use self::{
-    history::{Block, VALIDATOR_COUNT},
+    history::{Block, VALIDATOR_COUNT, create_network},
     node_disk::{DurableData, NodeDisk, Progress},
 };
 
@@ -31,6 +32,19 @@ fn create_chain(block_count: usize) -> Vec<Block> {
     std::iter::successors(Some(Block::create_genesis()), create_child)
         .take(block_count + 1)
         .collect()
+}
+
+/// Returns the first block that is proposed after `decision`, whose agreed block is `agreed`.
+fn create_continued_block(agreed: &Block, decision: &Decision, random: &mut StdRng) -> Block {
+    let child = agreed.create_child(random, false);
+    Block {
+        header: BlockHeader::new(BlockFields {
+            view: (1 << 32) + 1,
+            ..BlockFields::clone(&child.header)
+        }),
+        network: create_network(decision.build_genesis(&agreed.network.genesis).unwrap()).into(),
+        ..child
+    }
 }
 
 /// Returns all validators. Those without an entry in `progress` are empty.
@@ -118,11 +132,10 @@ fn hashes_of_a_fork_far_below_the_agreed_block_come_from_a_second_inspection() {
     );
     let genesis = &chain[0].network.genesis;
     let decide_with_hashes = |ranges: &[(Height, Height)]| {
-        let reports = Vec::from_iter(
-            nodes
-                .iter()
-                .map(|node| inspect_node(node.get_root(), node.member, u64::MAX, ranges).unwrap()),
-        );
+        let reports =
+            Vec::from_iter(nodes.iter().map(|node| {
+                inspect_node(&node.get_stopped(), node.member, u64::MAX, ranges).unwrap()
+            }));
         let decision = decide_recovery(genesis, &reports, Some(chain[5_000].header.get_hash()))
             .unwrap()
             .0;
@@ -156,7 +169,7 @@ fn unreported_blocks_are_abandoned_only_on_request_and_a_second_recovery_restore
             .contains("--abandon-unreported")
     );
     assert_eq!(late.inspect_files(u64::MAX), report);
-    apply_decision(late.get_root(), late.member, first.clone(), true).unwrap();
+    apply_decision(&late.get_stopped(), late.member, first.clone(), true).unwrap();
     assert!(has_lost_data(late));
 
     let second = decide_from_nodes(&nodes).unwrap();
@@ -298,4 +311,151 @@ fn backup_of_the_manifest_does_not_vouch_for_the_write_ahead_log() {
     let mutation_count = node.disk.get_mutation_count();
     resume_recovery(node.get_root()).unwrap();
     assert_eq!(node.disk.get_mutation_count(), mutation_count);
+}
+
+#[test]
+fn loss_of_the_manifest_and_its_backup_returns_no_abandoned_batch_to_use() {
+    let (chain, random) = (create_chain(8), &mut StdRng::seed_from_u64(1));
+    let mut abandoned_chain = chain[..=4].to_vec();
+    for _ in 0..4 {
+        abandoned_chain.push(abandoned_chain.last().unwrap().create_child(random, false));
+    }
+    let nodes = create_nodes(&chain, &[Progress::create_uniform(8)]);
+    nodes[1].write_chain(
+        &abandoned_chain,
+        Progress::create_uniform(8),
+        &mut DurableData::default(),
+    );
+    let reports = Vec::from_iter(nodes.iter().map(|node| node.inspect_files(u64::MAX)));
+    let (genesis, hash) = (&chain[0].network.genesis, chain[8].header.get_hash());
+    let (decision, _) = decide_recovery(genesis, &reports, Some(hash)).unwrap();
+    assert_eq!(
+        nodes[1].apply_decision(&decision).unwrap(),
+        Application::KeptUpTo(Height(4))
+    );
+    for name in ["manifest", "recovery-1.manifest"] {
+        nodes[1]
+            .disk
+            .remove_tree(format!("/node/data/{name}"))
+            .unwrap();
+    }
+    resume_recovery(nodes[1].get_root()).unwrap();
+    let (_, _, recovered) =
+        BatchStore::open(nodes[1].get_path("data/batches"), VALIDATOR_COUNT).unwrap();
+    assert!(
+        recovered.assembled_height <= 4,
+        "{}",
+        recovered.assembled_height
+    );
+}
+
+#[test]
+fn decision_keeps_the_later_changes_of_an_exported_genesis_file() {
+    let (chain, random) = (create_chain(4), &mut StdRng::seed_from_u64(0));
+    let decision =
+        decide_from_nodes(&create_nodes(&chain, &[Progress::create_uniform(4)])).unwrap();
+    let parent = create_continued_block(&chain[4], &decision, random);
+    let first = parent
+        .create_child(random, true)
+        .create_child(random, false);
+    let node = NodeDisk::create_empty(0, 0);
+    for name in ["genesis.toml", "known-changes"] {
+        node.write_changes(name, &first);
+    }
+    let read_known_changes = || node.get_path("known-changes").read_file(1 << 20).unwrap();
+    let expected = read_known_changes();
+    node.apply_decision(&decision).unwrap();
+    assert_eq!(
+        (node.read_genesis().get_epoch(), read_known_changes()),
+        (1, expected)
+    );
+}
+
+#[test]
+fn damaged_index_entry_hides_no_intact_record() {
+    let chain = create_chain(12);
+    for name in ["batches", "blocks"] {
+        let original = &create_nodes(&chain, &[Progress::create_uniform(12)])[0];
+        // A store of headers writes its index with a checkpoint, which a damaged one causes.
+        write_atomically(original.get_path("data/blocks/checkpoint"), b"damaged").unwrap();
+        assert!(
+            BlockStore::open(original.get_path("data/blocks"))
+                .unwrap()
+                .repair_checkpoint()
+                .unwrap()
+        );
+        let path = format!("/node/data/{name}/0000000000.index");
+        let contents = original.disk.get_path(&path).read_file(u64::MAX).unwrap();
+        let offsets = (0..).zip(contents).filter(|&(_, byte)| byte != 0);
+        for (offset, _) in offsets.step_by(23) {
+            let mut nodes = create_nodes(&chain, &[]);
+            nodes[0].disk = original.disk.copy_disk(0);
+            nodes[0].disk.corrupt_range(&path, offset..offset + 1);
+            assert_eq!(
+                decide_from_nodes(&nodes).unwrap().agreed.height,
+                12,
+                "{name}, offset {offset}"
+            );
+        }
+    }
+}
+
+#[test]
+fn damaged_copy_of_the_decision_stops_no_start_and_is_written_again() {
+    let nodes = create_nodes(&create_chain(4), &[Progress::create_uniform(4)]);
+    let (decision, node) = (decide_from_nodes(&nodes).unwrap(), &nodes[0]);
+    node.apply_decision(&decision).unwrap();
+    node.disk.corrupt_range("/node/recovery-decision", 9..10);
+    assert_eq!(
+        resume_recovery(node.get_root()).unwrap(),
+        Some(decision.compute_point())
+    );
+    node.apply_decision(&decision).unwrap();
+    assert!(!has_lost_data(node));
+    node.disk.remove_tree("/node/data").unwrap();
+    assert_eq!(
+        resume_recovery(node.get_root()).unwrap(),
+        Some(decision.compute_point())
+    );
+}
+
+#[test]
+fn loss_of_the_manifest_hides_no_block_of_the_continued_chain() {
+    let (mut chain, random) = (create_chain(4), &mut StdRng::seed_from_u64(0));
+    let nodes = create_nodes(&chain, &[]);
+    let first = decide_from_nodes(&create_nodes(&chain, &[Progress::create_uniform(4)])).unwrap();
+    nodes[0].apply_decision(&first).unwrap();
+    chain.push(create_continued_block(&chain[4], &first, random));
+    for _ in 0..3 {
+        chain.push(Block {
+            is_certified: true,
+            ..chain.last().unwrap().create_child(random, false)
+        });
+    }
+    nodes[0].write_chain(
+        &chain,
+        Progress::create_uniform(8),
+        &mut DurableData::default(),
+    );
+    let original = nodes[0].disk.copy_disk(0);
+    for names in [&["manifest"][..], &["manifest", "recovery-1.manifest"]] {
+        for is_started in [false, true] {
+            let mut nodes = create_nodes(&chain, &[]);
+            nodes[0].disk = original.copy_disk(0);
+            for name in names {
+                nodes[0]
+                    .disk
+                    .remove_tree(format!("/node/data/{name}"))
+                    .unwrap();
+            }
+            if is_started {
+                resume_recovery(nodes[0].get_root()).unwrap();
+            }
+            let second = decide_from_nodes(&nodes).unwrap();
+            assert_eq!(
+                nodes[0].apply_decision(&second).unwrap(),
+                Application::KeptUpTo(Height(8))
+            );
+        }
+    }
 }

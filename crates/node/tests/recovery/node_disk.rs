@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::{prelude::*, rngs::StdRng};
 use vatrena_consensus::WalRecord;
-use vatrena_node::recovery::{Application, apply_decision, inspect_node};
+use vatrena_node::recovery::{Application, StoppedNode, apply_decision, inspect_node};
 use vatrena_recovery::{Decision, MemberDirectory, Report};
 use vatrena_storage::{
     BatchStore, BlockStore, LogCursor, Wal, create_directory, disk::DiskPath, write_atomically,
@@ -12,7 +12,7 @@ use vatrena_storage::{
 };
 use vatrena_testkit::MemoryDisk;
 use vatrena_types::{
-    BatchId, Digest, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex, Vote,
+    BatchId, Digest, Genesis, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex, Vote,
     testing::parse_account,
 };
 
@@ -101,13 +101,27 @@ impl NodeDisk {
         self.disk.get_path("/node")
     }
 
+    /// The node has no object store.
+    pub fn get_stopped(&self) -> StoppedNode {
+        StoppedNode {
+            directory: self.get_root(),
+            store: None,
+            owner: None,
+        }
+    }
+
+    pub fn read_genesis(&self) -> Genesis {
+        let text = self.get_path("genesis.toml").read_file(1 << 20).unwrap();
+        Genesis::parse_toml(&String::from_utf8(text).unwrap()).unwrap()
+    }
+
     pub fn get_path(&self, name: &str) -> DiskPath {
         self.get_root().join(name)
     }
 
     pub fn inspect_files(&self, verified_bytes: u64) -> Report {
         let mutation_count = self.disk.get_mutation_count();
-        let report = inspect_node(self.get_root(), self.member, verified_bytes, &[]).unwrap();
+        let report = inspect_node(&self.get_stopped(), self.member, verified_bytes, &[]).unwrap();
         assert_eq!(
             self.disk.get_mutation_count(),
             mutation_count,
@@ -117,7 +131,7 @@ impl NodeDisk {
     }
 
     pub fn apply_decision(&self, decision: &Decision) -> anyhow::Result<Application> {
-        apply_decision(self.get_root(), self.member, decision.clone(), false)
+        apply_decision(&self.get_stopped(), self.member, decision.clone(), false)
     }
 
     /// Writes `chain` up to `progress`, and then loses power.

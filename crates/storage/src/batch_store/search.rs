@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use vatrena_types::{BatchId, Committee, LaneEntry, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchHeader, BatchId, Committee, LaneEntry, SignedBatchHeader, ValidatorIndex,
+};
 
 use super::{BatchReader, rebuild::has_retired_signature};
 use crate::index::DamagedRange;
@@ -61,6 +63,21 @@ impl BatchSearch {
                 Ok(())
             })?;
         Ok(true)
+    }
+
+    /// Reads all segments of the search, and returns the header of each batch at a damaged height, ordered or not.
+    pub fn read_candidates(&self) -> Result<Vec<BatchHeader>> {
+        let (shared, mut headers) = (&self.reader.shared, Vec::new());
+        for number in self.range.segments.clone() {
+            shared.records.scan_single_segment(number, |_, record| {
+                let header = shared.decode_header(record)?.header;
+                let is_damaged =
+                    header.lane == self.lane && self.range.heights.contains(&header.height);
+                headers.extend(is_damaged.then_some(header));
+                Ok(())
+            })?;
+        }
+        Ok(headers)
     }
 
     /// Indexes the candidates that `entry`, the lane's entry in a finalized block, orders. Only the

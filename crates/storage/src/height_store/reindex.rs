@@ -103,7 +103,10 @@ impl HeightStore {
         if height <= self.get_evicted_height() {
             return Ok(None);
         }
-        let last_segment = self.get_active_segment()?;
+        let last_segment = match self.log {
+            Some(_) => self.get_active_segment()?,
+            None => self.reader.segments.list_numbers()?.pop().unwrap_or(0),
+        };
         let last_height = self.heights.lock().get_highest_height();
         Ok((self.index).find_damaged_range((0, height.0), last_height.0, last_segment))
     }
@@ -111,6 +114,7 @@ impl HeightStore {
     /// Restores the damaged index entries that begin at `first_height` from the segments near their
     /// neighbors' records. It does nothing for a later one of them, so a caller in ascending height
     /// reads those segments once. If one cannot be read, it restores the entries of the others, and fails.
+    /// A read-only store restores them in memory.
     pub fn restore_entries(&self, first_height: Height) -> Result<()> {
         let range = self.find_damaged_range(first_height)?;
         let Some(range) = range.filter(|range| *range.heights.start() == first_height.0) else {
@@ -130,14 +134,16 @@ impl HeightStore {
             search_result = search_result.and(result.map(drop));
         }
         // The lock excludes `put_record`, whose newer entry must stay.
-        let log = self.lock_log()?;
+        let log = self.log.as_ref().map(Mutex::lock);
         for (height, location) in locations {
             if self.index.get_entry(0, height).is_err() {
                 self.index.insert_entry(0, height, location);
                 self.corrupt_heights.lock().remove(&Height(height));
             }
         }
-        drop(log);
-        self.sync_log(0).and(search_result)
+        match log.map(drop) {
+            Some(()) => self.sync_log(0).and(search_result),
+            None => search_result,
+        }
     }
 }

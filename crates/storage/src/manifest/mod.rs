@@ -112,6 +112,11 @@ impl Manifest {
         !self.get_state().tier.contents.root.is_empty()
     }
 
+    /// Returns the last block that only the object store need have.
+    pub fn get_evicted_cursor(&self) -> crate::LogCursor {
+        self.get_state().evicted.clone()
+    }
+
     /// Returns whether the store in `store_directory` has ever had a segment.
     pub fn lists_store(&self, store_directory: &std::path::Path) -> bool {
         let name = store_directory.file_name().unwrap_or_default();

@@ -7,6 +7,7 @@ use std::io::ErrorKind;
 use std::path::{Component, Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use vatrena_types::{Digest, Height};
 
 use super::checkpoint::BackupRef;
@@ -17,7 +18,7 @@ use crate::files::replace_file;
 use crate::node_directory::{
     CHANGES_FILE, FEED_INDEX_DIRECTORY, SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY,
 };
-use crate::{Result, create_directory, snapshot_store};
+use crate::{Result, create_directory, snapshot_store, sync_directory};
 
 const BACKUP_DIRECTORY: &str = "backups";
 const PART_DIRECTORY: &str = "parts";
@@ -35,8 +36,15 @@ fn get_part_name(digest: Digest) -> String {
     format!("{PART_DIRECTORY}/{digest}")
 }
 
+fn read_part(store: &RemoteStore, digest: Digest) -> Result<Bytes> {
+    let name = get_part_name(digest);
+    store.read_replaceable(&name, || store.read_by_digest(&name, digest))
+}
+
 pub(super) fn read_backup(store: &RemoteStore, backup: &BackupRef) -> Result<Vec<BackupFile>> {
-    store.read_duplicated(BACKUP_DIRECTORY, backup.digest)
+    store.read_replaceable(BACKUP_DIRECTORY, || {
+        store.read_duplicated(BACKUP_DIRECTORY, backup.digest)
+    })
 }
 
 /// Returns the files of those `backups` that are not lost.
@@ -56,6 +64,19 @@ impl BackupFile {
         self.path.ends_with(".run")
     }
 
+    /// Returns whether an earlier attempt has written the file to `path`.
+    fn is_downloaded(&self, path: &DiskPath) -> std::io::Result<bool> {
+        let file = path.open_file(OpenMode::Read)?;
+        for (offset, &digest) in (0..).step_by(PART_BYTES as usize).zip(&self.parts) {
+            let mut part = vec![0; PART_BYTES.min(self.size_bytes.saturating_sub(offset)) as usize];
+            file.read_exact_at(&mut part, offset)?;
+            if hash_object(&part) != digest {
+                return Ok(false);
+            }
+        }
+        Ok(file.read_metadata()?.size_bytes == self.size_bytes)
+    }
+
     /// Atomically writes the file below `data_directory`.
     pub fn download_file(&self, store: &RemoteStore, data_directory: &DiskPath) -> Result<()> {
         if !Path::new(&self.path)
@@ -69,12 +90,15 @@ impl BackupFile {
         }
         let path = data_directory.join(&self.path);
         create_directory(path.get_parent())?;
+        if self.is_downloaded(&path).unwrap_or(false) {
+            return sync_directory(path.get_parent());
+        }
         replace_file(&path, |path| {
             let file = path
                 .open_file(OpenMode::Truncate)
                 .with_path("create", path)?;
             for (index, &digest) in (0..).zip(&self.parts) {
-                let part = store.read_by_digest(&get_part_name(digest), digest)?;
+                let part = read_part(store, digest)?;
                 file.write_all_at(&part, index * PART_BYTES)
                     .with_path("write", path)?;
             }
@@ -163,6 +187,7 @@ impl BackupJob {
         let digest = hash_object(&part);
         store.check_identity()?;
         store.upload_object(&get_part_name(digest), &part.into(), PutMode::Overwrite)?;
+        store.check_identity()?;
         file.parts.push(digest);
         if offset + PART_BYTES >= file.size_bytes {
             self.uploaded
@@ -173,10 +198,12 @@ impl BackupJob {
 
     pub fn upload_list(&self, store: &RemoteStore) -> Result<BackupRef> {
         store.check_identity()?;
+        let digest = store.upload_duplicated(BACKUP_DIRECTORY, &self.uploaded)?;
+        store.check_identity()?;
         Ok(BackupRef {
             snapshot_height: self.snapshot_height,
             last_height: self.last_height,
-            digest: store.upload_duplicated(BACKUP_DIRECTORY, &self.uploaded)?,
+            digest,
         })
     }
 }
@@ -215,7 +242,7 @@ fn list_stored_runs(
     let mut names = BTreeSet::from_iter(store.list_objects(PART_DIRECTORY)?);
     let parts = Vec::from_iter(runs.iter().flat_map(|run| &run.parts));
     if let Some(&&digest) = parts.get(random as usize % parts.len().max(1))
-        && let Err(error) = store.read_by_digest(&get_part_name(digest), digest)
+        && let Err(error) = read_part(store, digest)
     {
         tracing::warn!(%error, "uploading an index run again");
         names.remove(&get_part_name(digest));

@@ -9,6 +9,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{Digest, Height};
 
+use super::sealed_segment::MAX_RECORD_COUNT;
 use crate::{LogCursor, Result};
 
 pub(super) const CATALOG_DIRECTORY: &str = "catalogs";
@@ -26,16 +27,57 @@ pub(crate) struct SegmentRef {
     pub index_digest: Digest,
 }
 
+/// What the name of a segment's object states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SegmentName {
+    pub first_height: Height,
+    pub last_height: Height,
+    pub index_digest: Digest,
+}
+
+pub(super) fn get_segment_directory(first_height: Height) -> String {
+    format!("log/{:06}", first_height.0 / DIRECTORY_HEIGHT_COUNT)
+}
+
+impl SegmentName {
+    pub fn parse_name(name: &str) -> Option<Self> {
+        let mut fields = name
+            .rsplit('/')
+            .next()?
+            .strip_suffix(".segment")?
+            .split('-');
+        Some(Self {
+            first_height: fields.next()?.parse().ok()?,
+            last_height: fields.next()?.parse().ok()?,
+            index_digest: fields.next()?.parse().ok()?,
+        })
+    }
+
+    pub fn format_name(&self) -> String {
+        let (Height(first), Height(last)) = (self.first_height, self.last_height);
+        let directory = get_segment_directory(self.first_height);
+        format!(
+            "{directory}/{first:012}-{last:012}-{}.segment",
+            self.index_digest
+        )
+    }
+
+    /// Iterates over the directories from the first that may have a segment with the block after `height`.
+    pub fn iter_directories_around(height: Height) -> impl Iterator<Item = String> {
+        let first_height = height.0.saturating_sub(MAX_RECORD_COUNT as u64);
+        let heights = (first_height..).step_by(DIRECTORY_HEIGHT_COUNT as usize);
+        heights.map(Height).map(get_segment_directory)
+    }
+}
+
 impl SegmentRef {
     pub fn get_name(&self) -> String {
-        let Self {
-            first_height: Height(first),
-            last_height: Height(last),
-            index_digest,
-            ..
-        } = self;
-        let directory_number = first / DIRECTORY_HEIGHT_COUNT;
-        format!("log/{directory_number:06}/{first:012}-{last:012}-{index_digest}.segment")
+        let name = SegmentName {
+            first_height: self.first_height,
+            last_height: self.last_height,
+            index_digest: self.index_digest,
+        };
+        name.format_name()
     }
 
     pub fn list_index_ranges(&self) -> [Range<u64>; 2] {

@@ -3,7 +3,7 @@
 //! They are numbered and create-only, so of two nodes that write to one store, one notices the other and stops.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vatrena_types::{Digest, Height, ValidatorIndex};
+use vatrena_types::{Digest, Height, RecoveryPoint, ValidatorIndex, decode};
 
 use super::catalog::{Entry, truncate_entries};
 use super::remote_store::{PutMode, RemoteStore, encode_value};
@@ -36,6 +36,13 @@ impl StoreContents {
             .map_or(Height(0), |entry| entry.last.height)
     }
 
+    pub fn get_last_block(&self) -> LogCursor {
+        self.root
+            .last()
+            .map(|entry| entry.last.clone())
+            .unwrap_or_default()
+    }
+
     /// Forgets the blocks after `end`. Their objects stay in the store.
     pub fn truncate_log(&mut self, end: &LogCursor) {
         truncate_entries(&mut self.root, end);
@@ -56,36 +63,30 @@ pub(crate) struct TierState {
     /// The sealed blocks up to this height are known to be of the node's own chain. Later ones are from a
     /// checkpoint that this disk has not seen written, and after a fork may be of another chain.
     pub verified_height: Height,
-    /// The sealed segments from this height on are verified and repaired, up to the first intact one.
+    /// The sealed segments from this height on may be damaged or missing.
     pub suspect_height: Option<Height>,
 }
 
 impl TierState {
-    /// Returns the state of a node that finds `newest`, with `number`, as its store's newest checkpoint.
+    /// Returns the state of a node that finds `contents` in its store, whose newest checkpoint has `number`.
     ///
-    /// The store is ahead after a crash, or if the manifest is old or lost. It is behind if it has lost objects.
+    /// The store is ahead after a crash, or if the manifest is old or lost. It is behind if it has lost objects. It
+    /// may also be an earlier store of this node, which has the same id, and other segments or another chain.
     pub(super) fn reconcile_with_store(
         &self,
         store_id: u64,
         number: u64,
-        newest: Option<Checkpoint>,
-        recoveries: &[RecoveryPlan],
+        contents: StoreContents,
         evicted: &LogCursor,
     ) -> Self {
-        let (mut contents, known_recoveries) = newest
-            .map(|newest| (newest.contents, newest.recoveries))
-            .unwrap_or_default();
-        for plan in recoveries {
-            if !known_recoveries.iter().any(|known| {
-                known.decision == plan.decision && known.agreed_hash == plan.agreed_hash
-            }) {
-                contents.truncate_log(&plan.kept);
-            }
-        }
         let (stored_height, mut state) = (contents.get_sealed_height(), self.clone());
         (state.store_id, state.checkpoint_number) = (Some(store_id), number);
         if self.store_id.is_none() {
             state.adopted_height = stored_height;
+        }
+        // No checkpoint says whether the objects that it lists have been written again after a loss.
+        if contents.root != self.contents.root {
+            state.suspect_height = Some(Height(1));
         }
         if stored_height >= evicted.height {
             state.contents = contents;
@@ -93,17 +94,25 @@ impl TierState {
             // The staging files still have the later blocks. The others may have to come from peers.
             state.contents.truncate_log(evicted);
             state.contents.backups = contents.backups;
-            state.suspect_height = Some(
-                self.suspect_height
-                    .unwrap_or(Height::MAX)
-                    .min(stored_height + 1),
-            );
         }
-        state.verified_height = (self.verified_height)
-            .min(self.contents.get_sealed_height())
-            .min(state.contents.get_sealed_height());
+        let entries = self.contents.root.iter().zip(&state.contents.root);
+        let common_height = entries
+            .take_while(|(own, new)| own.target == new.target)
+            .last()
+            .map_or(Height(0), |(own, new)| own.last.height.min(new.last.height));
+        state.verified_height = self.verified_height.min(common_height);
         state
     }
+}
+
+/// Returns the highest number of `recoveries`, or 0.
+pub(super) fn find_recovery_number<'a>(
+    recoveries: impl IntoIterator<Item = &'a RecoveryPlan>,
+) -> u16 {
+    let decode_number = |plan: &RecoveryPlan| {
+        decode::<RecoveryPoint>(&plan.decision).map_or(u16::MAX, |point| point.number)
+    };
+    recoveries.into_iter().map(decode_number).max().unwrap_or(0)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -133,17 +142,56 @@ fn list_numbers(store: &RemoteStore) -> Result<Vec<u64>> {
     Ok(numbers)
 }
 
-/// Returns the highest number, or 0, and the newest intact checkpoint.
-pub(super) fn read_newest(store: &RemoteStore) -> Result<(u64, Option<Checkpoint>)> {
-    let (numbers, mut checkpoint) = (list_numbers(store)?, None);
-    for name in numbers.iter().copied().map(get_name) {
-        if checkpoint.is_none() {
-            checkpoint = store.decode_value(&name, &store.read_object(&name, None)?)?;
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct NewestCheckpoint {
+    /// The highest number, or 0.
+    pub number: u64,
+    /// The newest intact one.
+    pub checkpoint: Option<Checkpoint>,
+    /// Names each newer one.
+    pub damage: Vec<String>,
+}
+
+impl NewestCheckpoint {
+    pub fn get_recoveries(&self) -> &[RecoveryPlan] {
+        (self.checkpoint.as_ref()).map_or(&[], |checkpoint| &checkpoint.recoveries)
+    }
+
+    /// Returns the contents, without the blocks above those that the node has kept in `own_recoveries`.
+    pub fn get_contents(&self, own_recoveries: &[RecoveryPlan]) -> StoreContents {
+        let checkpoint = self.checkpoint.as_ref();
+        let mut contents = checkpoint
+            .map(|checkpoint| checkpoint.contents.clone())
+            .unwrap_or_default();
+        for plan in own_recoveries {
+            if !(self.get_recoveries().iter()).any(|known| {
+                known.decision == plan.decision && known.agreed_hash == plan.agreed_hash
+            }) {
+                contents.truncate_log(&plan.kept);
+            }
         }
+        contents
+    }
+}
+
+pub(super) fn read_newest(store: &RemoteStore) -> Result<NewestCheckpoint> {
+    let numbers = list_numbers(store)?;
+    let mut newest = NewestCheckpoint {
+        number: numbers.first().copied().unwrap_or(0),
+        checkpoint: None,
+        damage: Vec::new(),
+    };
+    for name in numbers.into_iter().map(get_name) {
+        newest.checkpoint = store.read_replaceable_value(&name)?;
+        if newest.checkpoint.is_some() {
+            break;
+        }
+        let error = store.create_corrupt(&name, "the checkpoint is damaged");
+        newest.damage.push(error.to_string());
     }
     // An unmounted store lists nothing.
     store.check_identity()?;
-    Ok((numbers.first().copied().unwrap_or(0), checkpoint))
+    Ok(newest)
 }
 
 /// Writes the checkpoint after `previous_number`, unless the store's newest one has another number.

@@ -3,6 +3,7 @@
 //! They are named by the run's checksum, so a repeated upload replaces them, and a run with other content does not.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hashlink::LruCache;
@@ -32,9 +33,11 @@ fn get_part_name(run_name: &str, offset: u64) -> String {
 }
 
 impl SealedLog {
-    /// Returns whether the node has written to this store, and its last answer was no failure.
+    /// Returns whether the node has written to this store and still may, and its last answer was no failure.
     pub(crate) fn is_writable(&self) -> bool {
-        self.store.store_id.lock().is_some() && self.store.get_failure().is_none()
+        self.store.store_id.lock().is_some()
+            && self.store.get_failure().is_none()
+            && !self.is_foreign.load(Relaxed)
     }
 
     /// Uploads the part of a run that begins at `offset` and reads it back, between two checks of the store's identity.

@@ -2,9 +2,11 @@
 //!
 //! | Object | Content |
 //! |---|---|
-//! | `identity` | Shows that the store is mounted, and whose it is |
+//! | `identity` | Shows that the store is mounted, and of which network it is |
+//! | `owner` | The [node](owner) that writes to it |
 //! | `log/` | [Sealed segments](sealed_segment): consecutive blocks, with their batches and results |
 //! | `catalogs/` | The inner nodes of the [tree](catalog) that lists the sealed segments |
+//! | `changes/` | The certified [changes], which verify the blocks of later epochs |
 //! | `backups/`, `parts/` | [Backups](backup) of a snapshot, the changes and the index runs |
 //! | `feeds/` | The [evicted runs](evicted_run) of the feed index |
 //! | `checkpoints/` | The [root](checkpoint) of all of these |
@@ -14,9 +16,13 @@
 
 mod backup;
 mod catalog;
+mod changes;
 mod checkpoint;
 mod evicted_run;
 mod eviction;
+mod inspection;
+mod listing;
+mod owner;
 mod policy;
 mod remote_store;
 mod restore;
@@ -28,11 +34,12 @@ mod worker;
 
 pub(crate) use self::checkpoint::TierState;
 pub(crate) use self::evicted_run::RUN_PART_BYTES;
+pub use self::inspection::{StoreInspection, inspect_store, list_missing_segments};
+pub use self::listing::UnreadableBlocks;
+pub use self::owner::StoreOwner;
 pub use self::policy::TierConfig;
 pub use self::remote_store::{ObjectClient, PutMode};
-pub use self::restore::{
-    RestoreSummary, initialize_store, inspect_store, is_disk_outdated, restore_node,
-};
+pub use self::restore::{RestoreSummary, initialize_store, restore_node};
 pub use self::sealed_log::SealedLog;
 pub(crate) use self::summary::FileSummary;
-pub use self::worker::{TierReport, TierWorker};
+pub use self::worker::{StoreFork, TierReport, TierWorker};

@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use vatrena_types::{Height, ValidatorIndex};
+use vatrena_types::Height;
 
-use crate::DiskSpace;
+use crate::{DiskSpace, StoreOwner};
 
 /// Each holds a segment in memory. With several, one is uploaded while another is read back.
 const MAX_UPLOAD_COUNT: usize = 3;
@@ -20,8 +20,7 @@ const CACHE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct TierConfig {
-    /// `None` for a follower.
-    pub member: Option<ValidatorIndex>,
+    pub owner: StoreOwner,
     pub segment_bytes: u64,
     /// A segment is sealed when its first block has waited this long, even if it is not full.
     pub seal_interval: Duration,
@@ -271,7 +270,10 @@ mod tests {
 
     fn create_policy() -> (TierPolicy, Observation) {
         let config = TierConfig {
-            member: None,
+            owner: StoreOwner {
+                member: None,
+                key: vatrena_types::testing::derive_key("node").get_public_key(),
+            },
             segment_bytes: 1,
             seal_interval: 2 * SECOND,
             backup_interval: 60 * SECOND,

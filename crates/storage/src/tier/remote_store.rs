@@ -29,7 +29,8 @@ pub enum PutMode {
     Create,
 }
 
-/// Blocking calls to an object store. Each has a timeout. An absent object is [`ErrorKind::NotFound`].
+/// Blocking calls to an object store. Each has a timeout. An absent object is [`ErrorKind::NotFound`], and
+/// one on a bad sector is [`ErrorKind::InvalidData`].
 pub trait ObjectClient: Debug + Send + Sync {
     /// Returns the URL or the directory, for messages.
     fn get_location(&self) -> &str;
@@ -98,7 +99,9 @@ impl RemoteStore {
     pub fn read_identity(&self) -> Result<Option<Identity>> {
         match self.client.read_object(IDENTITY_NAME, None) {
             Ok(contents) => self.decode_value(IDENTITY_NAME, &contents),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                Ok(None)
+            }
             Err(error) => Err(self.create_unavailable(error)),
         }
     }
@@ -125,7 +128,9 @@ impl RemoteStore {
                 Err(self.create_unavailable(format!("it belongs to the network with chain id {chain_id}")))
             }
             Some(Identity { store_id, .. }) if expected_id.is_some_and(|id| id != store_id) => {
-                Err(self.create_unavailable("it is not the store to which this node has written"))
+                Err(self.create_unavailable(
+                    "it is not the store to which this node has written; a copy of another node's data/ needs a copy of that node's store",
+                ))
             }
             Some(identity) => Ok(identity.store_id),
         });
@@ -149,12 +154,16 @@ impl RemoteStore {
             .chunks(READ_BACK_BYTES)
             .zip((0..).step_by(READ_BACK_BYTES))
         {
-            let stored = self
-                .client
+            let stored = match (self.client)
                 .read_object(name, Some(offset..offset + expected.len() as u64))
-                .map_err(|error| {
+            {
+                Err(error) if error.kind() == ErrorKind::InvalidData && !is_new => {
+                    return Ok(false);
+                }
+                result => result.map_err(|error| {
                     self.create_unavailable(format!("cannot read {name} back: {error}"))
-                })?;
+                })?,
+            };
             if stored != expected {
                 return match is_new {
                     true => {
@@ -184,8 +193,29 @@ impl RemoteStore {
             .read_object(name, range)
             .map_err(|error| match error.kind() {
                 ErrorKind::NotFound => self.create_corrupt(name, "the object is missing"),
+                ErrorKind::InvalidData => self.create_corrupt(name, &error.to_string()),
                 _ => create_error(error),
             })
+    }
+
+    /// Calls `read_objects`. If that fails twice while the store answers other reads, its object `name` counts as
+    /// damaged. That proves nothing, so it is only for an object that can be replaced, or whose loss is reported.
+    pub fn read_replaceable<T>(
+        &self,
+        name: &str,
+        read_objects: impl Fn() -> Result<T>,
+    ) -> Result<T> {
+        let is_unavailable =
+            |error: &StorageError| matches!(error, StorageError::StoreUnavailable { .. });
+        let read_and_check = || match read_objects() {
+            Err(error) if is_unavailable(&error) => self.check_identity().map(|_| Err(error)),
+            result => result.map(Ok),
+        };
+        let result = match read_and_check()? {
+            Err(_) => read_and_check()?,
+            result => result,
+        };
+        result.map_err(|error| self.create_corrupt(name, &error.to_string()))
     }
 
     pub fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
@@ -252,6 +282,15 @@ impl RemoteStore {
             [Ok(contents), Err(_)] => self.upload_object(&names[1], &contents, PutMode::Overwrite),
             [Err(_), Ok(contents)] => self.upload_object(&names[0], &contents, PutMode::Overwrite),
             _ => Ok(false),
+        }
+    }
+
+    /// Reads an object that is one Borsh value, as [`Self::read_replaceable`] does. Returns `None` if it is damaged
+    /// or missing.
+    pub fn read_replaceable_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
+        match self.read_replaceable(name, || self.read_object(name, None)) {
+            Err(error) if error.is_corruption() => Ok(None),
+            result => self.decode_value(name, &result?),
         }
     }
 

@@ -1,20 +1,26 @@
 //! The offline operations: giving a store its identity, and building a data directory from a store.
 
 use serde::Serialize;
-use vatrena_types::{Height, ValidatorIndex};
+use vatrena_types::Height;
 
 use super::backup::read_backup;
-use super::checkpoint::{self, BackupRef, TierState};
+use super::changes::{read_changes_file, read_sealed_changes};
+use super::checkpoint::{BackupRef, TierState};
+use super::inspection::StoreInspection;
 use super::remote_store::{Identity, RemoteStore};
 use crate::disk::DiskPath;
+use crate::files::remove_durably;
 use crate::manifest::Edit;
 use crate::node_directory::{
-    BATCHES_DIRECTORY, BLOCKS_DIRECTORY, LOG_DIRECTORIES, RESULTS_DIRECTORY, WAL_DIRECTORY,
+    BATCHES_DIRECTORY, BLOCKS_DIRECTORY, CHANGES_FILE, LOG_DIRECTORIES, RESULTS_DIRECTORY,
+    WAL_DIRECTORY,
 };
+use crate::record_log::RecordReader;
 use crate::recovery::Recovery;
+use crate::segment_store::SegmentStore;
 use crate::{
-    DirectoryLock, HeightStore, LogCursor, LogGap, Manifest, Result, SealedLog, StorageError,
-    has_segments,
+    CHANGES_FILE_VERSION, DirectoryLock, HeightStore, LogGap, Manifest, Result, SealedLog,
+    StorageError, has_segments, write_checksummed,
 };
 
 /// Declares that the store is mounted, and returns whether it lacked its identity. If the node has used a store, this
@@ -32,44 +38,6 @@ pub fn initialize_store(sealed_log: &SealedLog) -> Result<bool> {
     sealed_log.check_store().map(|()| is_new)
 }
 
-/// Returns the last block that the store has, and the validator that has written it. Later reads of `sealed_log`
-/// see the blocks up to that one.
-pub fn inspect_store(sealed_log: &SealedLog) -> Result<(LogCursor, Option<ValidatorIndex>)> {
-    sealed_log.check_store()?;
-    let (_, newest) = checkpoint::read_newest(&sealed_log.store)?;
-    let last_entry = newest
-        .as_ref()
-        .and_then(|newest| newest.contents.root.last());
-    (newest.iter()).for_each(|newest| sealed_log.set_root(newest.contents.root.clone()));
-    let last_block = last_entry.map(|entry| entry.last.clone());
-    Ok((
-        last_block.unwrap_or_default(),
-        newest.and_then(|newest| newest.member),
-    ))
-}
-
-/// Returns whether the store shows that `data_directory` is an old copy of the disk of `member`. A crash leaves its
-/// manifest at most one checkpoint behind the store.
-pub fn is_disk_outdated(
-    data_directory: impl Into<DiskPath>,
-    member: ValidatorIndex,
-    sealed_log: &SealedLog,
-) -> Result<bool> {
-    let manifest = Manifest::open(data_directory)?;
-    let state = manifest.get_state().tier.clone();
-    if state.store_id.is_none() {
-        return Ok(false);
-    }
-    sealed_log.check_store()?;
-    let (number, newest) = checkpoint::read_newest(&sealed_log.store)?;
-    // A recovery that the store does not know yet has abandoned whatever the disk lacks.
-    let recovery_count = manifest.list_recovery_plans().len();
-    Ok(number > state.checkpoint_number + 1
-        && newest.is_some_and(|newest| {
-            newest.member == Some(member) && newest.recoveries.len() >= recovery_count
-        }))
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct RestoreSummary {
     /// The node fetches the blocks above this height from its peers.
@@ -81,63 +49,96 @@ pub struct RestoreSummary {
     pub warnings: Vec<String>,
 }
 
-/// Fills a data directory that has no log from the store. It can be repeated after a failure.
+/// Returns whether the node in `data_directory` has written anything of its own to its log.
+fn has_own_log(data_directory: &DiskPath) -> Result<bool> {
+    // The write-ahead log of a first start, or an old one, would let the validator vote twice.
+    let wal_paths = data_directory
+        .join(WAL_DIRECTORY)
+        .list_directory()
+        .unwrap_or_default();
+    if (wal_paths.iter()).any(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "segment")
+    }) {
+        return Ok(true);
+    }
+    // The last step of a restore creates empty segments.
+    let is_restored = Manifest::open(data_directory)?.get_state().evicted.height > 0;
+    for directory in LOG_DIRECTORIES.map(|name| data_directory.join(name)) {
+        if has_segments(&directory)? && (!is_restored || has_records(&directory)?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn has_records(directory: &DiskPath) -> Result<bool> {
+    let segments = SegmentStore::open_read_only(directory)?;
+    if segments.list_numbers()? != [0] {
+        return Ok(true);
+    }
+    let mut has_record = false;
+    RecordReader::new(segments).scan_single_segment(0, |_, _| {
+        has_record = true;
+        Ok(())
+    })?;
+    Ok(has_record)
+}
+
+/// Fills a data directory that has no log from the store, of which `inspection` is the state. It can be repeated.
 pub fn restore_node(
     data_directory: impl Into<DiskPath>,
     sealed_log: &SealedLog,
+    inspection: StoreInspection,
 ) -> Result<RestoreSummary> {
     let (data_directory, store) = (&data_directory.into(), &sealed_log.store);
-    let mut locks = Vec::new();
-    for directory in LOG_DIRECTORIES.map(|name| data_directory.join(name)) {
-        locks.push(DirectoryLock::acquire_exclusive(&directory)?);
-        // The write-ahead log of a first start, or an old one, would let the validator vote twice.
-        if has_segments(&directory)?
-            || data_directory
-                .join(WAL_DIRECTORY)
-                .list_directory()
-                .is_ok_and(|paths| {
-                    paths.iter().any(|path| {
-                        path.extension()
-                            .is_some_and(|extension| extension == "segment")
-                    })
-                })
-        {
-            return Err(StorageError::LogExists {
-                path: data_directory.to_path_buf(),
-            });
-        }
+    let locks =
+        LOG_DIRECTORIES.map(|name| DirectoryLock::acquire_exclusive(data_directory.join(name)));
+    let locks = locks.into_iter().collect::<Result<Vec<_>>>()?;
+    if has_own_log(data_directory)? {
+        return Err(StorageError::LogExists {
+            path: data_directory.to_path_buf(),
+        });
     }
-    let store_id = store.check_identity()?;
-    let (checkpoint_number, newest) = checkpoint::read_newest(store)?;
-    let Some((evicted, newest)) =
-        newest.and_then(|newest| Some((newest.contents.root.last()?.last.clone(), newest)))
-    else {
+    let evicted = inspection.get_last_block();
+    if evicted.height == 0 {
         return Err(store.create_unavailable(
             "it has no sealed block; start the node, which fetches the log from its peers",
         ));
-    };
+    }
     let mut summary = RestoreSummary {
         sealed_height: evicted.height,
+        warnings: inspection.warnings,
         ..RestoreSummary::default()
     };
-    for backup in &newest.contents.backups {
+    (summary.warnings).extend(inspection.unreadable.into_iter().map(|blocks| blocks.cause));
+    for backup in &inspection.state.contents.backups {
         match download_backup(store, backup, data_directory, &mut summary) {
             Ok(()) => break,
             Err(error) if error.is_corruption() => summary.warnings.push(error.to_string()),
             Err(error) => return Err(error),
         }
     }
+    // Up to 0.6.0, only the backups had the changes.
+    let backup_changes = read_changes_file(data_directory).unwrap_or_default();
+    let changes = read_sealed_changes(sealed_log, backup_changes, &mut Vec::new())?;
+    match changes.is_empty() {
+        true => remove_durably(&data_directory.join(CHANGES_FILE))?,
+        false => write_checksummed(
+            data_directory.join(CHANGES_FILE),
+            CHANGES_FILE_VERSION,
+            &changes,
+        )?,
+    }
     let state = TierState {
         verified_height: evicted.height,
-        store_id: Some(store_id),
-        checkpoint_number,
-        contents: newest.contents,
-        ..TierState::default()
+        adopted_height: Height(0),
+        ..inspection.state
     };
     let mut edits = vec![Edit::SetTierState(state), Edit::SetEvicted(evicted)];
     edits.extend(
         (0..)
-            .zip(newest.recoveries)
+            .zip(inspection.recoveries)
             .map(|(index, plan)| Edit::SetRecovery(index, Recovery::create_applied(plan))),
     );
     LogGap::Absent.write_file(&data_directory.join(BATCHES_DIRECTORY))?;

@@ -2,20 +2,24 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use hashlink::LruCache;
 use parking_lot::{Mutex, RwLock};
-use vatrena_types::{Digest, FinalizedBlock, Height, decode};
+use vatrena_types::{Digest, FinalizedBlock, Height, ResultCertificate, decode};
 
-use super::catalog::{CATALOG_DIRECTORY, CatalogStore, Entry, SegmentRef, Target};
+use super::catalog::{
+    CATALOG_DIRECTORY, CatalogStore, Entry, SegmentName, SegmentRef, Target, truncate_entries,
+};
 use super::evicted_run::RunCache;
 use super::remote_store::{ObjectClient, RemoteStore};
-use super::sealed_segment::{SegmentIndex, verify_segment};
+use super::sealed_segment::{SIZE_BYTES, SegmentIndex, verify_segment};
 use crate::disk::DiskPath;
-use crate::{Manifest, RecordKey, Result, StorageError};
+use crate::result_store::decode_result_record;
+use crate::{LogCursor, Manifest, RecordKey, Result, StorageError};
 
 /// The unit of reads from a segment, and of the cache.
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -63,6 +67,8 @@ pub struct SealedLog {
     pub(super) run_cache: RunCache,
     /// The first height of the lowest entry in which a read has failed.
     failed_height: Mutex<Option<Height>>,
+    /// Set while the store is known to have another owner or another chain.
+    pub(super) is_foreign: AtomicBool,
 }
 
 impl SealedLog {
@@ -79,6 +85,7 @@ impl SealedLog {
             cache: Mutex::default(),
             run_cache: RunCache::default(),
             failed_height: Mutex::default(),
+            is_foreign: AtomicBool::new(false),
         }))
     }
 
@@ -93,7 +100,7 @@ impl SealedLog {
         root.last().map_or(Height(0), |entry| entry.last.height)
     }
 
-    pub(crate) fn contains_record(&self, key: RecordKey) -> bool {
+    pub fn contains_record(&self, key: RecordKey) -> bool {
         self.root
             .read()
             .last()
@@ -106,10 +113,11 @@ impl SealedLog {
             self.store
                 .create_unavailable(format!("it does not have {key:?}"))
         })?;
+        let was_available = self.store.get_failure().is_none();
         let result = leaf
             .segment
             .and_then(|segment| self.read_from_segment(&segment, key));
-        if result.is_err() && self.store.get_failure().is_none() {
+        if result.is_err() && was_available {
             let mut failed_height = self.failed_height.lock();
             *failed_height = Some(
                 failed_height
@@ -120,15 +128,66 @@ impl SealedLog {
         result
     }
 
-    /// Returns the hash of the sealed block at `height`.
-    pub fn read_block_hash(&self, height: Height) -> Result<Digest> {
-        let bytes = self.read_record(RecordKey::Header(height))?;
-        decode::<FinalizedBlock>(&bytes)
-            .map(|block| block.header.get_hash())
-            .map_err(|error| {
-                self.store
-                    .create_corrupt("log", &format!("block {height}: {error}"))
-            })
+    pub fn read_block(&self, height: Height) -> Result<FinalizedBlock> {
+        self.decode_block(height, &self.read_record(RecordKey::Header(height))?)
+    }
+
+    pub(super) fn read_block_of(
+        &self,
+        segment: &SegmentRef,
+        height: Height,
+    ) -> Result<FinalizedBlock> {
+        self.decode_block(
+            height,
+            &self.read_from_segment(segment, RecordKey::Header(height))?,
+        )
+    }
+
+    fn decode_block(&self, height: Height, bytes: &[u8]) -> Result<FinalizedBlock> {
+        decode(bytes).map_err(|error| {
+            self.store
+                .create_corrupt("log", &format!("block {height}: {error}"))
+        })
+    }
+
+    /// Returns `None` if the record is of an unknown format.
+    pub fn read_result_certificate(
+        &self,
+        height: Height,
+    ) -> Result<Option<Arc<ResultCertificate>>> {
+        let bytes = self.read_record(RecordKey::Results(height))?;
+        let record = decode_result_record("log".as_ref(), height, &bytes);
+        Ok(record.ok().map(|record| record.certificates.results))
+    }
+
+    /// Reads from the first index of a segment what its name does not state.
+    pub(super) fn read_segment_ref(&self, name: &SegmentName) -> Result<SegmentRef> {
+        let object_name = name.format_name();
+        let create_error = || {
+            self.store
+                .create_corrupt(&object_name, "its first index is damaged")
+        };
+        let size = self
+            .store
+            .read_object(&object_name, Some(0..SIZE_BYTES as u64))?;
+        let index_bytes = u32::from_le_bytes(*size.first_chunk().ok_or_else(create_error)?)
+            .saturating_add(2 * SIZE_BYTES as u32);
+        let bytes = self
+            .store
+            .read_object(&object_name, Some(0..index_bytes.into()))?;
+        let index = SegmentIndex::decode(&bytes, name.index_digest).ok_or_else(create_error)?;
+        Ok(SegmentRef {
+            first_height: name.first_height,
+            last_height: name.last_height,
+            size_bytes: index.get_end_offset() + u64::from(index_bytes),
+            index_bytes,
+            index_digest: name.index_digest,
+        })
+    }
+
+    /// Makes the blocks after `end` absent for the readers of this instance.
+    pub fn hide_blocks_after(&self, end: &LogCursor) {
+        truncate_entries(Arc::make_mut(&mut self.root.write()), end);
     }
 
     /// Returns heights that include the block of the record, if that is sealed.
@@ -186,7 +245,10 @@ impl SealedLog {
         }
         let segment = leaf.segment.clone()?;
         let name = segment.get_name();
-        match verify_segment(&segment, &self.store.read_object(&name, None)?) {
+        let contents = self
+            .store
+            .read_replaceable(&name, || self.store.read_object(&name, None))?;
+        match verify_segment(&segment, &contents) {
             true => Ok(()),
             false => Err(self
                 .store

@@ -20,8 +20,8 @@ use super::remote_store::{FORMAT_VERSION, encode_value, hash_object};
 use crate::{LogCursor, RecordKey, decode_checksummed};
 
 /// Bounds the index of a segment of small records, which a reader loads whole.
-const MAX_RECORD_COUNT: usize = 1 << 15;
-const SIZE_BYTES: usize = size_of::<u32>();
+pub(super) const MAX_RECORD_COUNT: usize = 1 << 15;
+pub(super) const SIZE_BYTES: usize = size_of::<u32>();
 
 type IndexEntry = (RecordKey, u32, u32);
 
@@ -165,6 +165,12 @@ impl SegmentIndex {
             (key, (offset..end_offset, checksum))
         };
         Some(Self(entries.into_iter().map(locate_record).collect()))
+    }
+
+    /// Returns the offset of the second index.
+    pub fn get_end_offset(&self) -> u64 {
+        let ends = self.0.values().map(|(range, _)| range.end);
+        ends.max().unwrap_or(0)
     }
 
     pub fn get_record(&self, key: RecordKey) -> Option<(Range<u64>, u32)> {

@@ -106,6 +106,10 @@ impl UploadQueue {
         self.0.len()
     }
 
+    pub fn has_waiting(&self) -> bool {
+        (self.0.iter()).any(|(_, state)| matches!(state, UploadState::Waiting))
+    }
+
     pub fn push_segment(&mut self, segment: SealedSegment) {
         self.0.push_back((segment, UploadState::Waiting));
     }

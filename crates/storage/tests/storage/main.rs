@@ -12,6 +12,7 @@ mod rebuild;
 mod record_log;
 mod restored_segments;
 mod snapshots;
+mod store_checks;
 mod tiering;
 mod wal;
 

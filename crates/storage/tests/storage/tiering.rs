@@ -1,6 +1,5 @@
 //! Sealing and eviction, with crashes at every write and with a store that fails.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_storage::{
-    DiskSpace, HeightStore, ObjectClient, PutMode, Result, SealedLog, TierConfig, TierReport,
-    TierWorker, create_directory, initialize_store, restore_node, write_atomically,
+    BatchWriter, DiskSpace, FinalizedLog, HeightStore, ObjectClient, PutMode, RestoreSummary,
+    Result, SealedLog, StoreOwner, TierConfig, TierReport, TierWorker, create_directory,
+    initialize_store, inspect_store, restore_node, write_atomically,
 };
-use vatrena_testkit::MemoryDisk;
-use vatrena_types::{Batch, Digest, Height};
+use vatrena_testkit::{MemoryDisk, MemoryStore};
+use vatrena_types::{Batch, Digest, Height, ValidatorIndex, testing::derive_key};
 
 use crate::memory_node::{
     BLOCK_COUNT, Block, NETWORK, Node, archive_segments, crash_at_every_write, create_chain,
@@ -23,64 +23,12 @@ use crate::memory_node::{
 const FIRST_SEGMENT: &str = "/data/batches/segments/0000000000.segment";
 const EVICTED_RUN: &str = "/data/feed-index/1-2-0-1-0123456789abcdef.run";
 
-#[derive(Debug, Default)]
-struct MemoryStore {
-    objects: Mutex<BTreeMap<String, Bytes>>,
-    truncates_segments: bool,
-}
-
-impl ObjectClient for MemoryStore {
-    fn get_location(&self) -> &str {
-        "memory"
-    }
-
-    fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> io::Result<()> {
-        if mode == PutMode::Create && self.objects.lock().contains_key(name) {
-            return Err(ErrorKind::AlreadyExists.into());
-        }
-        let length =
-            contents.len() - usize::from(self.truncates_segments && name.starts_with("log/"));
-        self.objects
-            .lock()
-            .insert(name.to_owned(), contents.slice(..length));
-        Ok(())
-    }
-
-    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        let contents = self
-            .objects
-            .lock()
-            .get(name)
-            .cloned()
-            .ok_or(ErrorKind::NotFound)?;
-        let range = range.unwrap_or(0..u64::MAX);
-        Ok(contents.slice(
-            contents.len().min(range.start as usize)..contents.len().min(range.end as usize),
-        ))
-    }
-
-    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
-        Ok(self
-            .objects
-            .lock()
-            .keys()
-            .filter(|name| name.starts_with(directory))
-            .cloned()
-            .collect())
-    }
-
-    fn delete_object(&self, name: &str) -> io::Result<()> {
-        self.objects.lock().remove(name);
-        Ok(())
-    }
-}
-
-fn open_sealed_log(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Arc<SealedLog>> {
+pub fn open_sealed_log(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Arc<SealedLog>> {
     let sealed_log = SealedLog::open(disk.get_path("/data"), store.clone(), Digest::ZERO)?;
     initialize_store(&sealed_log).map(|_| sealed_log)
 }
 
-fn open_node(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Node> {
+pub fn open_node(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Node> {
     let (node, sealed_log) = (Node::open(disk)?, open_sealed_log(disk, store)?);
     node.log.attach_sealed_log(Some(&sealed_log));
     node.results.attach_sealed_log(Some(&sealed_log));
@@ -88,7 +36,7 @@ fn open_node(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<Node> {
 }
 
 /// Makes a restart begin at the last block. Eviction reads only the heights of these files.
-fn cover_blocks(disk: &MemoryDisk, blocks: &[Block]) {
+pub fn cover_blocks(disk: &MemoryDisk, blocks: &[Block]) {
     let header = vatrena_ledger::create_state_header(&blocks.last().unwrap().0, Digest::ZERO);
     let snapshot = vatrena_types::encode(&(0_u8, NETWORK.certify_statement(header)));
     for name in [
@@ -103,31 +51,83 @@ fn cover_blocks(disk: &MemoryDisk, blocks: &[Block]) {
     write_atomically(disk.get_path(EVICTED_RUN), &[]).unwrap();
 }
 
-/// The node has no free space, so it evicts all that it may.
-fn run_worker(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<TierReport> {
-    let Node {
-        log,
-        results,
-        writer: _writer,
-        ..
-    } = open_node(disk, store)?;
-    let interval = Duration::from_secs(1);
-    let config = TierConfig {
-        member: None,
-        segment_bytes: 3_000,
-        seal_interval: interval,
-        backup_interval: interval,
-        verify_interval: interval,
-    };
-    let mut worker = TierWorker::new(Arc::new(log), config).unwrap();
-    worker.set_snapshot_height(Height(BLOCK_COUNT));
-    for round in 0..20 {
-        worker.run_round(round * interval, Some(&results), DiskSpace::default());
-    }
-    Ok(worker.create_report(20 * interval))
+pub fn create_owner(member: Option<ValidatorIndex>, key_name: &str) -> StoreOwner {
+    let key = derive_key(key_name).get_public_key();
+    StoreOwner { member, key }
 }
 
-fn assert_evicts_blocks(disk: &MemoryDisk, store: &Arc<MemoryStore>, blocks: &[Block]) {
+/// A node without free space, which evicts all that it may.
+pub struct Worker {
+    pub worker: TierWorker,
+    pub log: Arc<FinalizedLog>,
+    results: HeightStore,
+    now: Duration,
+    _writer: BatchWriter,
+}
+
+impl Worker {
+    const INTERVAL: Duration = Duration::from_secs(1);
+
+    /// The worker seals small segments, and verifies no random one.
+    pub fn start(disk: &MemoryDisk, store: &Arc<MemoryStore>, owner: StoreOwner) -> Result<Self> {
+        Self::start_with(disk, store, owner, (1_200, 1_000 * Self::INTERVAL))
+    }
+
+    fn start_with(
+        disk: &MemoryDisk,
+        store: &Arc<MemoryStore>,
+        owner: StoreOwner,
+        (segment_bytes, verify_interval): (u64, Duration),
+    ) -> Result<Self> {
+        let node = open_node(disk, store)?;
+        let config = TierConfig {
+            owner,
+            segment_bytes,
+            seal_interval: Self::INTERVAL,
+            backup_interval: Self::INTERVAL,
+            verify_interval,
+        };
+        let log = Arc::new(node.log);
+        let mut worker = TierWorker::new(log.clone(), config).unwrap();
+        worker.set_snapshot_height(Height(BLOCK_COUNT));
+        Ok(Self {
+            worker,
+            log,
+            results: node.results,
+            now: Duration::ZERO,
+            _writer: node.writer,
+        })
+    }
+
+    pub fn run_rounds(&mut self, round_count: usize) -> TierReport {
+        for _ in 0..round_count {
+            (self.worker).run_round(self.now, Some(&self.results), DiskSpace::default());
+            self.now += Self::INTERVAL;
+        }
+        self.worker.create_report(self.now)
+    }
+}
+
+pub fn run_worker(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<TierReport> {
+    Ok(Worker::start_with(
+        disk,
+        store,
+        create_owner(None, "node"),
+        (3_000, Worker::INTERVAL),
+    )?
+    .run_rounds(20))
+}
+
+pub fn restore_disk(disk: &MemoryDisk, store: &Arc<MemoryStore>) -> Result<RestoreSummary> {
+    let (directory, sealed_log) = (disk.get_path("/data"), open_sealed_log(disk, store)?);
+    restore_node(
+        &directory,
+        &sealed_log,
+        inspect_store(&directory, &sealed_log)?,
+    )
+}
+
+pub fn assert_evicts_blocks(disk: &MemoryDisk, store: &Arc<MemoryStore>, blocks: &[Block]) {
     let report = run_worker(disk, store).unwrap();
     // Evicting the last allowed block frees no further file.
     assert!(
@@ -179,10 +179,9 @@ fn the_store_replaces_a_lost_index_manifest_or_disk() {
         disk.remove_tree(format!("/data/{name}")).unwrap();
         assert_evicts_blocks(&disk, &store, &blocks);
     }
-    let restore =
-        |disk: &MemoryDisk| restore_node(disk.get_path("/data"), &*open_sealed_log(disk, &store)?);
+    let restore = |disk: &MemoryDisk| restore_disk(disk, &store);
     crash_at_every_write(&MemoryDisk::new(1), restore, |disk, _| {
-        _ = restore(disk);
+        restore(disk).unwrap();
         assert!(open_node(disk, &store).unwrap().has_blocks(&blocks));
         for path in ["/data/snapshots/current", EVICTED_RUN] {
             assert!(disk.get_path(path).try_exists().unwrap(), "{path}");

@@ -1,21 +1,31 @@
 //! Performs the steps that the [policy](super::policy) selects.
 
+mod connection;
+mod repair;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vatrena_types::Height;
 
+use self::repair::Repair;
 use super::backup::{BackupJob, discard_unused_objects};
 use super::catalog::insert_entry;
-use super::checkpoint::{self, Checkpoint, TierState};
+use super::changes::{ChangeUploader, repair_change};
+use super::checkpoint::{self, Checkpoint, NewestCheckpoint, TierState};
 use super::eviction::Eviction;
+use super::listing::MissingSegmentSearch;
 use super::policy::{ChainMatch, EvictionBounds, Observation, Step, TierConfig, TierPolicy};
 use super::sealed_segment::SegmentBuilder;
-use super::sealer::{UploadQueue, append_blocks, upload_segment};
+use super::sealer::{UploadQueue, append_blocks};
 use crate::disk::DiskPath;
 use crate::manifest::Edit;
-use crate::{DiskSpace, FinalizedLog, HeightStore, Manifest, RecordKey, Result, SealedLog};
+use crate::{
+    DiskSpace, FinalizedLog, HeightStore, Manifest, RecordKey, Result, SealedLog, StoreOwner,
+};
+
+pub use self::connection::StoreFork;
 
 /// The older one replaces a damaged newest one.
 const RETAINED_BACKUP_COUNT: usize = 2;
@@ -42,13 +52,6 @@ pub struct TierReport {
     pub repaired_count: u64,
 }
 
-/// The replacement of a damaged segment.
-struct Repair {
-    builder: SegmentBuilder,
-    last_height: Height,
-    cause: String,
-}
-
 /// The only writer of a node's object store.
 pub struct TierWorker {
     log: Arc<FinalizedLog>,
@@ -59,16 +62,26 @@ pub struct TierWorker {
     /// A copy of the manifest's.
     state: TierState,
     writer_id: u64,
-    has_connected: bool,
+    /// Until then, a late write of an earlier process may add a checkpoint.
+    has_written_checkpoint: bool,
     is_connected: bool,
+    /// The store's newest checkpoint, if `state` reflects it.
+    known_checkpoint: Option<NewestCheckpoint>,
+    recorded_owner: Option<StoreOwner>,
+    /// The highest block that the disk had at the start.
+    disk_height: Height,
+    is_disk_outdated: Option<bool>,
+    changes: ChangeUploader,
     builder: SegmentBuilder,
     unreadable_record: Option<RecordKey>,
-    /// A height at which the store has another block than the node. The worker then writes nothing.
-    forked_height: Option<Height>,
+    /// The worker then writes nothing.
+    fork: Option<StoreFork>,
     uploads: UploadQueue,
     backlog_since: Option<Duration>,
     /// A segment that a read has found damaged, or the next sample.
     sampled_height: Option<Height>,
+    /// Exists while segments are suspect.
+    search: Option<MissingSegmentSearch>,
     repair: Option<Repair>,
     repaired_count: u64,
     snapshot_height: Height,
@@ -89,14 +102,24 @@ impl TierWorker {
             config,
             policy: TierPolicy::new(config),
             writer_id: data_directory.get_disk().generate_random(),
-            has_connected: false,
+            has_written_checkpoint: false,
+            known_checkpoint: None,
+            recorded_owner: None,
+            disk_height: (log.get_block_store().get_heights().get_highest_height()).max(
+                state
+                    .verified_height
+                    .min(state.contents.get_sealed_height()),
+            ),
+            is_disk_outdated: None,
+            changes: ChangeUploader::default(),
             is_connected: false,
             builder: SegmentBuilder::new(state.contents.get_sealed_height() + 1),
             unreadable_record: None,
-            forked_height: None,
+            fork: None,
             uploads: UploadQueue::default(),
             backlog_since: None,
             sampled_height: None,
+            search: None,
             repair: None,
             repaired_count: 0,
             snapshot_height: Height(0),
@@ -139,6 +162,9 @@ impl TierWorker {
             }
         }
         self.builder.is_full(self.config.segment_bytes) && steps.contains(&Step::AppendBlocks)
+            || (self.search.is_some()
+                && self.repair.is_none()
+                && steps.contains(&Step::AdvanceRepair))
             || steps.iter().any(|step| {
                 matches!(
                     step,
@@ -164,8 +190,8 @@ impl TierWorker {
         TierReport {
             location: store.get_location().to_owned(),
             is_readable: store.get_failure().is_none(),
-            failure: (self.forked_height)
-                .map(|height| format!("the store has another block {height} than this node: the chain has forked; keep the store, and follow docs/recovery.md"))
+            failure: (self.fork.as_ref())
+                .map(StoreFork::describe_fork)
                 .or_else(|| self.failure.clone()),
             sealed_height: contents.get_sealed_height(),
             evicted_height: self.log.get_evicted_cursor().height,
@@ -224,7 +250,7 @@ impl TierWorker {
         Observation {
             is_connected: self.is_connected,
             is_executing: results.is_some(),
-            chain: match (self.forked_height, self.find_unverified_height()) {
+            chain: match (&self.fork, self.find_unverified_height()) {
                 (Some(_), _) => ChainMatch::Forked,
                 (None, Some(_)) => ChainMatch::Unverified,
                 (None, None) => ChainMatch::Verified,
@@ -278,9 +304,9 @@ impl TierWorker {
             Step::AdvanceUploads => self.advance_uploads()?,
             Step::SelectSample => {
                 let height_count = self.state.contents.get_sealed_height().0.max(1);
-                self.sampled_height = Some(Height(
-                    1 + self.data_directory.get_disk().generate_random() % height_count,
-                ));
+                let random = self.data_directory.get_disk().generate_random();
+                self.sampled_height = Some(Height(1 + random % height_count));
+                repair_change(&self.sealed_log.store, &self.data_directory, random)?;
             }
             Step::AdvanceRepair => self.advance_repair(get_results())?,
             Step::StartBackup | Step::UploadBackupPart => match self.advance_backup() {
@@ -319,111 +345,24 @@ impl TierWorker {
         eviction.evict_blocks(bounds, space)
     }
 
-    /// Returns the highest own header that shows the hash of a sealed block, which is its own or its parent's, unless
-    /// that block is verified.
-    fn find_unverified_height(&self) -> Option<Height> {
-        let (verified_height, sealed_height) = (
-            self.state.verified_height,
-            self.state.contents.get_sealed_height(),
-        );
-        if verified_height >= sealed_height {
-            return None;
-        }
-        let heights = self.log.get_block_store().get_heights();
-        let mut height = heights.get_highest_height().min(sealed_height + 1);
-        if let Some(gap) = heights.iter_gaps(height).find(|gap| gap.contains(&height)) {
-            height = *gap.start() - 1;
-        }
-        (height > verified_height.max(self.log.get_evicted_cursor().height)).then_some(height)
-    }
-
-    fn compare_chains(&mut self) -> Result<()> {
-        let read_own_header = |height| self.log.get_header(height).ok().flatten();
-        // The failed read of a damaged header has it fetched.
-        let Some(header) = self.find_unverified_height().and_then(read_own_header) else {
-            return Ok(());
-        };
-        let (height, own_hash) = match header.height > self.state.contents.get_sealed_height() {
-            true => (header.height - 1, header.parent),
-            false => (header.height, header.get_hash()),
-        };
-        match self.sealed_log.read_block_hash(height) {
-            // The failed read has started the repair of that segment.
-            Err(error) if error.is_corruption() => Ok(()),
-            Err(error) => Err(error),
-            Ok(hash) if hash == own_hash => self.commit_locally(TierState {
-                verified_height: height,
-                ..self.state.clone()
-            }),
-            Ok(_) => {
-                tracing::error!(
-                    height = height.0,
-                    "the object store has another chain than this node"
-                );
-                self.forked_height = Some(height);
-                Ok(())
-            }
-        }
-    }
-
-    fn connect_store(&mut self) -> Result<()> {
-        let store = &self.sealed_log.clone().store;
-        let store_id = store.check_identity()?;
-        let (number, newest) = checkpoint::read_newest(store)?;
-        let is_ahead = number > self.state.checkpoint_number;
-        if let Some(newest) = newest.as_ref().filter(|_| is_ahead) {
-            if self.has_connected && newest.writer_id != self.writer_id {
-                return Err(store.create_unavailable("another node writes to it; give each node a store of its own, and restart this one"));
-            } else if let Some(member) = newest.member.filter(|&member| {
-                // A restored validator with a new key learns its index only from the log.
-                self.config
-                    .member
-                    .map_or(self.state.store_id.is_none(), |own| own != member)
-            }) {
-                return Err(store.create_unavailable(format!("it belongs to validator {member}")));
-            }
-        }
-        if number != self.state.checkpoint_number || self.state.store_id.is_none() {
-            let recoveries = self.get_manifest().list_recovery_plans();
-            let state = self.state.reconcile_with_store(
-                store_id,
-                number,
-                newest,
-                &recoveries,
-                &self.log.get_evicted_cursor(),
-            );
-            tracing::info!(
-                sealed_height = state.contents.get_sealed_height().0,
-                checkpoint = number,
-                "continuing from the store's newest checkpoint"
-            );
-            self.commit_locally(state)?;
-            *store.store_id.lock() = Some(store_id);
-            self.sealed_log.clear_cache();
-            self.builder = SegmentBuilder::new(self.state.contents.get_sealed_height() + 1);
-            (self.uploads, self.repair, self.backup) = (UploadQueue::default(), None, None);
-            self.forked_height = None;
-        }
-        (self.has_connected, self.is_connected) = (true, true);
-        // A store that is full answers these reads, so only a write shows that it works again.
-        if self.uploads.get_length() == 0 && self.backup.as_ref().is_none_or(BackupJob::is_uploaded)
-        {
-            self.failure = None;
-        }
-        Ok(())
-    }
-
     /// Writes a checkpoint with the contents of `state`, and then commits it to the manifest.
     fn commit_state(&mut self, mut state: TierState) -> Result<()> {
         let checkpoint = Checkpoint {
             writer_id: self.writer_id,
-            member: self.config.member,
+            member: self.config.owner.member,
             recoveries: self.get_manifest().list_recovery_plans(),
             contents: state.contents.clone(),
         };
         checkpoint::write_next(&self.sealed_log.store, state.checkpoint_number, &checkpoint)?;
+        self.has_written_checkpoint = true;
         state.checkpoint_number += 1;
+        let number = state.checkpoint_number;
         self.commit_locally(state)?;
+        self.known_checkpoint = Some(NewestCheckpoint {
+            number,
+            checkpoint: Some(checkpoint),
+            damage: Vec::new(),
+        });
         self.policy.handle_commit();
         self.failure = None;
         Ok(())
@@ -437,7 +376,22 @@ impl TierWorker {
         Ok(())
     }
 
+    /// Makes durable what must precede a segment: its headers on the disk, and its owner and changes in the store.
+    fn prepare_uploads(&mut self) -> Result<()> {
+        let (store, owner) = (&self.sealed_log.store, self.config.owner);
+        self.log.get_block_store().sync_blocks()?;
+        if self.recorded_owner != Some(owner) {
+            store.check_identity()?;
+            owner.claim_store(store, self.recorded_owner)?;
+            self.recorded_owner = Some(owner);
+        }
+        self.changes.upload_changes(store, &self.data_directory)
+    }
+
     fn advance_uploads(&mut self) -> Result<()> {
+        if self.uploads.has_waiting() {
+            self.prepare_uploads()?;
+        }
         self.uploads.poll_uploads(
             &self.sealed_log,
             self.data_directory.get_disk().allows_threads(),
@@ -459,86 +413,6 @@ impl TierWorker {
         self.commit_state(state)?;
         self.uploads.remove_finished();
         Ok(())
-    }
-
-    /// Verifies the suspect segment, or continues its replacement from the staging files, its intact records and peers.
-    fn advance_repair(&mut self, results: &HeightStore) -> Result<()> {
-        let Some(repair) = &mut self.repair else {
-            return self.verify_suspect_segment();
-        };
-        if append_blocks(
-            &mut repair.builder,
-            &self.log,
-            results,
-            repair.last_height,
-            self.config.segment_bytes,
-        )
-        .is_err()
-        {
-            return Ok(());
-        }
-        let Some(segment) = self
-            .repair
-            .take()
-            .and_then(|mut repair| repair.builder.finish_segment())
-        else {
-            return Ok(());
-        };
-        upload_segment(&self.sealed_log, &segment)?;
-        let (mut state, last_height) = (self.state.clone(), segment.entry.last.height);
-        insert_entry(
-            &*self.sealed_log,
-            &mut state.contents.root,
-            segment.first_height,
-            segment.entry,
-        )?;
-        // Damage rarely ends at one object.
-        state.suspect_height = Some(last_height + 1);
-        self.commit_state(state)?;
-        self.sealed_log.clear_cache();
-        self.repaired_count += 1;
-        tracing::info!(
-            first_height = segment.first_height.0,
-            last_height = last_height.0,
-            "wrote a sealed segment again"
-        );
-        Ok(())
-    }
-
-    fn verify_suspect_segment(&mut self) -> Result<()> {
-        let height = self
-            .state
-            .suspect_height
-            .or_else(|| self.sampled_height.take());
-        let leaf = height.and_then(|height| self.sealed_log.find_leaf(RecordKey::Header(height)));
-        // Replacing an object loses nothing, so any failure counts while the store itself answers.
-        if let Some(leaf) = leaf
-            && let Err(error) = self.sealed_log.verify_leaf(&leaf)
-        {
-            self.sealed_log.store.get_failure().map_or(Ok(()), Err)?;
-            tracing::warn!(%error, "repairing a sealed segment");
-            let (first_height, last_height) = leaf.heights.into_inner();
-            self.set_suspect_height(Some(first_height))?;
-            self.repair = Some(Repair {
-                builder: SegmentBuilder::new(first_height),
-                last_height,
-                cause: error.to_string(),
-            });
-            return Ok(());
-        }
-        // The cache may have what a faulty transfer has returned.
-        self.sealed_log.clear_cache();
-        self.set_suspect_height(None)
-    }
-
-    fn set_suspect_height(&mut self, suspect_height: Option<Height>) -> Result<()> {
-        match suspect_height == self.state.suspect_height {
-            true => Ok(()),
-            false => self.commit_locally(TierState {
-                suspect_height,
-                ..self.state.clone()
-            }),
-        }
     }
 
     fn advance_backup(&mut self) -> Result<()> {

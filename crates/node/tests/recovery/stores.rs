@@ -1,0 +1,545 @@
+//! Seeded recoveries from disks and object stores, which are old, lost, damaged or slow.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use rand::{prelude::*, rngs::StdRng};
+use vatrena_ledger::{Certificates, create_state_header};
+use vatrena_node::recovery::{StoppedNode, apply_decision, inspect_node};
+use vatrena_recovery::{
+    Decision, DecisionError, Report, decide_recovery, decide_without_unverified,
+};
+use vatrena_storage::{
+    BatchStore, BatchWriter, BlockStore, DiskSpace, FinalizedLog, LogCursor, ResultStore,
+    SealedLog, StoreOwner, TierConfig, TierWorker, create_directory, initialize_store,
+    inspect_store, restore_node, write_atomically,
+};
+use vatrena_testkit::MemoryStore;
+use vatrena_types::{BatchId, Digest, Height, encode, testing::derive_key};
+
+use crate::{
+    create_chain,
+    history::{Block, MAX_VALIDATOR_COUNT, VALIDATOR_COUNT, extend_chain},
+    node_disk::NodeDisk,
+};
+
+const SEGMENT_BYTES: u32 = 4_000;
+
+struct StoringNode {
+    files: NodeDisk,
+    store: Arc<MemoryStore>,
+}
+
+struct RunningNode {
+    log: Arc<FinalizedLog>,
+    writer: BatchWriter,
+    results: ResultStore,
+    unassembled_ids: BTreeSet<BatchId>,
+    worker: TierWorker,
+}
+
+fn create_owner() -> StoreOwner {
+    StoreOwner {
+        member: None,
+        key: derive_key("node").get_public_key(),
+    }
+}
+
+impl StoringNode {
+    fn create_empty(seed: u64, index: usize) -> Self {
+        let node = Self {
+            files: NodeDisk::create_empty(seed, index),
+            store: Arc::default(),
+        };
+        initialize_store(&node.open_sealed_log()).unwrap();
+        node
+    }
+
+    fn open_sealed_log(&self) -> Arc<SealedLog> {
+        let chain_id = Block::create_genesis().network.genesis.compute_chain_id();
+        SealedLog::open(self.files.get_path("data"), self.store.clone(), chain_id).unwrap()
+    }
+
+    fn get_stopped(&self) -> StoppedNode {
+        StoppedNode {
+            store: Some(self.store.clone()),
+            owner: Some(create_owner()),
+            ..self.files.get_stopped()
+        }
+    }
+
+    fn start_node(&self) -> RunningNode {
+        let get_path = |name| self.files.get_path("data").join(name);
+        let blocks =
+            BlockStore::open_with_segment_bytes(get_path("blocks"), SEGMENT_BYTES).unwrap();
+        let (writer, reader, recovered) = BatchStore::open_with_segment_bytes(
+            get_path("batches"),
+            MAX_VALIDATOR_COUNT,
+            SEGMENT_BYTES,
+        )
+        .unwrap();
+        let unassembled = recovered
+            .pending
+            .into_iter()
+            .chain(reader.list_quarantined());
+        let log = Arc::new(FinalizedLog::new(
+            blocks,
+            reader,
+            recovered.assembled_height,
+            0,
+        ));
+        let (results, sealed_log) = (
+            ResultStore::open(get_path("results")).unwrap(),
+            self.open_sealed_log(),
+        );
+        log.attach_sealed_log(Some(&sealed_log));
+        results
+            .get_height_store()
+            .attach_sealed_log(Some(&sealed_log));
+        let config = TierConfig {
+            owner: create_owner(),
+            segment_bytes: SEGMENT_BYTES.into(),
+            seal_interval: Duration::from_secs(1),
+            backup_interval: Duration::from_secs(1),
+            verify_interval: Duration::from_secs(1 << 20),
+        };
+        RunningNode {
+            worker: TierWorker::new(log.clone(), config).unwrap(),
+            unassembled_ids: unassembled
+                .map(|(signed, _)| signed.header.compute_id())
+                .collect(),
+            log,
+            writer,
+            results,
+        }
+    }
+
+    /// Stores `blocks`. Only with `is_assembled` do they continue the node's log.
+    fn write_blocks(&self, blocks: &[Block], is_assembled: bool) {
+        let mut node = self.start_node();
+        for block in blocks {
+            self.files.write_changes("data/changes", block);
+            node.log
+                .get_block_store()
+                .put_block(&block.to_finalized())
+                .unwrap();
+            for batch in &block.batches {
+                let (location, id) = (node.writer.append_batch(batch).unwrap(), batch.get_id());
+                if is_assembled {
+                    node.writer.mark_ordered(id.lane, id.height, location);
+                }
+            }
+            if is_assembled {
+                let cursor = LogCursor::from(&block.header);
+                node.writer
+                    .write_checkpoint(cursor.height, &cursor.lane_heights)
+                    .unwrap();
+                let certificates = Certificates {
+                    results: block.certify_results().into(),
+                    state: None,
+                };
+                node.results.write_record(&certificates, &[]).unwrap();
+            }
+        }
+        node.writer.sync_batches().unwrap();
+        node.log.get_block_store().sync_blocks().unwrap();
+        node.results.sync_records().unwrap();
+    }
+
+    /// Seals the whole log, which ends with `last`. With `evicts`, a restart begins at that block.
+    fn seal_blocks(&self, last: &Block, evicts: bool) {
+        let height = last.header.height;
+        let state = last
+            .network
+            .certify_statement(create_state_header(&last.header, Digest::ZERO));
+        let names = [
+            "snapshots/current".to_owned(),
+            format!("sequence-index/1-{height}.run"),
+        ];
+        for path in names
+            .iter()
+            .filter(|_| evicts)
+            .map(|name| self.files.get_path("data").join(name))
+        {
+            create_directory(path.get_parent()).unwrap();
+            write_atomically(path, &encode(&(0_u8, &state))).unwrap();
+        }
+        let mut node = self.start_node();
+        for second in 0..3 * height.0 + 6 {
+            let results = Some(node.results.get_height_store());
+            node.worker
+                .run_round(Duration::from_secs(second), results, DiskSpace::default());
+        }
+        assert_eq!(
+            node.worker.create_report(Duration::ZERO).sealed_height,
+            height
+        );
+    }
+
+    fn delete_data(&self) {
+        self.files.disk.remove_tree("/node/data").unwrap();
+    }
+
+    /// Returns false if the store has no block.
+    fn restore_data(&self) -> bool {
+        let (sealed_log, directory) = (self.open_sealed_log(), self.files.get_path("data"));
+        let inspection = inspect_store(&directory, &sealed_log).unwrap();
+        restore_node(directory, &sealed_log, inspection).is_ok()
+    }
+
+    fn inspect_files(&self, verified_bytes: u64) -> anyhow::Result<Report> {
+        inspect_node(&self.get_stopped(), self.files.member, verified_bytes, &[])
+    }
+
+    fn apply_decision(&self, decision: &Decision) -> anyhow::Result<()> {
+        apply_decision(
+            &self.get_stopped(),
+            self.files.member,
+            decision.clone(),
+            false,
+        )
+        .map(drop)
+    }
+
+    /// Deletes or damages up to two segments, and perhaps checkpoints. Returns the heights of the intact segments.
+    fn damage_store(&self, random: &mut StdRng, allows_bit_flips: bool) -> BTreeSet<u64> {
+        let mut names = self.store.list_names("log/");
+        names.shuffle(random);
+        let mut damaged_names = names.split_off(
+            names
+                .len()
+                .saturating_sub(*[0, 0, 1, 2].choose(random).unwrap()),
+        );
+        let checkpoint_names = self.store.list_names("checkpoints/").into_iter().rev();
+        damaged_names.extend(checkpoint_names.take(*[0, 0, 1, 4].choose(random).unwrap()));
+        for name in damaged_names {
+            println!("damaging {name}");
+            match allows_bit_flips && random.random() {
+                true => self
+                    .store
+                    .damage_object(&name, random.random_range(0..1 << 20)),
+                false => _ = self.store.objects.lock().remove(&name),
+            }
+        }
+        let parse_heights = |name: &String| {
+            let mut fields = name
+                .rsplit('/')
+                .next()
+                .unwrap()
+                .split('-')
+                .map(str::parse::<u64>);
+            fields.next().unwrap().unwrap()..=fields.next().unwrap().unwrap()
+        };
+        names.iter().flat_map(parse_heights).collect()
+    }
+
+    /// Gives the node a random part of `chain`. Returns the heights that its disk or its store has intact.
+    fn draw_history(
+        &mut self,
+        random: &mut StdRng,
+        chain: &[Block],
+        allows_bit_flips: bool,
+    ) -> BTreeSet<u64> {
+        let last_height = chain.len() - 1;
+        let sealed_height = last_height.saturating_sub(random.random_range(0..5)).max(1);
+        let copied_height = random.random_range(1..=sealed_height);
+        self.write_blocks(&chain[1..=copied_height], true);
+        if random.random() {
+            self.seal_blocks(&chain[copied_height], false);
+        }
+        let old_disk = self.files.disk.copy_disk(random.random());
+        self.write_blocks(&chain[copied_height + 1..=sealed_height], true);
+        self.seal_blocks(&chain[sealed_height], random.random());
+        let evicted_height = self.start_node().log.get_evicted_cursor().height.0;
+        let later_blocks =
+            &chain[sealed_height + 1..=random.random_range(sealed_height..=last_height)];
+        let mut heights =
+            BTreeSet::from_iter(later_blocks.iter().map(|block| block.header.height.0));
+        let disk_fault = random.random_range(0..4);
+        println!(
+            "copied {copied_height}, evicted {evicted_height}, sealed {sealed_height}, {} later blocks, disk fault {disk_fault}",
+            later_blocks.len()
+        );
+        match disk_fault {
+            0 => {
+                self.files.disk = old_disk;
+                self.write_blocks(later_blocks, false);
+                // These blocks have no results, so only a commit certificate proves them.
+                let unproven = later_blocks
+                    .iter()
+                    .rev()
+                    .take_while(|block| !block.is_certified);
+                unproven.for_each(|block| _ = heights.remove(&block.header.height.0));
+                heights.extend(1..=copied_height as u64);
+            }
+            1 => heights.clear(),
+            _ => {
+                self.write_blocks(later_blocks, true);
+                heights.extend(evicted_height + 1..=sealed_height as u64);
+            }
+        }
+        heights.extend(self.damage_store(random, allows_bit_flips));
+        match disk_fault {
+            1 => {
+                self.delete_data();
+                self.restore_data();
+            }
+            2 => self.files.disk.remove_tree("/node/data/manifest").unwrap(),
+            _ => {}
+        }
+        heights
+    }
+
+    /// Returns the hashes of the headers and the digests of the batches of `chain` that the started node can serve.
+    fn list_served_digests(&self, chain: &[Block]) -> BTreeSet<Digest> {
+        let mut node = self.start_node();
+        node.worker
+            .run_round(Duration::ZERO, None, DiskSpace::default());
+        let mut digests = BTreeSet::from_iter(node.unassembled_ids.iter().map(|id| id.digest));
+        for block in chain {
+            digests.extend(
+                node.log
+                    .get_header(block.header.height)
+                    .unwrap()
+                    .map(|header| header.get_hash()),
+            );
+            let read_batch = |id: BatchId| node.log.read_batch(id.lane, id.height).ok();
+            let batches = block
+                .batches
+                .iter()
+                .filter_map(|batch| read_batch(batch.get_id()));
+            digests.extend(batches.map(|batch| batch.get_id().digest));
+        }
+        digests
+    }
+}
+
+fn create_nodes(seed: u64) -> Vec<StoringNode> {
+    (0..VALIDATOR_COUNT)
+        .map(|index| StoringNode::create_empty(seed + index as u64, index))
+        .collect()
+}
+
+fn inspect_nodes(nodes: &[StoringNode]) -> Vec<Report> {
+    nodes
+        .iter()
+        .map(|node| node.inspect_files(u64::MAX).unwrap())
+        .collect()
+}
+
+/// Returns whether the decision has abandoned a block that some node has.
+fn check_seed(seed: u64) -> bool {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let block_count = random.random_range(2..20);
+    let chain = extend_chain(random, vec![Block::create_genesis()], block_count);
+    let (mut nodes, mut heights) = (create_nodes(random.random::<u32>().into()), BTreeSet::new());
+    // Only a read finds a flipped bit.
+    let verified_bytes = *[0, u64::MAX].choose(random).unwrap();
+    for node in &mut nodes[..random.random_range(1..=2)] {
+        heights.extend(node.draw_history(random, &chain, verified_bytes > 0));
+    }
+    let mut reports = Vec::new();
+    for node in &nodes {
+        let (objects, mutation_count) = (
+            node.store.objects.lock().clone(),
+            node.files.disk.get_mutation_count(),
+        );
+        let report = node.inspect_files(verified_bytes).unwrap();
+        *node.store.timeout_countdown.lock() = Some(random.random_range(0..40));
+        let slow_report = node.inspect_files(verified_bytes).ok();
+        *node.store.timeout_countdown.lock() = None;
+        assert!(
+            slow_report.is_none_or(|slow_report| slow_report == report),
+            "a timeout has changed the report"
+        );
+        assert!(
+            *node.store.objects.lock() == objects
+                && node.files.disk.get_mutation_count() == mutation_count
+        );
+        reports.push(report);
+    }
+    let required_height = (1..).take_while(|height| heights.contains(height)).count();
+    let (decision, abandoned, unverified) =
+        match decide_without_unverified(&chain[0].network.genesis, &reports, None) {
+            Err(DecisionError::NoBlock) if required_height == 0 => return true,
+            result => result.unwrap(),
+        };
+    let agreed_chain = &chain[1..=decision.agreed.height.0 as usize];
+    assert!(
+        agreed_chain.len() >= required_height,
+        "{} of {required_height} blocks are kept",
+        agreed_chain.len()
+    );
+    let is_abandoning = heights
+        .last()
+        .is_some_and(|&height| decision.agreed.height < height);
+    assert!(
+        !is_abandoning || !abandoned.is_empty() || !unverified.is_empty(),
+        "a block is abandoned silently"
+    );
+    let mut digests = BTreeSet::new();
+    for node in &nodes {
+        node.apply_decision(&decision).unwrap();
+        node.files.disk.lose_power();
+        digests.extend(node.list_served_digests(agreed_chain));
+    }
+    for block in agreed_chain {
+        let mut expected = block
+            .batches
+            .iter()
+            .map(|batch| batch.get_id().digest)
+            .chain([block.header.get_hash()]);
+        assert!(
+            expected.all(|digest| digests.contains(&digest)),
+            "no node serves block {}",
+            block.header.height
+        );
+    }
+    is_abandoning
+}
+
+/// `RECOVERY_SEED_FACTOR` multiplies the number of seeds.
+#[test]
+fn recovery_keeps_every_block_that_a_disk_or_a_store_has() {
+    let factor = std::env::var("RECOVERY_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
+    let seeds = (0..150 * factor).inspect(|seed| println!("seed {seed}"));
+    let abandoning_count = seeds.filter(|&seed| check_seed(seed)).count() as u64;
+    assert!(
+        (5 * factor..75 * factor).contains(&abandoning_count),
+        "{abandoning_count}"
+    );
+}
+
+/// Returns nodes of which the first has sealed `chain`, and has lost its disk.
+fn lose_sealed_disk(chain: &[Block]) -> Vec<StoringNode> {
+    let nodes = create_nodes(0);
+    nodes[0].write_blocks(&chain[1..], true);
+    nodes[0].seal_blocks(chain.last().unwrap(), false);
+    nodes[0].delete_data();
+    nodes
+}
+
+#[test]
+fn blocks_of_an_unknown_epoch_are_refused_and_named() {
+    let (random, mut chain) = (&mut StdRng::seed_from_u64(0), create_chain(3));
+    for is_boundary in [true, false, false, false] {
+        chain.push(chain.last().unwrap().create_child(random, is_boundary));
+    }
+    let nodes = lose_sealed_disk(&chain);
+    // As in a store of 0.6.0.
+    nodes[0]
+        .store
+        .objects
+        .lock()
+        .retain(|name, _| !name.starts_with("changes/"));
+    assert!(nodes[0].restore_data());
+    let error =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("member-0: no known committee has signed its certificate of block 7"),
+        "{error}"
+    );
+}
+
+#[test]
+fn unreadable_last_segment_is_refused_and_named() {
+    let chain = create_chain(8);
+    let nodes = lose_sealed_disk(&chain);
+    let (store, name) = (
+        &nodes[0].store,
+        nodes[0].store.list_names("log/").pop().unwrap(),
+    );
+    store
+        .objects
+        .lock()
+        .retain(|name, _| !name.starts_with("checkpoints/"));
+    store.damage_object(&name, 9);
+    assert!(nodes[0].restore_data());
+    let error =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap_err();
+    assert!(error.to_string().contains(&name), "{error}");
+}
+
+#[test]
+fn node_whose_store_has_unreported_blocks_is_refused() {
+    let chain = create_chain(8);
+    let nodes = lose_sealed_disk(&chain);
+    nodes[1].write_blocks(&chain[1..=5], true);
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes[1..]), None).unwrap();
+    assert!(
+        nodes[0]
+            .apply_decision(&decision)
+            .unwrap_err()
+            .to_string()
+            .contains("--abandon-unreported")
+    );
+}
+
+#[test]
+fn other_chain_of_a_store_is_a_fork_and_supplies_no_record() {
+    let (random, chain) = (&mut StdRng::seed_from_u64(1), create_chain(8));
+    let mut own_chain = chain[..=4].to_vec();
+    for _ in 0..2 {
+        own_chain.push(own_chain.last().unwrap().create_child(random, false));
+    }
+    let (nodes, genesis) = (lose_sealed_disk(&chain), &chain[0].network.genesis);
+    nodes[0].write_blocks(&own_chain[1..], true);
+    let mut node = nodes[0].start_node();
+    (0..2).for_each(|_| {
+        _ = node
+            .worker
+            .run_round(Duration::ZERO, None, DiskSpace::default())
+    });
+    let certificate = node.worker.get_fork().unwrap().certificate.clone().unwrap();
+    assert_eq!(certificate.statement.block_hash, chain[6].header.get_hash());
+    assert_eq!(
+        node.log.get_sealed_log().unwrap().get_sealed_height(),
+        Height(0)
+    );
+    drop(node);
+
+    let reports = inspect_nodes(&nodes);
+    let Err(DecisionError::Fork(chains)) = decide_recovery(genesis, &reports, None) else {
+        panic!("the store's chain is not in the report");
+    };
+    assert_eq!(
+        Vec::from_iter(chains.iter().map(|chain| chain.height.0)),
+        [8, 6]
+    );
+    let (decision, abandoned) = decide_recovery(genesis, &reports, Some(chains[1].hash)).unwrap();
+    assert_eq!((decision.agreed.height, abandoned.len()), (Height(6), 1));
+    nodes[0].apply_decision(&decision).unwrap();
+    // The recovery has settled this fork, so the node does not stop again.
+    let mut node = nodes[0].start_node();
+    (0..2).for_each(|_| {
+        _ = node
+            .worker
+            .run_round(Duration::ZERO, None, DiskSpace::default())
+    });
+    assert!(node.worker.get_fork().unwrap().certificate.is_none());
+    assert_eq!(node.worker.is_disk_outdated(), Some(false));
+}
+
+#[test]
+fn decision_completes_the_directory_of_a_node_that_was_restored_after_it() {
+    let (random, chain) = (&mut StdRng::seed_from_u64(0), create_chain(4));
+    let nodes = create_nodes(0);
+    nodes[0].write_blocks(&chain[1..], true);
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    nodes[0].apply_decision(&decision).unwrap();
+    nodes[0].seal_blocks(&chain[4], false);
+    let restored = StoringNode {
+        files: NodeDisk::create_empty(random.random(), 0),
+        store: nodes[0].store.clone(),
+    };
+    assert!(restored.restore_data());
+    restored.apply_decision(&decision).unwrap();
+    assert_eq!(
+        restored.files.read_genesis().recoveries.to_vec(),
+        decision.list_records()
+    );
+    assert!(crate::has_lost_data(&restored.files));
+}

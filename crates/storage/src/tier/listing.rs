@@ -1,0 +1,206 @@
+//! Compares the store's listing of `log/` with the tree: a segment may be missing from either.
+//!
+//! A segment is *unlisted* if its checkpoint is damaged or lost, or if the node stopped before it wrote one.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use vatrena_types::{BlockHeader, Digest, Height, get_recovery_number};
+
+use super::catalog::{Entry, SegmentName, SegmentRef, Target, get_segment_directory};
+use super::remote_store::RemoteStore;
+use crate::{LogCursor, RecordKey, Result, SealedLog};
+
+/// Finds the entries of the tree whose objects do not exist, with about one request per catalog.
+pub(super) struct MissingSegmentSearch {
+    pub next_height: Height,
+    /// A directory, and its objects.
+    listing: Option<(String, BTreeSet<String>)>,
+}
+
+impl MissingSegmentSearch {
+    pub fn new(next_height: Height) -> Self {
+        Self {
+            next_height,
+            listing: None,
+        }
+    }
+
+    pub fn is_finished(&self, sealed_log: &SealedLog) -> bool {
+        self.next_height > sealed_log.get_sealed_height()
+    }
+
+    /// Checks the next entry, and returns its heights if it is missing.
+    pub fn check_next_entry(
+        &mut self,
+        sealed_log: &SealedLog,
+    ) -> Result<Option<RangeInclusive<Height>>> {
+        let Some(leaf) = sealed_log.find_leaf(RecordKey::Header(self.next_height)) else {
+            self.next_height = Height::MAX;
+            return Ok(None);
+        };
+        let is_present = match leaf.segment {
+            Ok(segment) => self.contains_segment(&sealed_log.store, &segment)?,
+            Err(error) if error.is_corruption() => false,
+            Err(error) => return Err(error),
+        };
+        self.next_height = *leaf.heights.end() + 1;
+        Ok((!is_present).then_some(leaf.heights))
+    }
+
+    fn contains_segment(&mut self, store: &RemoteStore, segment: &SegmentRef) -> Result<bool> {
+        let directory = get_segment_directory(segment.first_height);
+        let (_, names) = match self.listing.take() {
+            Some(listing) if listing.0 == directory => self.listing.insert(listing),
+            _ => {
+                let names = BTreeSet::from_iter(store.list_objects(&directory)?);
+                // An unmounted store lists nothing.
+                store.check_identity()?;
+                self.listing.insert((directory, names))
+            }
+        };
+        Ok(names.contains(&segment.get_name()))
+    }
+}
+
+/// Returns the segments that end above `height`, in ascending order.
+fn list_later_segments(store: &RemoteStore, height: Height) -> Result<Vec<SegmentName>> {
+    let mut segments = Vec::new();
+    // A segment is in the directory of its first block.
+    for directory in SegmentName::iter_directories_around(height) {
+        let names = store.list_objects(&directory)?;
+        if names.is_empty() && directory > get_segment_directory(height + 1) {
+            break;
+        }
+        segments.extend(
+            names
+                .iter()
+                .filter_map(|name| SegmentName::parse_name(name)),
+        );
+    }
+    store.check_identity()?;
+    segments.retain(|segment| segment.last_height > height);
+    segments.sort_unstable();
+    Ok(segments)
+}
+
+/// Returns the segment with its first and its last header, or `None` if those precede the recovery
+/// `recovery_number`, which may have abandoned them.
+fn open_segment(
+    sealed_log: &SealedLog,
+    name: &SegmentName,
+    recovery_number: u16,
+) -> Result<Option<(SegmentRef, [BlockHeader; 2])>> {
+    let (segment, headers) = sealed_log.store.read_replaceable(&name.format_name(), || {
+        let segment = sealed_log.read_segment_ref(name)?;
+        let read_header = |height| Ok(sealed_log.read_block_of(&segment, height)?.header);
+        Ok((
+            segment,
+            [
+                read_header(name.first_height)?,
+                read_header(name.last_height)?,
+            ],
+        ))
+    })?;
+    let is_current = |header: &BlockHeader| get_recovery_number(header.view) >= recovery_number;
+    Ok(headers.iter().any(is_current).then_some((segment, headers)))
+}
+
+/// Returns whether the store has a segment with a block above `height` that no recovery may have abandoned.
+pub(super) fn has_later_segment(
+    sealed_log: &SealedLog,
+    height: Height,
+    recovery_number: u16,
+) -> Result<bool> {
+    for name in list_later_segments(&sealed_log.store, height)? {
+        match open_segment(sealed_log, &name, recovery_number) {
+            Ok(None) => {}
+            Err(error) if error.is_corruption() && recovery_number > 0 => {}
+            Err(error) if !error.is_corruption() => return Err(error),
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+/// Blocks that a store has, or has had, and that cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnreadableBlocks {
+    pub last_height: Height,
+    pub cause: String,
+}
+
+/// Appends the unlisted segments to `root`, and makes that the root of `sealed_log`. Returns the unusable ones above
+/// its new end.
+pub(super) fn append_unlisted_segments(
+    sealed_log: &SealedLog,
+    root: &mut Vec<Entry>,
+    recovery_number: u16,
+) -> Result<Vec<UnreadableBlocks>> {
+    sealed_log.set_root(root.clone());
+    let mut unreadable = Vec::new();
+    for name in list_later_segments(&sealed_log.store, sealed_log.get_sealed_height())? {
+        if name.last_height <= sealed_log.get_sealed_height() {
+            continue;
+        }
+        match append_segment(sealed_log, root, &name, recovery_number) {
+            Err(error) if error.is_corruption() => unreadable.push(UnreadableBlocks {
+                last_height: name.last_height,
+                cause: error.to_string(),
+            }),
+            result => result?,
+        }
+        sealed_log.set_root(root.clone());
+    }
+    unreadable.retain(|blocks| blocks.last_height > sealed_log.get_sealed_height());
+    Ok(unreadable)
+}
+
+fn append_segment(
+    sealed_log: &SealedLog,
+    root: &mut Vec<Entry>,
+    name: &SegmentName,
+    recovery_number: u16,
+) -> Result<()> {
+    let Some((segment, [first, last])) = open_segment(sealed_log, name, recovery_number)? else {
+        return Ok(());
+    };
+    let end_height = sealed_log.get_sealed_height();
+    if first.height > end_height + 1 {
+        // The blocks in between count as a lost catalog, so they are repaired from peers.
+        let lane_heights = first
+            .lanes
+            .iter()
+            .map(|entry| entry.get_heights().start() - 1);
+        root.push(Entry {
+            last: LogCursor {
+                height: first.height - 1,
+                lane_heights: lane_heights.collect(),
+            },
+            target: Target::Catalog {
+                level: 1,
+                digest: Digest::ZERO,
+            },
+        });
+    } else if end_height > 0 {
+        let has_other_parent = sealed_log.read_block(end_height).and_then(|parent| {
+            let child = sealed_log.read_block_of(&segment, end_height + 1)?;
+            Ok(child.header.parent != parent.header.get_hash())
+        });
+        match has_other_parent {
+            Ok(true) => {
+                let reason = format!("it does not continue block {end_height}");
+                return Err(sealed_log
+                    .store
+                    .create_corrupt(&segment.get_name(), &reason));
+            }
+            Err(error) if !error.is_corruption() => return Err(error),
+            _ => {}
+        }
+    }
+    root.push(Entry {
+        last: LogCursor::from(&last),
+        target: Target::Segment(segment),
+    });
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! The search for damaged and missing segments, and their replacement.
+
+use vatrena_types::Height;
+
+use super::TierWorker;
+use crate::tier::catalog::insert_entry;
+use crate::tier::checkpoint::TierState;
+use crate::tier::listing::MissingSegmentSearch;
+use crate::tier::sealed_segment::SegmentBuilder;
+use crate::tier::sealer::{append_blocks, upload_segment};
+use crate::{HeightStore, RecordKey, Result};
+
+/// One step looks for this many segments, and so reads at most a few catalogs.
+const SEARCHED_ENTRY_COUNT: usize = 64;
+
+/// The replacement of a damaged segment.
+pub(super) struct Repair {
+    builder: SegmentBuilder,
+    pub last_height: Height,
+    pub cause: String,
+}
+
+impl TierWorker {
+    /// Verifies the suspect segment, or continues its replacement from the staging files, its intact records and peers.
+    pub(super) fn advance_repair(&mut self, results: &HeightStore) -> Result<()> {
+        let Some(repair) = &mut self.repair else {
+            return self.verify_suspect_segment();
+        };
+        if append_blocks(
+            &mut repair.builder,
+            &self.log,
+            results,
+            repair.last_height,
+            self.config.segment_bytes,
+        )
+        .is_err()
+        {
+            return Ok(());
+        }
+        let Some(segment) = self
+            .repair
+            .take()
+            .and_then(|mut repair| repair.builder.finish_segment())
+        else {
+            return Ok(());
+        };
+        upload_segment(&self.sealed_log, &segment)?;
+        let (mut state, last_height) = (self.state.clone(), segment.entry.last.height);
+        insert_entry(
+            &*self.sealed_log,
+            &mut state.contents.root,
+            segment.first_height,
+            segment.entry,
+        )?;
+        // Damage rarely ends at one object.
+        state.suspect_height = Some(last_height + 1);
+        self.commit_state(state)?;
+        self.sealed_log.clear_cache();
+        self.repaired_count += 1;
+        tracing::info!(
+            first_height = segment.first_height.0,
+            last_height = last_height.0,
+            "wrote a sealed segment again"
+        );
+        Ok(())
+    }
+
+    /// Returns the height of the next segment to verify. Of the suspect ones, that is the first, each that follows a
+    /// damaged one, and each that is missing.
+    fn select_suspect_height(&mut self) -> Result<Option<Height>> {
+        let Some(suspect_height) = self.state.suspect_height else {
+            return Ok(self.sampled_height.take());
+        };
+        let search = self
+            .search
+            .get_or_insert_with(|| MissingSegmentSearch::new(Height(0)));
+        if search.next_height < suspect_height {
+            return Ok(Some(suspect_height));
+        }
+        for _ in 0..SEARCHED_ENTRY_COUNT {
+            if let Some(heights) = search.check_next_entry(&self.sealed_log)? {
+                // The failure of a later step must not skip the segment.
+                search.next_height = *heights.start();
+                return Ok(Some(*heights.start()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn verify_suspect_segment(&mut self) -> Result<()> {
+        let height = self.select_suspect_height()?;
+        let leaf = height.and_then(|height| self.sealed_log.find_leaf(RecordKey::Header(height)));
+        // Replacing an object loses nothing, so any failure counts while the store itself answers.
+        if let Some(leaf) = &leaf
+            && let Err(error) = self.sealed_log.verify_leaf(leaf)
+        {
+            self.sealed_log.store.get_failure().map_or(Ok(()), Err)?;
+            tracing::warn!(%error, "repairing a sealed segment");
+            let (first_height, last_height) = leaf.heights.clone().into_inner();
+            self.set_suspect_height(Some(first_height))?;
+            self.search = None;
+            self.repair = Some(Repair {
+                builder: SegmentBuilder::new(first_height),
+                last_height,
+                cause: error.to_string(),
+            });
+            return Ok(());
+        }
+        if let Some(leaf) = leaf {
+            // The cache may have what a faulty transfer has returned.
+            self.sealed_log.clear_cache();
+            // The segment may be newer than the search's listing.
+            self.search = self
+                .search
+                .take()
+                .map(|_| MissingSegmentSearch::new(*leaf.heights.end() + 1));
+        }
+        if self
+            .search
+            .as_ref()
+            .is_none_or(|search| search.is_finished(&self.sealed_log))
+        {
+            self.set_suspect_height(None)?;
+            self.search = None;
+        }
+        Ok(())
+    }
+
+    fn set_suspect_height(&mut self, suspect_height: Option<Height>) -> Result<()> {
+        match suspect_height == self.state.suspect_height {
+            true => Ok(()),
+            false => self.commit_locally(TierState {
+                suspect_height,
+                ..self.state.clone()
+            }),
+        }
+    }
+}
