@@ -196,7 +196,8 @@ def test_settled_sequence_with_other_details_is_unknown(devnet: Path) -> None:
         attempt = client.sign_operation(key, "alice", 901, Pay("bob", "EUR", 100), details=details)
         with pytest.raises(OutcomeUnknownError, match="may be this one"):
             client.cancel_transaction(key, attempt)
-        assert send_attempt(remittance="June") is Outcome.SEQUENCE_USED
+        with pytest.raises(WithheldError, match="may be this one"):
+            send_attempt(remittance="June")
         assert send_attempt(amount="2") is Outcome.SEQUENCE_USED
 
 

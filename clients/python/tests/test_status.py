@@ -7,10 +7,11 @@ from typing import Any
 
 import pytest
 from conftest import REPOSITORY
+from conftest import VECTORS as GENESIS_VECTORS
 
 from vatrena import (
+    Genesis,
     Outcome,
-    Pay,
     SecretKey,
     Settlement,
     SettlementReceipt,
@@ -19,7 +20,6 @@ from vatrena import (
 )
 from vatrena._details_codec import EPOCH
 from vatrena._signing import sign_cancellation
-from vatrena._similarity import may_be_paid_by
 from vatrena.certificate import ResultCertificate, ResultHeader
 from vatrena.merkle import MerklePath
 from vatrena.outcome import SettlementProof
@@ -40,6 +40,12 @@ def decode_transaction(index: int) -> Transaction:
     return Transaction.decode_bytes(bytes.fromhex(VECTORS["transactions"][index]))
 
 
+def create_genesis(version: int) -> Genesis:
+    genesis = Genesis.parse_toml(GENESIS_VECTORS["genesis"]["toml"])
+    assert genesis.find_settling_member("member-2.EUR") is not None
+    return replace(genesis, version=version)
+
+
 def create_receipt(vector: dict[str, Any]) -> SettlementReceipt:
     header = ResultHeader(vector["height"], bytes(32), vector["timestamp_ms"], bytes(32))
     path = MerklePath(0, 1, ())
@@ -57,25 +63,28 @@ def format_status(result: Settlement | WithheldError) -> str:
 
 @pytest.mark.parametrize("case", VECTORS["cases"], ids=lambda case: case["name"])
 def test_status_equals_that_of_the_rust_library(case: dict[str, Any]) -> None:
-    payment, version = decode_transaction(case["payment"]), case["genesis_version"]
+    payment, genesis = decode_transaction(case["payment"]), create_genesis(case["genesis_version"])
     horizon = EPOCH + timedelta(days=case["horizon"])
     receipts = list(map(create_receipt, case["receipts"]))
     if case["own"] is None:
-        result = compute_past_status(payment, receipts, horizon, version)
+        result = compute_past_status(payment, receipts, horizon, genesis)
     else:
         own = create_receipt(case["own"])
         answer = Answer(
             own, [receipt for receipt in receipts if Answer(own).is_holder(receipt, horizon)]
         )
         answer.check_relations(payment, horizon)
-        result = compute_status(payment, answer, version)
+        result = compute_status(payment, answer, genesis)
     assert format_status(result) == case["status"]
 
 
 def test_status_of_a_lookup_equals_that_of_the_rust_library() -> None:
     receipts = [create_receipt(lookup["receipt"]) for lookup in VECTORS["lookups"]]
     assert any(isinstance(receipt.transaction.body.operation, ReserveId) for receipt in receipts)
-    statuses = [format_status(compute_stored_status(Answer(receipt), 5)) for receipt in receipts]
+    genesis = create_genesis(5)
+    statuses = [
+        format_status(compute_stored_status(Answer(receipt), genesis)) for receipt in receipts
+    ]
     assert statuses == [lookup["status"] for lookup in VECTORS["lookups"]]
 
 
@@ -86,20 +95,6 @@ def test_cancellation_equals_that_of_the_rust_library(vector: dict[str, int]) ->
     assert cancellation.body.operation == expected.body.operation
     assert cancellation.details == expected.details
     assert cancellation.business_date == expected.business_date
-
-
-def test_a_settlement_account_may_stand_for_a_customers_account() -> None:
-    transactions = map(decode_transaction, range(len(VECTORS["transactions"])))
-    payment = next(each for each in transactions if isinstance(each.body.operation, Pay))
-
-    def create_payment(payer: str, payee: str, amount: int) -> Transaction:
-        operation = Pay(payee=payee, currency="EUR", amount=amount)
-        return replace(payment, body=replace(payment.body, payer=payer, operation=operation))
-
-    between_agents = create_payment("bank-a.EUR", "bank-b.EUR", 7)
-    assert may_be_paid_by(create_payment("alice", "bob", 7), between_agents)
-    assert not may_be_paid_by(create_payment("alice", "bob", 8), between_agents)
-    assert not may_be_paid_by(create_payment("bank-a.EUR", "bank-c.EUR", 7), between_agents)
 
 
 def test_claim_of_an_earlier_release_lasts_two_retention_periods() -> None:

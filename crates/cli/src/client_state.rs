@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_runtime::{ThreadHandle, spawn_thread};
 use vatrena_sender::output_file::write_file;
-use vatrena_types::{AccountId, Digest};
+use vatrena_types::{AccountId, Digest, Transaction};
 
 use crate::output::warn_once;
 
@@ -30,6 +30,18 @@ const MAX_RUN_DISTANCE: u64 = 1 << 36;
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
 const GENERATED_SEQUENCES: Range<u64> = 100_000_000_000_000..999_000_000_000_000;
+
+/// Starts the nonce of the first attempt under a generated sequence. A retry has a wholly random nonce.
+const FIRST_NONCE_PREFIX: &[u8] = b"first:";
+/// The most first attempts without an outcome that are remembered.
+const MAX_FIRST_ATTEMPTS: usize = 4_096;
+
+/// Returns the nonce of the first attempt under a generated sequence.
+pub fn create_first_nonce() -> [u8; 16] {
+    let mut nonce: [u8; 16] = rand::random();
+    nonce[..FIRST_NONCE_PREFIX.len()].copy_from_slice(FIRST_NONCE_PREFIX);
+    nonce
+}
 
 /// Maps a uniformly distributed `seed` to the first sequence of a run.
 pub fn derive_first_sequence(seed: u64) -> u64 {
@@ -48,6 +60,16 @@ struct State {
     /// How many sequences each payer's last generated one has skipped.
     #[serde(default)]
     skipped_counts: BTreeMap<AccountId, u32>,
+}
+
+/// A first attempt that has ended without an outcome. Release 0.6.0 accepts no further field in [`State`], so these
+/// are in a second file.
+#[derive(Serialize, Deserialize)]
+struct FirstAttempt {
+    history_id: Digest,
+    payer: AccountId,
+    sequence: u64,
+    nonce: [u8; 16],
 }
 
 /// A transaction's sequence, and how many unused ones below it the transaction skips.
@@ -189,6 +211,53 @@ impl StateFile {
             (state.next_sequences)
                 .retain(|&account, next| account != payer || !next_range.contains(next))
         })
+    }
+
+    /// Remembers the `nonce` of a first attempt whose outcome is unknown, for [`Self::is_foreign_first_attempt`].
+    pub fn record_first_attempt(
+        &self,
+        payer: AccountId,
+        sequence: u64,
+        nonce: [u8; 16],
+    ) -> Result<()> {
+        let _lock = lock_client_files(&self.path, self.lock_timeout)?;
+        let mut attempts = self.read_first_attempts()?;
+        attempts.truncate(MAX_FIRST_ATTEMPTS - 1);
+        let attempt = FirstAttempt {
+            history_id: self.history_id,
+            payer,
+            sequence,
+            nonce,
+        };
+        attempts.insert(0, attempt);
+        write_file(&self.get_attempts_path(), &serde_json::to_vec(&attempts)?)
+    }
+
+    /// Returns whether `holder` is the first attempt under a generated sequence, and this client has generated
+    /// that sequence for another one. The holder is then the payment of a copy of the state, however equal the two are.
+    pub fn is_foreign_first_attempt(&self, holder: &Transaction) -> Result<bool> {
+        let body = holder.get_body();
+        let is_other_attempt = |attempt: &FirstAttempt| {
+            (attempt.history_id, attempt.payer, attempt.sequence)
+                == (self.history_id, body.payer, body.sequence)
+                && attempt.nonce != holder.get_nonce()
+        };
+        Ok(holder.get_nonce().starts_with(FIRST_NONCE_PREFIX)
+            && self.read_first_attempts()?.iter().any(is_other_attempt))
+    }
+
+    fn get_attempts_path(&self) -> PathBuf {
+        self.path.with_extension("attempts")
+    }
+
+    /// The newest come first.
+    fn read_first_attempts(&self) -> Result<Vec<FirstAttempt>> {
+        let path = self.get_attempts_path();
+        let parse_file = || match read_state_text(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(Vec::new()),
+            text => Ok(serde_json::from_str(&text?)?),
+        };
+        parse_file().with_context(|| format!("cannot use {}; delete it", path.display()))
     }
 
     /// The file of another network, or from before a recovery, counts as none.

@@ -129,15 +129,11 @@ impl<'a> Instruction<'a> {
     }
 
     /// Returns whether `receipt`, which has the instruction's sequence, may be that of this payment with other
-    /// details. Two different, non-empty remittances identify two payments.
+    /// details.
     pub fn may_repeat_sequence(&self, receipt: &SettlementReceipt) -> bool {
-        let remittance = receipt.transaction.get_remittance();
         matches!(self.operation, Operation::Pay { .. })
             && receipt.proof.outcome == Outcome::Settled
             && self.has_same_operation(&receipt.transaction)
-            && (self.remittance.is_empty()
-                || remittance.is_empty()
-                || self.has_same_remittance(&receipt.transaction))
     }
 
     pub fn create_body(
@@ -174,6 +170,8 @@ pub enum Resolution {
     Repeated(SettlementReceipt),
     /// A transaction with a different instruction consumed the sequence.
     SequenceUsed(SettlementReceipt),
+    /// A copy of the client's state generated the sequence too, and consumed it with a transaction of its own.
+    GeneratedTwice(SettlementReceipt),
     /// No attempt has had an effect or ever will, as proven by the receipt of a cancellation
     /// (`expired`), or by `sequence_retired`.
     Expired(Outcome),
@@ -429,7 +427,8 @@ impl Session {
         }
     }
 
-    /// Signs and submits `instruction` under `sequence`, and waits for its verified outcome.
+    /// Signs and submits `instruction` under `sequence`, and waits for its verified outcome. A random `nonce` tells
+    /// this attempt from an earlier one with the same deadline.
     pub async fn submit_with_deadline(
         &self,
         instruction: Instruction<'_>,
@@ -437,6 +436,7 @@ impl Session {
             sequence,
             skipped_count,
         }: SequenceStep,
+        nonce: [u8; 16],
         key: &SigningKey,
         validity: Validity,
     ) -> Result<Resolution> {
@@ -451,14 +451,13 @@ impl Session {
             result => result?,
         };
         let (details, remittance) = instruction.select_signed_fields(encrypted_details.as_ref());
-        // A random nonce tells this attempt from an earlier one with the same deadline.
         let transaction = match skipped_count {
-            0 => Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?,
+            0 => Transaction::sign_with_nonce(body, details, nonce, remittance, key)?,
             _ => Transaction::sign_with_skipped_sequences(
                 body,
                 details,
                 skipped_count,
-                rand::random(),
+                nonce,
                 remittance,
                 key,
             )?,

@@ -14,6 +14,7 @@ use vatrena_node::signals::StopSignals;
 use vatrena_sender::output_file::replace_file;
 use vatrena_types::{Genesis, Operation, Outcome, Receipt, SettlementReceipt};
 
+use crate::client_state::create_first_nonce;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, check_output_path, warn_on_error};
 use crate::payment_status::{
@@ -154,12 +155,16 @@ pub async fn send_and_report(
     }
     let mut signals = StopSignals::install_handlers()?;
     arguments.check_deadline(false)?;
-    let (sequence, mut resolution) = loop {
+    let (sequence, nonce, mut resolution) = loop {
         let step = match arguments.sequence {
             Some(sequence) => session.state_file.find_step(instruction.payer, sequence)?,
             None => session.generate_sequence(instruction.payer)?,
         };
         let sequence = step.sequence;
+        let nonce = match arguments.sequence {
+            Some(_) => rand::random(),
+            None => create_first_nonce(),
+        };
         let validity = Validity {
             expires_at_ms: arguments
                 .deadline
@@ -167,7 +172,7 @@ pub async fn send_and_report(
             is_deadline: arguments.deadline.is_some(),
         };
         let resolution = tokio::select! {
-            resolution = session.submit_with_deadline(instruction, step, key, validity) => resolution?,
+            resolution = session.submit_with_deadline(instruction, step, nonce, key, validity) => resolution?,
             () = signals.wait_for_signal() => Resolution::Unknown("interrupted".to_owned()),
         };
         // A generated sequence stands for a new transaction, even if an equal one has used it.
@@ -178,7 +183,7 @@ pub async fn send_and_report(
                 | Resolution::Expired(Outcome::SequenceRetired)
         );
         if arguments.sequence.is_some() || !is_taken {
-            break (sequence, resolution);
+            break (sequence, nonce, resolution);
         }
         session
             .state_file
@@ -190,6 +195,16 @@ pub async fn send_and_report(
         && instruction.operation.get_target() == Some(&account)
     {
         resolution = Resolution::Repeated(receipt.clone());
+    }
+    let (state_file, payer) = (&session.state_file, instruction.payer);
+    if arguments.sequence.is_none() {
+        if let Resolution::NotSent(_) | Resolution::Unknown(_) = resolution {
+            warn_on_error(state_file.record_first_attempt(payer, sequence, nonce));
+        }
+    } else if let Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) = &resolution
+        && state_file.is_foreign_first_attempt(&receipt.transaction)?
+    {
+        resolution = Resolution::GeneratedTwice(receipt.clone());
     }
     session.save_high_water_mark();
     if let Some(path) = &arguments.receipt
@@ -244,7 +259,7 @@ fn describe_resolution(
             );
             mark_repetition(output, matches!(resolution, Resolution::Repeated(_)))
         }
-        Resolution::SequenceUsed(receipt) => {
+        Resolution::SequenceUsed(receipt) | Resolution::GeneratedTwice(receipt) => {
             let reason = Outcome::SequenceUsed;
             let text = format!(
                 "rejected ({reason}): a different transaction has used sequence {sequence}\n  {}",

@@ -84,6 +84,38 @@ fn skipped_sequence_does_not_wait_for_the_deadline() {
 }
 
 #[test]
+fn retry_is_not_settled_by_a_payment_for_which_a_copy_has_generated_the_sequence() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    send_payment(&devnet, "").assert_exit(0);
+    let lost_sequence = send_lost_payment(&devnet);
+    // A retry from another machine is the same payment.
+    devnet.write_file("copy.toml", devnet.read_file("gateway.toml"));
+    devnet.write_file("copy.toml.state", devnet.read_file(STATE_FILE));
+    let copy_payment = PAYMENT.replace("gateway.toml", "copy.toml");
+    let retry_option = format!("--sequence {lost_sequence}");
+    (devnet.run_command(&format!("{copy_payment} {retry_option}"))).assert_exit(0);
+    send_payment(&devnet, &retry_option).assert_exit(0);
+
+    // The rewritten files are those of a client that has drawn the sequence of the copy's next payment.
+    let sequence = read_sequence(devnet.run_command(&copy_payment).assert_exit(0));
+    for entry in fs::read_dir(devnet.get_directory()).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        if name.starts_with("gateway.toml.") {
+            let text = devnet.read_file(&name);
+            devnet.write_file(
+                &name,
+                text.replace(&lost_sequence.to_string(), &sequence.to_string()),
+            );
+        }
+    }
+    let output = send_payment(&devnet, &format!("--sequence {sequence}"));
+    assert_eq!(
+        output.assert_exit(3).parse_json()["reason"],
+        "sequence_used"
+    );
+}
+
+#[test]
 fn retry_under_a_skipped_sequence_is_rejected() {
     let devnet = start_with_gateway(3, "--scope submit");
     let [previous, last] = std::iter::repeat_with(|| {
@@ -259,11 +291,18 @@ fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
 fn settled_sequence_with_other_details_is_unknown() {
     let devnet = start_with_gateway(1, "--scope submit");
     send_payment(&devnet, "--sequence 1 --remittance May").assert_exit(0);
-    for options in ["--remittance May --debtor-name Alice", "", PAST_DEADLINE] {
+    for options in [
+        "--remittance May --debtor-name Alice",
+        "--remittance June",
+        "",
+        PAST_DEADLINE,
+    ] {
         (send_payment(&devnet, &format!("--sequence 1 {options}")).assert_exit(4))
             .assert_contains("which may be this one");
     }
-    (send_payment(&devnet, "--sequence 1 --remittance June").assert_exit(3))
+    let other_amount = PAYMENT.replace("100", "101");
+    (devnet.run_command(&format!("{other_amount} --sequence 1")))
+        .assert_exit(3)
         .assert_contains("sequence_used");
     // An equal transfer that the ledger has rejected moved no money.
     let overdraft = "pay --from alice --to bob --amount 99999999 --sequence 2";

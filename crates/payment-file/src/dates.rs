@@ -10,6 +10,13 @@ use crate::problems::{ReasonCode, Refusal, quote_cell};
 /// Readings that must be due, but that [`normalize_date`] omits: its result identifies paid rows.
 const YEAR_FIRST_FORMATS: [&str; 2] = ["%y.%m.%d", "%y-%b-%d"];
 
+/// A notation with one reading, and each notation that can have several.
+const SAVED_FORMATS: [&str; 6] = [
+    "%Y-%m-%d", "%d/%m/%Y", "%m/%d/%Y", "%d/%m/%y", "%m/%d/%y", "%y/%m/%d",
+];
+const MAX_READING_COUNT: usize = 3;
+pub const EARLIER_NOTATION_COUNT: usize = MAX_READING_COUNT * SAVED_FORMATS.len();
+
 /// Returns the date in `time_zone` at the Unix time `now_ms`, or `horizon` if that is later. An activation can put
 /// the horizon after today, and it is then the only date that can be paid.
 pub fn compute_last_due_date(time_zone: &TimeZone, now_ms: u64, horizon: Day) -> Date {
@@ -52,6 +59,21 @@ pub fn normalize_date(text: &str) -> String {
     let mut readings = Vec::from_iter(parse_readings(text).iter().map(Date::to_string));
     readings.dedup();
     readings.join(crate::DATE_READING_SEPARATOR)
+}
+
+/// Lists what [`normalize_date`] may have returned before a spreadsheet saved a date whose result is now `text`.
+/// One index stands for the same pair of notations in all dates of a file.
+pub fn list_earlier_notations(text: &str) -> [String; EARLIER_NOTATION_COUNT] {
+    let readings = Vec::from_iter(text.split(crate::DATE_READING_SEPARATOR));
+    std::array::from_fn(|index| {
+        let reading = readings
+            .get(index / SAVED_FORMATS.len())
+            .unwrap_or(&readings[0]);
+        let format = SAVED_FORMATS[index % SAVED_FORMATS.len()];
+        (reading.parse::<Date>()).map_or(text.to_owned(), |date| {
+            normalize_date(&date.strftime(format).to_string())
+        })
+    })
 }
 
 fn strip_time(text: &str) -> &str {

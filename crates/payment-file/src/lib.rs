@@ -38,7 +38,9 @@ use vatrena_types::{CurrencyCode, Digest, IdField};
 
 pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
-pub use dates::{check_is_due, compute_last_due_date};
+pub use dates::{
+    EARLIER_NOTATION_COUNT, check_is_due, compute_last_due_date, list_earlier_notations,
+};
 pub use document::{Document, MAX_DOCUMENT_BYTES, StatedTransfer, validate_message};
 pub use message_type::MessageType;
 pub use pacs002::{TransferStatus, format_status_report, write_status_report};

@@ -12,16 +12,18 @@
 //!
 //! Every value that is derived here is stored on the ledger. Changing a derivation would pay a file twice.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use vatrena_payload::{DigestKey, Keyring};
-use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR};
+use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, EARLIER_NOTATION_COUNT, list_earlier_notations};
 use vatrena_types::{
     Day, Digest, Genesis, NameError, Operation, PaymentDetails, Reference, SettlementReceipt,
     Transaction, ValidatorIndex, encode,
 };
 
-use crate::payment::get_attribute;
+use crate::payment::{SOURCE_ATTRIBUTE, get_attribute};
 use crate::{Payment, Plan, PlannedRow, RowsMarker, legacy};
 
 /// The hexadecimal digits of a digest in a derived reference.
@@ -55,7 +57,7 @@ enum BindingKind {
     Rows(String),
     /// The rows have ids or sequences, and this batch id is their source.
     Batch(String),
-    /// The rows have ids or sequences, and the holder of the binding is their source. This is the encoded content.
+    /// The rows have ids or sequences, and the binding or its holder is their source. This is the encoded content.
     File(Vec<u8>),
 }
 
@@ -150,6 +152,17 @@ impl<'a> Binding<'a> {
         }
     }
 
+    fn derive_id(&self, member: ValidatorIndex) -> Result<Reference> {
+        Ok(match &self.kind {
+            BindingKind::Rows(batch_id) | BindingKind::Batch(batch_id) => {
+                derive_batch_reference(batch_id)
+            }
+            BindingKind::File(content) => {
+                derive_reference("file", content, self.select_digest_key(member)?)
+            }
+        })
+    }
+
     /// Returns the ids and the text of the `Void` at `member`. On a network with a window, `business_date` must
     /// be at least that of every row, so that the binding lasts as long as the rows can be sent.
     pub fn create_payment(
@@ -158,15 +171,9 @@ impl<'a> Binding<'a> {
         business_date: Option<Day>,
     ) -> Result<Payment> {
         let key = self.select_digest_key(member)?;
-        let reference = match &self.kind {
-            BindingKind::Rows(batch_id) | BindingKind::Batch(batch_id) => {
-                derive_batch_reference(batch_id)
-            }
-            BindingKind::File(content) => derive_reference("file", content, key),
-        };
         let details = PaymentDetails {
             member,
-            reference: Some(reference),
+            reference: Some(self.derive_id(member)?),
             business_date,
             ..PaymentDetails::default()
         };
@@ -242,8 +249,8 @@ impl<'a> Binding<'a> {
         Ok(())
     }
 
-    /// Returns whether `subject` is that of `rows`, and gives their ambiguous dates the reading for which it
-    /// is. A spreadsheet saves 2027-12-01 as 12/1/2027, which is no edit.
+    /// Returns whether `subject` is that of `rows`, and gives their dates the readings for which it is.
+    /// A spreadsheet saves 2027-12-01 as 12/1/2027, or the reverse, which is no edit.
     fn adopt_subject(
         &mut self,
         subject: &str,
@@ -257,11 +264,24 @@ impl<'a> Binding<'a> {
             return false;
         }
         let dates = Vec::from_iter(iter_dates(rows).map(|date| date.clone()));
-        // The day first, then the month first.
-        (0..2).any(|reading_index| {
-            for (date, readings) in iter_dates(rows).zip(&dates) {
-                let reading = readings.split(DATE_READING_SEPARATOR).nth(reading_index);
-                reading.unwrap_or(readings).clone_into(date);
+        let distinct_dates = BTreeSet::from_iter(&dates);
+        let notations = HashMap::from_iter(
+            (distinct_dates.iter()).map(|&date| (date, list_earlier_notations(date))),
+        );
+        // Each attempt hashes all rows, so equal ones are skipped.
+        let mut attempts = BTreeSet::from([distinct_dates.iter().copied().collect::<Vec<_>>()]);
+        (0..EARLIER_NOTATION_COUNT).any(|index| {
+            let select_notation = |date| &notations[date][index];
+            if !attempts.insert(
+                distinct_dates
+                    .iter()
+                    .map(|&date| select_notation(date))
+                    .collect(),
+            ) {
+                return false;
+            }
+            for (date, saved_date) in iter_dates(rows).zip(&dates) {
+                date.clone_from(select_notation(saved_date));
             }
             self.subject = Subject::RowsDigest(hash_rows(rows));
             subject == self.subject.format_text(key)
@@ -294,9 +314,14 @@ impl<'a> Binding<'a> {
         !matches!(self.kind, BindingKind::File(_))
     }
 
+    /// Returns whether the rows derive their ids from the binding, which must then last as long as they can be sent.
+    pub fn derives_ids(&self) -> bool {
+        matches!(self.kind, BindingKind::Rows(_))
+    }
+
     /// Returns whether a batch id is bound to these very rows, so that none of them can be corrected.
     pub fn has_bound_rows(&self) -> bool {
-        matches!(self.kind, BindingKind::Rows(_)) && !self.holder_ids.is_empty()
+        self.derives_ids() && !self.holder_ids.is_empty()
     }
 
     /// Gives each row its derived id or its source. Call it after [`Self::record_state`] of each member.
@@ -318,25 +343,47 @@ impl<'a> Binding<'a> {
                 &encode(&(batch_id, digest, *row_count)),
                 key,
             ));
-            // `adopt_subject` may have selected a reading of the date.
-            payment.details.business_date =
-                parse_row_date(payment).or(payment.details.business_date);
+            // `adopt_subject` may have changed the readings of the date.
+            payment.details.business_date = parse_row_date(payment).or(plan.options.business_date);
         }
         Ok(())
     }
 
     /// Gives each row with its own id or sequence its source. Call it again after a holder has become known.
     pub fn assign_sources(&self, plan: &mut Plan) {
+        // A sequence lasts forever, whereas a network with a window forgets the holder.
+        let has_window = self.genesis.get_rules().id_window_days.is_some();
         for PlannedRow { payment, .. } in &mut plan.rows {
-            let source = match (&self.kind, self.holder_ids.get(&payment.details.member)) {
-                (BindingKind::Rows(_), _) => return,
-                (BindingKind::Batch(batch_id), _) => derive_batch_reference(batch_id).to_string(),
-                (BindingKind::File(_), holder_id @ Some(_)) => {
-                    derive_reference("file", &encode(&holder_id), None).to_string()
-                }
-                (BindingKind::File(_), None) => UNBOUND_SOURCE.to_owned(),
+            let member = payment.details.member;
+            let source = match &self.kind {
+                BindingKind::Rows(_) => return,
+                BindingKind::Batch(batch_id) => Some(derive_batch_reference(batch_id)),
+                BindingKind::File(_) if has_window => self.derive_id(member).ok(),
+                BindingKind::File(_) => self.derive_holder_source(member),
             };
-            payment.set_source(source);
+            payment
+                .set_source(source.map_or(UNBOUND_SOURCE.to_owned(), |source| source.to_string()));
+        }
+    }
+
+    fn derive_holder_source(&self, member: ValidatorIndex) -> Option<Reference> {
+        let holder_id = self.holder_ids.get(&member)?;
+        Some(derive_reference("file", &encode(&Some(holder_id)), None))
+    }
+
+    /// Gives `payment` the source of `holder`, if this file can have had that under another id window or release.
+    pub fn adopt_source(&self, payment: &mut Payment, holder: &Transaction) {
+        let member = payment.details.member;
+        let stored = holder
+            .get_details()
+            .and_then(|details| get_attribute(details, SOURCE_ATTRIBUTE));
+        let sources = [
+            self.derive_id(member).ok(),
+            self.derive_holder_source(member),
+        ];
+        let source = (sources.iter().flatten()).find(|source| Some(source.as_str()) == stored);
+        if let (BindingKind::File(_), Some(source)) = (&self.kind, source) {
+            payment.set_source(source.to_string());
         }
     }
 }

@@ -9,10 +9,11 @@ use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Result, ensure};
 use vatrena_types::{
-    AccountId, Day, Digest, Directory, Genesis, Operation, RoutingId, SequenceRange,
-    SettlementReceipt, Transaction, encode,
+    AccountId, Day, Digest, Directory, Genesis, Operation, PaymentDetails, RoutingId,
+    SequenceRange, SettlementReceipt, Transaction, encode,
 };
 
+use crate::binding::derive_reference;
 use crate::payment::{SOURCE_ATTRIBUTE, find_stated_date, get_attribute};
 use crate::{Accounts, Payment, Plan};
 
@@ -65,6 +66,30 @@ pub(crate) fn has_same_period(
 /// Returns whether `transaction` holds an id on behalf of a payment with other ids, or of a file.
 pub(crate) fn is_reservation(transaction: &Transaction) -> bool {
     transaction.get_body().operation == Operation::ReserveId
+}
+
+/// Returns the id with which releases 0.4.0 and 0.5.0 reserved the `InstrId` of `payment` within its payee and amount,
+/// if they can have run the network. They did not claim an `InstrId` beside another id.
+pub fn find_instruction_reservation(payment: &Payment, genesis: &Genesis) -> Option<Payment> {
+    genesis.get_rules().activation_height?;
+    let content = (
+        payment.details.instruction_id.as_ref()?,
+        payment.transfer?.to_operation(),
+    );
+    let details = PaymentDetails {
+        member: payment.details.member,
+        reference: Some(derive_reference(
+            "instrid-transfer",
+            &encode(&content),
+            None,
+        )),
+        business_date: payment.details.business_date,
+        ..PaymentDetails::default()
+    };
+    Some(Payment {
+        details: details.into(),
+        ..Payment::default()
+    })
 }
 
 /// Returns whether release 0.1.0 or 0.2.0 can have run the network.

@@ -1,9 +1,11 @@
 //! A payment, the transactions that a client signs for it, and its comparison with a stored transaction.
 
 use vatrena_payload::{Payload, is_content_attribute};
-use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_payment_file::{
+    CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR, SETTLEMENT_DATE_ATTRIBUTE, is_equivalent_text,
+};
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Day, Digest, IdNamespace, MessageSigner, Operation,
+    AccountId, Claim, CurrencyCode, Day, Digest, Genesis, IdNamespace, MessageSigner, Operation,
     PaymentDetails, PaymentId, ReasonCode, Transaction, TransactionBody, TransactionError, Uetr,
     ValidatorIndex,
 };
@@ -35,18 +37,10 @@ impl Transfer {
         PaymentKind::from_transaction(transaction).map(|(_, transfer)| transfer)
     }
 
-    /// Returns whether `account` has the name of a settlement account, which ends with the currency.
-    fn is_bank(self, account: AccountId) -> bool {
-        account
-            .as_str()
-            .rsplit_once('.')
-            .is_some_and(|(_, suffix)| suffix == self.currency.as_str())
-    }
-
     /// Returns whether one message can yield both transfers: settlement between agents replaces a customer's
     /// account by that of its bank.
-    fn may_be_settled_by(self, other: Self) -> bool {
-        let is_bank = |account| self.is_bank(account);
+    fn may_be_settled_by(self, other: Self, genesis: &Genesis) -> bool {
+        let is_bank = |account| genesis.find_settling_member(account).is_some();
         let may_match = |own, other| own == other || is_bank(own) != is_bank(other);
         (self.currency, self.amount) == (other.currency, other.amount)
             && [self, other]
@@ -303,7 +297,7 @@ impl Payment {
     }
 
     /// Returns whether `transaction` could be this payment, if it has settled.
-    pub fn may_be_paid_by(&self, transaction: &Transaction) -> bool {
+    pub fn may_be_paid_by(&self, transaction: &Transaction, genesis: &Genesis) -> bool {
         let Some(own) = self.transfer else {
             return true;
         };
@@ -311,7 +305,7 @@ impl Payment {
             .filter(|_| transaction.get_original().is_none());
         self.has_same_transfer(transaction)
             || self.follows_reused_id(transaction)
-            || other.is_some_and(|other| own.may_be_settled_by(other))
+            || other.is_some_and(|other| own.may_be_settled_by(other, genesis))
     }
 
     /// Returns whether `transaction` follows another payment than this does, but one with an equal id, of any member. A
@@ -359,7 +353,7 @@ impl Payment {
                 } == other
     }
 
-    /// Completes the unresolved transfer with the settlement accounts that `transaction` has under the same agents.
+    /// Completes the unresolved transfer with the accounts that `transaction` has under the same agents.
     fn resolve_transfer(&self, transaction: &Transaction) -> Option<Transfer> {
         let own = self.unresolved_transfer.as_deref()?;
         let (header, other) = (
@@ -367,7 +361,7 @@ impl Payment {
             Transfer::from_transaction(transaction)?,
         );
         let resolve_account = |account, own_agent: &Option<_>, agent: &Option<_>| {
-            (agent.is_some() && own_agent == agent && other.is_bank(account)).then_some(account)
+            (agent.is_some() && own_agent == agent).then_some(account)
         };
         let details = &self.details;
         Some(Transfer {
@@ -392,8 +386,9 @@ impl Payment {
             transaction.get_details().unwrap_or(&no_details),
         ];
         let is_exact = self.transfer == Transfer::from_transaction(transaction);
-        let has_same_text =
-            |own: &[u8], other: &[u8]| own == other || own.is_empty() && !self.is_row;
+        let has_same_text = |own: &[u8], other: &[u8]| {
+            is_equivalent_text(own, other) || own.is_empty() && !self.is_row
+        };
         let texts = [
             (&own.end_to_end_id, &other.end_to_end_id),
             (&own.debtor_name, &other.debtor_name),
@@ -472,6 +467,16 @@ pub(crate) fn is_instant_void(transaction: &Transaction) -> bool {
     matches!(transaction.get_body().operation, Operation::Void { .. })
         && (transaction.get_details())
             .is_some_and(|details| get_attribute(details, name) == Some(value))
+}
+
+/// Returns `id` in a form that is equal for all encodings of a UUID, of any version.
+pub(crate) fn normalize_id(id: &PaymentId) -> PaymentId {
+    match id {
+        PaymentId::Reference(text) => text
+            .parse_uuid()
+            .map_or_else(|| id.clone(), PaymentId::Uetr),
+        PaymentId::Uetr(_) => id.clone(),
+    }
 }
 
 /// Returns whether `transaction` has one of `ids`, whichever member it is of.

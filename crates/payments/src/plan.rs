@@ -13,7 +13,7 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
-use crate::payment::{MESSAGE_SOURCE_PREFIX, find_stated_date};
+use crate::payment::{MESSAGE_SOURCE_PREFIX, find_stated_date, normalize_id};
 use crate::row::describe_holder;
 use crate::{PlannedRow, Rejection, RowStatus, Status, legacy};
 
@@ -140,7 +140,7 @@ impl Plan {
                 let canonical_claim = match &claim {
                     Claim::Payment { member, id } => Claim::Payment {
                         member: *member,
-                        id: id.to_canonical(),
+                        id: normalize_id(id),
                     },
                     _ => claim.clone(),
                 };

@@ -3,9 +3,12 @@
 //! An untrusted node selects the receipts. By omitting some it can cause no status or a withheld one, but
 //! never a false `Settled` or `Rejected`. `test-vectors/payment-status.json` pins the table for other clients.
 
-use vatrena_types::{Day, IdField, Operation, Outcome, PaymentId, ReasonCode, SettlementReceipt};
+use vatrena_types::{
+    Day, Genesis, IdField, Operation, Outcome, PaymentDetails, PaymentId, ReasonCode,
+    SettlementReceipt,
+};
 
-use crate::payment::find_attribute_date;
+use crate::payment::{find_attribute_date, normalize_id};
 use crate::{Payment, legacy};
 
 /// What has become of a payment. No later attempt of it moves money.
@@ -108,10 +111,11 @@ impl Decision {
 
 /// What a status depends on besides receipts. Both values follow from the genesis file and certified changes.
 #[derive(Debug, Clone, Copy)]
-pub struct StatusContext {
+pub struct StatusContext<'a> {
     /// The horizon in the block of the own receipt or, without one, the current horizon.
     pub horizon: Day,
-    pub genesis_version: u32,
+    /// In the epoch of the receipts, or in a later one.
+    pub genesis: &'a Genesis,
 }
 
 impl Payment {
@@ -229,7 +233,7 @@ impl Payment {
                 && used_ids.iter().all(|id| has_id(holder, id))
         };
         let may_be_paid_by = |holder: &SettlementReceipt| {
-            may_be_settled(holder) && self.may_be_paid_by(&holder.transaction)
+            may_be_settled(holder) && self.may_be_paid_by(&holder.transaction, context.genesis)
         };
         let lacks_holder = |id| find_holder(&|holder| has_id(holder, id)).is_none();
         let first_holder = holders.first().copied();
@@ -261,7 +265,7 @@ impl Payment {
         Decision::new(status, receipt)
     }
 
-    /// Returns whether `holder` is this payment. An id other than a UUID may be a counter that restarts, so it
+    /// Returns whether `holder` is this payment. An id other than a UUID of version 4 may be a counter that restarts, so it
     /// identifies a payment only within its period.
     fn is_same_payment(&self, holder: &SettlementReceipt, context: StatusContext) -> bool {
         let (own_ids, holder_ids) = (
@@ -270,7 +274,8 @@ impl Payment {
         );
         self.has_same_content(&holder.transaction)
             && holder_ids.iter().all(|id| own_ids.contains(id))
-            && (holder_ids.iter().any(is_uuid) || self.has_same_period(holder, context))
+            && (holder.transaction.get_details().is_some_and(has_uuid)
+                || self.has_same_period(holder, context))
     }
 
     /// Returns whether `holder` has this payment's dates and batch. An undated payment also needs its source.
@@ -280,7 +285,7 @@ impl Payment {
             return false;
         }
         if legacy::may_be_of_earlier_release(transaction) {
-            return legacy::has_same_period(self, holder, context.genesis_version);
+            return legacy::has_same_period(self, holder, context.genesis.version);
         }
         // A transaction with a sequence has its date only in an attribute.
         let (date, holder_date) = match self.sequence {
@@ -294,7 +299,7 @@ impl Payment {
     }
 
     pub(crate) fn has_uuid(&self) -> bool {
-        self.details.uetr.is_some() || self.list_canonical_ids().iter().any(is_uuid)
+        has_uuid(&self.details)
     }
 
     fn list_canonical_ids(&self) -> Vec<PaymentId> {
@@ -310,7 +315,7 @@ impl Payment {
             IdField::Reference => PaymentId::Reference(self.details.reference.clone()?),
             IdField::InstructionId => PaymentId::Reference(self.details.instruction_id.clone()?),
         };
-        Some(id.to_canonical())
+        Some(normalize_id(&id))
     }
 }
 
@@ -341,15 +346,15 @@ fn is_settled(receipt: &SettlementReceipt) -> bool {
     receipt.proof.outcome == Outcome::Settled
 }
 
-fn is_uuid(id: &PaymentId) -> bool {
-    matches!(id, PaymentId::Uetr(_))
+fn has_uuid(details: &PaymentDetails) -> bool {
+    (details.iter_ids()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)))
 }
 
 fn iter_canonical_ids(receipt: &SettlementReceipt) -> impl Iterator<Item = PaymentId> {
     let details = receipt.transaction.get_details().into_iter();
     details
         .flat_map(|details| details.iter_ids())
-        .map(|id| id.to_canonical())
+        .map(|id| normalize_id(&id))
 }
 
 fn has_id(receipt: &SettlementReceipt, id: &PaymentId) -> bool {

@@ -1,17 +1,14 @@
-//! Everything that precedes the first payment of a file: its accounts, its binding, and the checks that refuse it.
+//! Everything that precedes the first payment of a file: its accounts, its ids, and the checks that refuse it.
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
-use vatrena_payment_file::{PaymentFile, Problems};
+use vatrena_payment_file::{PaymentFile, Problems, ReasonCode};
 use vatrena_payments::{
-    Accounts, Binding, BindingState, FileOptions, NamedRows, Payment, Plan, PlannedRow, RowsMarker,
-    legacy,
+    Accounts, Binding, FileOptions, NamedRows, Plan, PlannedRow, RowsMarker, legacy,
 };
-use vatrena_types::{AccountId, ReasonCode};
+use vatrena_types::AccountId;
 
 use crate::accounts::AccountReader;
 use crate::sender::MAX_READS_IN_FLIGHT;
@@ -82,6 +79,8 @@ impl Sender {
                 "no DbtrAcct of the file is an account of this member on the ledger; to pay from the settlement \
                  account of DbtrAgt, pass --settle-between agents; nothing was sent"
             );
+            self.defer_reserved_instruction_ids(&mut plan, &reader.keys)
+                .await?;
         }
         // A client with the key may have paid a row that this one cannot sign.
         self.look_up_rows(&mut plan, &reader.keys, |row| {
@@ -107,11 +106,52 @@ impl Sender {
     /// Looks up the deferred rows of `plan`, and applies [`Plan::check_deferred_rows`]. The credential must be able to
     /// read the rows' member.
     pub async fn check_deferred_rows(&self, plan: &mut Plan) -> Result<(), SendError> {
+        Box::pin(self.defer_reserved_instruction_ids(plan, &HashMap::default())).await?;
         if plan.rows.iter().any(PlannedRow::is_deferred) {
             self.client.get_head_height().await?;
             Box::pin(self.look_up_rows(plan, &HashMap::default(), PlannedRow::is_deferred)).await?;
         }
         plan.check_deferred_rows().map_err(SendError::Deferred)
+    }
+
+    /// Defers each row whose ids are unused, although an earlier release has sent its `InstrId` with its payee and amount.
+    async fn defer_reserved_instruction_ids(
+        &self,
+        plan: &mut Plan,
+        keys: &HashMap<AccountId, SigningKey>,
+    ) -> Result<(), SendError> {
+        let rows = plan.rows.iter_mut().filter(|row| {
+            legacy::find_instruction_reservation(&row.payment, self.get_genesis()).is_some()
+                && row.is_sendable()
+                && !self.is_before_horizon(&row.payment)
+        });
+        stream::iter(Vec::from_iter(rows.map(Ok)))
+            .try_for_each_concurrent(MAX_READS_IN_FLIGHT, |row| {
+                self.defer_reserved_row(row, keys)
+            })
+            .await
+    }
+
+    async fn defer_reserved_row(
+        &self,
+        row: &mut PlannedRow,
+        keys: &HashMap<AccountId, SigningKey>,
+    ) -> Result<(), SendError> {
+        let signer = row.signer.and_then(|name| Some((name, keys.get(&name)?)));
+        if let Some(reservation) =
+            legacy::find_instruction_reservation(&row.payment, self.get_genesis())
+            && self.look_up_void(&reservation, signer).await?.is_some()
+            && (self
+                .look_up_recent_payment(&row.payment, signer.map(|(_, key)| key))
+                .await?)
+                .is_none()
+        {
+            row.refusals.push(ReasonCode::TransactionNotSupported.with_message(
+                "a release before 0.6.0 has sent this InstrId, payee and amount under another id, and may have paid \
+                 it; resend it with that id, or give it a new InstrId if it is a new payment",
+            ));
+        }
+        Ok(())
     }
 
     fn has_current_rows(&self, plan: &Plan) -> bool {
@@ -167,7 +207,8 @@ impl Sender {
             self.bind_file(binding, plan, reader, is_read_only).await?;
             binding.identify_rows(plan)?;
         }
-        self.look_up_used_sequences(plan, &reader.accounts).await?;
+        self.look_up_used_sequences(plan, &reader.accounts, binding.as_ref())
+            .await?;
         let is_invalid = |row: &PlannedRow| !row.refusals.is_empty() && row.payment.has_ids();
         self.look_up_rows(plan, &reader.keys, is_invalid).await?;
         plan.check_csv_rows(binding.as_ref().is_some_and(Binding::has_bound_rows))?;
@@ -181,116 +222,13 @@ impl Sender {
         Ok(())
     }
 
-    /// Binds at one member after the other, so that the first decides between two concurrent files.
-    async fn bind_file(
-        &self,
-        binding: &mut Binding<'_>,
-        plan: &mut Plan,
-        reader: &mut AccountReader<'_, impl KeySource>,
-        is_read_only: bool,
-    ) -> Result<()> {
-        let mut signers = plan.list_member_signers();
-        // A client may sign for several members. Binding at a fixed one too keeps a batch id unique when an
-        // edit moves its rows to a payer at another member.
-        if binding.has_batch_id() {
-            for (&member, signer) in &mut signers {
-                if !self.client.get_group().can_read_member(member) {
-                    *signer = reader.assume_settlement_signer(member).await?.or(*signer);
-                }
-            }
-            signers.extend(
-                reader
-                    .find_settlement_signer()
-                    .await?
-                    .map(|(member, name)| (member, Some(name))),
-            );
-        }
-        let date = plan.select_binding_date(
-            self.get_genesis().get_rules(),
-            self.client.get_ledger_time_ms(),
-        );
-        for (member, signer) in signers {
-            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
-            let payment = binding.create_payment(member, date)?;
-            let answer = self.request_binding(&payment, signer, is_read_only).await?;
-            let state = answer.as_ref().map_or(BindingState::Unbound, |settled| {
-                BindingState::from_answer(&settled.receipt, &settled.holders)
-            });
-            binding.record_state(member, state, &mut plan.rows)?;
-        }
-        if let Some(marker) = binding.find_marker(plan).filter(|_| !is_read_only) {
-            for (member, signer) in plan.list_member_signers() {
-                let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
-                let payment = marker.create_payment(binding, member, date)?;
-                self.request_binding(&payment, signer, false).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Looks `marker` up at each member at which a row can be paid.
-    async fn is_marker_used(
-        &self,
-        marker: RowsMarker,
-        plan: &Plan,
-        reader: &AccountReader<'_, impl KeySource>,
-    ) -> Result<bool> {
-        let date = plan.select_binding_date(
-            self.get_genesis().get_rules(),
-            self.client.get_ledger_time_ms(),
-        );
-        for (member, signer) in plan.list_member_signers() {
-            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
-            let keyring = self.client.get_group().get_keyring();
-            let payments = marker.list_payments(keyring, member, date);
-            let lookups =
-                (payments.iter()).map(|payment| self.request_binding(payment, signer, true));
-            if signer.is_some() && try_join_all(lookups).await?.iter().any(Option::is_some) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Sends the `Void` of a binding or a marker or, if `is_read_only` or without a `signer`, looks it up.
-    async fn request_binding(
-        &self,
-        payment: &Payment,
-        signer: Option<(AccountId, &SigningKey)>,
-        is_read_only: bool,
-    ) -> Result<Option<Settled>> {
-        let sign_void = |(signer, key), attempt| {
-            payment.sign_void(
-                signer,
-                (ReasonCode::NARRATIVE, &payment.remittance),
-                attempt,
-                key,
-            )
-        };
-        if let Some(signer) = signer.filter(|_| !is_read_only) {
-            let result = self
-                .submit_transaction(|attempt| sign_void(signer, attempt))
-                .await;
-            return Ok(Some(result.context("cannot bind the file to its name")?.1));
-        }
-        let signer = signer.filter(|_| {
-            !self
-                .client
-                .get_group()
-                .can_read_member(payment.details.member)
-        });
-        let key_proof = signer
-            .map(|signer| sign_void(signer, self.create_attempt(0)))
-            .transpose()?;
-        let claim = payment
-            .iter_claims()
-            .next()
-            .context("the binding has no id")?;
-        Ok(self.look_up_claim(claim, None, key_proof.as_ref()).await?)
-    }
-
     /// Sets the status of each row whose sequence is used. Fails if a different transfer has used one.
-    async fn look_up_used_sequences(&self, plan: &mut Plan, accounts: &Accounts) -> Result<()> {
+    async fn look_up_used_sequences(
+        &self,
+        plan: &mut Plan,
+        accounts: &Accounts,
+        binding: Option<&Binding<'_>>,
+    ) -> Result<()> {
         let used_sequences =
             Vec::from_iter(plan.rows.iter().enumerate().filter_map(|(index, row)| {
                 let (payer, sequence) = (row.payment.transfer?.payer, row.payment.sequence?);
@@ -315,6 +253,9 @@ impl Sender {
             {
                 problems.add_problem(row.line, error);
             } else if let Some(settled) = settled {
+                if let Some(binding) = binding {
+                    binding.adopt_source(&mut row.payment, &settled.receipt.transaction);
+                }
                 row.record_decision(&self.decide_payment(&row.payment, &settled, None)?, genesis);
             }
         }

@@ -101,9 +101,9 @@ impl Sender {
         settled: &mut Settled,
         mut waiter: Option<ResolutionWaiter<'_>>,
     ) -> Result<(), SendError> {
-        for reservation in
-            list_reservations(settled, |transaction| payment.may_be_paid_by(transaction))
-        {
+        for reservation in list_reservations(settled, |transaction| {
+            payment.may_be_paid_by(transaction, self.get_genesis())
+        }) {
             if !self.waits_for_resolutions {
                 let resolution = Box::pin(
                     self.client

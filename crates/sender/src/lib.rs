@@ -17,6 +17,7 @@
 //! ```
 
 mod accounts;
+mod binding;
 mod dates;
 mod encryption;
 mod file;

@@ -397,14 +397,14 @@ impl Sender {
         payment.has_ids() && matches!(result, Err(BusinessDateError::TooOld { .. }))
     }
 
-    fn create_context(&self, horizon: Day) -> StatusContext {
+    fn create_context(&self, horizon: Day) -> StatusContext<'_> {
         StatusContext {
             horizon,
-            genesis_version: self.get_genesis().version,
+            genesis: self.get_genesis(),
         }
     }
 
-    fn create_receipt_context(&self, settled: &Settled) -> StatusContext {
+    fn create_receipt_context(&self, settled: &Settled) -> StatusContext<'_> {
         let header = &settled.receipt.proof.header;
         self.create_context(
             self.get_genesis()

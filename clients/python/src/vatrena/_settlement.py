@@ -174,7 +174,7 @@ class SettlementCalls(SigningCalls):
             result = self._compute_status(answer.own.transaction, answer)
         else:
             answer = Answer(resolve_reservation(self._pool, answer.own))
-            result = compute_stored_status(answer, self.genesis.version)
+            result = compute_stored_status(answer, self.genesis)
         settlement = _unwrap_result(result)
         return answer.own if settlement.outcome is Outcome.ID_USED else settlement.receipt
 
@@ -333,7 +333,7 @@ class SettlementCalls(SigningCalls):
             if isinstance(answer, Answer):
                 answer = self._resolve_reservations(payment, answer)
                 answer = recognize_answer(self._pool, payment, answer)
-                return compute_status(payment, answer, self.genesis.version)
+                return compute_status(payment, answer, self.genesis)
             return self._find_date_error(payment) or answer
         self._confirm_horizon(day)
         # An own receipt proves no rejection now, since its ids may have paid under a later date.
@@ -348,7 +348,7 @@ class SettlementCalls(SigningCalls):
             for found in (recognize_answer(self._pool, payment, item) for item in answers if item)
             for receipt in (found.own, *found.holders)
         ]
-        return compute_past_status(payment, receipts, horizon, self.genesis.version)
+        return compute_past_status(payment, receipts, horizon, self.genesis)
 
     def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
         """Wait until every correct node refuses the credentials that `results` have ended."""

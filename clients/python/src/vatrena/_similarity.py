@@ -5,7 +5,9 @@ from dataclasses import replace
 from datetime import date
 
 from ._details_codec import convert_to_day
+from ._input import normalize_remittance
 from ._plaintext import list_content_attributes
+from .genesis import Genesis
 from .payment import PaymentDetails
 from .receipt import SettlementReceipt
 from .transaction import Pay, Recall, RefuseRecall, Reserve, ReserveId, Return, Transaction, Void
@@ -23,17 +25,21 @@ def has_same_transfer(own: Transaction, other: Transaction) -> bool:
     return transfer is not None and transfer == _describe_transfer(other)
 
 
-def may_be_paid_by(own: Transaction, other: Transaction) -> bool:
-    """Settlement between agents replaces a customer's account by one like `bank-a.EUR`."""
+def may_be_paid_by(own: Transaction, other: Transaction, genesis: Genesis) -> bool:
+    """Settlement between agents replaces a customer's account by that of its bank."""
     first, second = own.body.operation, other.body.operation
     if not (isinstance(first, Pay | Reserve) and isinstance(second, Pay | Reserve)):
         return has_same_transfer(own, other) or _follows_reused_id(own, other)
-    suffix = f".{first.currency}"
+
+    def is_bank(account: str) -> bool:
+        names = [account, *(name for name, other in genesis.substitutes if other == account)]
+        return any(genesis.find_settling_member(name) is not None for name in names)
+
     accounts = (own.body.payer, first.payee), (other.body.payer, second.payee)
-    if not any(payer.endswith(suffix) and payee.endswith(suffix) for payer, payee in accounts):
+    if not any(is_bank(payer) and is_bank(payee) for payer, payee in accounts):
         return has_same_transfer(own, other)
     return (first.currency, first.amount) == (second.currency, second.amount) and all(
-        left == right or left.endswith(suffix) != right.endswith(suffix)
+        left == right or is_bank(left) != is_bank(right)
         for left, right in zip(*accounts, strict=True)
     )
 
@@ -139,13 +145,9 @@ def _has_same_row_dates(own: Transaction, other: Transaction) -> bool:
 
 def _list_content(transaction: Transaction) -> list[object]:
     details = transaction.details or PaymentDetails(0)
-    return [
-        b"" if transaction.has_approval() else transaction.remittance,
-        details.end_to_end_id,
-        details.debtor_name,
-        details.creditor_name,
-        list(list_content_attributes(details)),
-    ]
+    names = details.end_to_end_id, details.debtor_name, details.creditor_name
+    texts = b"" if transaction.has_approval() else transaction.remittance, *map(str.encode, names)
+    return [*map(normalize_remittance, texts), list(list_content_attributes(details))]
 
 
 def _get_attribute(transaction: Transaction, name: str) -> str | None:

@@ -13,16 +13,21 @@ from .directory import normalize_routing_id
 PaymentId = uuid.UUID | str
 
 _UUID_PATTERN = re.compile(
-    r"(?:(?-i:urn:uuid:)|(\{))?([0-9a-f]{8}(-?)[0-9a-f]{4}\3[4][0-9a-f]{3}\3[89ab][0-9a-f]{3}\3"
-    r"[0-9a-f]{12})(?(1)\})",
+    r"(?:(?-i:urn:uuid:)|(\{))?([0-9a-f]{8}(-?)(?:[0-9a-f]{4}\3){3}[0-9a-f]{12})(?(1)\})",
     re.ASCII | re.IGNORECASE,
 )
 
 
-def canonicalize_id(payment_id: PaymentId) -> PaymentId:
-    """Return the id as the ledger compares it: text that encodes a UUID of version 4 is a UETR."""
+def normalize_id(payment_id: PaymentId) -> PaymentId:
+    """Return a form that is equal for all encodings of a UUID, of any version."""
     match = isinstance(payment_id, str) and _UUID_PATTERN.fullmatch(payment_id)
     return uuid.UUID(match[2]) if match else payment_id
+
+
+def canonicalize_id(payment_id: PaymentId) -> PaymentId:
+    """Return the id that the ledger claims: a text that encodes a version 4 UUID is that UETR."""
+    normal = normalize_id(payment_id)
+    return normal if isinstance(normal, uuid.UUID) and normal.version == 4 else payment_id
 
 
 class FollowUp(enum.IntEnum):

@@ -12,8 +12,9 @@ from ._details_codec import convert_to_day
 from ._input import normalize_remittance
 from ._similarity import has_same_content, has_same_period, has_same_transfer, may_be_paid_by
 from .errors import VerificationError, WithheldError
+from .genesis import Genesis
 from .outcome import Outcome
-from .payment import PaymentDetails, PaymentId, canonicalize_id
+from .payment import PaymentDetails, PaymentId, normalize_id
 from .receipt import SettlementReceipt
 from .transaction import Pay, Reserve, ReserveId, Transaction, Void
 
@@ -56,7 +57,7 @@ class Answer:
     def list_used_ids(self) -> list[PaymentId]:
         mask, details = self.own.proof.outcome.get_duplicate_mask(), self.own.transaction.details
         fields = enumerate(details.get_id_fields() if details and mask else ())
-        return [canonicalize_id(id_) for index, id_ in fields if id_ and mask >> index & 1]
+        return [normalize_id(id_) for index, id_ in fields if id_ and mask >> index & 1]
 
     def has_legacy_claim(self) -> bool:
         return bool(self.own.proof.outcome.get_duplicate_mask() & _LEGACY_CLAIM_BIT)
@@ -134,7 +135,7 @@ def may_be_unrecorded(transaction: Transaction, genesis_version: int, horizon: d
 
 
 def compute_status(
-    submitted: Transaction, answer: Answer, genesis_version: int
+    submitted: Transaction, answer: Answer, genesis: Genesis
 ) -> Settlement | WithheldError:
     """Return the status by an `answer` that has passed `check_relations`."""
     own = answer.own
@@ -149,11 +150,11 @@ def compute_status(
     paying_holders = [holder for holder in holders if holder.proof.outcome in _PAYING_OUTCOMES]
     for holder in paying_holders:
         has_used_ids = _list_ids(holder.transaction).issuperset(answer.list_used_ids())
-        if has_used_ids and _is_same_payment(submitted, holder, genesis_version):
+        if has_used_ids and _is_same_payment(submitted, holder, genesis):
             return _report_receipt(submitted, holder)
     for holder in paying_holders:
         if isinstance(submitted.body.operation, Void) or may_be_paid_by(
-            submitted, holder.transaction
+            submitted, holder.transaction, genesis
         ):
             return _create_similarity_error(holder, "new ids")
     if answer.count_missing_holders():
@@ -170,7 +171,7 @@ def compute_status(
     return Settlement(Outcome.ID_USED, False, holders[0])
 
 
-def compute_stored_status(answer: Answer, genesis_version: int) -> Settlement | WithheldError:
+def compute_stored_status(answer: Answer, genesis: Genesis) -> Settlement | WithheldError:
     """Return the status of the transaction that a lookup has returned."""
     stored = answer.own.transaction
     if isinstance(stored.body.operation, ReserveId):
@@ -178,21 +179,21 @@ def compute_stored_status(answer: Answer, genesis_version: int) -> Settlement | 
             f"a version before 0.6.0 has reserved {stored.list_claims()[0]} and moved no money "
             "under it, but may have made the payment under another id"
         )
-    return compute_status(stored, answer, genesis_version)
+    return compute_status(stored, answer, genesis)
 
 
 def compute_past_status(
     submitted: Transaction,
     receipts: Sequence[SettlementReceipt],
     horizon: date,
-    genesis_version: int,
+    genesis: Genesis,
 ) -> Settlement | WithheldError:
     """Return the status of a payment that is dated before `horizon`, by lookups of its ids."""
     for receipt in receipts:
         if (
             receipt.proof.outcome is Outcome.SETTLED
-            and has_same_period(submitted, receipt, genesis_version)
-            and _is_same_payment(submitted, receipt, genesis_version)
+            and has_same_period(submitted, receipt, genesis.version)
+            and _is_same_payment(submitted, receipt, genesis)
         ):
             return _report_receipt(submitted, receipt)
     return WithheldError(
@@ -202,19 +203,17 @@ def compute_past_status(
 
 
 def _list_ids(transaction: Transaction) -> set[PaymentId]:
-    return set(transaction.details.list_ids() if transaction.details else ())
+    return set(map(normalize_id, transaction.details.list_ids() if transaction.details else ()))
 
 
-def _is_same_payment(
-    submitted: Transaction, holder: SettlementReceipt, genesis_version: int
-) -> bool:
-    """An id other than a UUID may be a counter that restarts, so it needs the same period."""
-    holder_ids = _list_ids(holder.transaction)
-    has_uuid = any(isinstance(id_, uuid.UUID) for id_ in holder_ids)
+def _is_same_payment(submitted: Transaction, holder: SettlementReceipt, genesis: Genesis) -> bool:
+    """An id other than a version 4 UUID may be a restarting counter, so it needs the period."""
+    details = holder.transaction.details or PaymentDetails(0)
+    has_uuid = any(isinstance(id_, uuid.UUID) for id_ in details.list_ids())
     return (
         has_same_content(submitted, holder.transaction)
-        and holder_ids <= _list_ids(submitted)
-        and (has_uuid or has_same_period(submitted, holder, genesis_version))
+        and _list_ids(holder.transaction) <= _list_ids(submitted)
+        and (has_uuid or has_same_period(submitted, holder, genesis.version))
     )
 
 
@@ -234,7 +233,7 @@ def _create_similarity_error(receipt: SettlementReceipt, remedy: str) -> Withhel
 def _compute_sequence_status(
     submitted: Transaction, receipt: SettlementReceipt
 ) -> Settlement | WithheldError:
-    """A detail that a repetition omits is not compared. Two remittances mean two payments."""
+    """A detail that a repetition omits is not compared."""
     first, own_details, repetition = receipt.transaction, submitted.details, submitted
     if not own_details or (first.details or PaymentDetails(own_details.member)).covers_details(
         own_details
@@ -250,7 +249,6 @@ def _compute_sequence_status(
         repetition = submitted
     if repetition.has_same_instruction(first):
         return _report_receipt(submitted, receipt)
-    is_similar = has_same_transfer(submitted, first) and len(remittances - {b""}) <= 1
-    if is_similar and receipt.proof.outcome is Outcome.SETTLED:
+    if has_same_transfer(submitted, first) and receipt.proof.outcome is Outcome.SETTLED:
         return _create_similarity_error(receipt, "a new sequence")
     return Settlement(Outcome.SEQUENCE_USED, False, receipt)

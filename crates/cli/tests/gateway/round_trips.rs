@@ -112,3 +112,36 @@ async fn a_gateways_credential_restores_a_lost_keyring() {
     );
     assert_eq!(hub.post_message(&xml).await, "ACSC");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_in_an_earlier_time_zone_reports_what_was_paid_and_pays_nothing_early() {
+    let mut devnet = start_devnet();
+    let config = devnet.read_file("gateway-0/client.toml");
+    devnet.write_file(
+        "gateway-0/client.toml",
+        format!("time_zone = 'Etc/GMT+12'\n{config}"),
+    );
+    devnet.write_file(
+        "east.toml",
+        format!(
+            "time_zone = 'Etc/GMT-14'\n{}",
+            devnet.read_file("client.toml")
+        ),
+    );
+    devnet.restart_with_options("--gateways");
+    let hub = Hub::open_connection(&devnet, 0).await;
+    let date = (jiff::Timestamp::now() + jiff::SignedDuration::from_hours(14)).strftime("%F");
+    let message = format_payment("T-1", "1.00", false).replace(
+        "<ChrgBr>",
+        &format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgBr>"),
+    );
+    let request = hub
+        .client
+        .send_request("/v1/messages", Some(message.clone()));
+    let (code, body) = request.await.unwrap();
+    assert!(code == 400 && body.contains("after today"), "{code} {body}");
+    devnet.write_file("message.xml", &message);
+    (devnet.run_command("pay-file message.xml --settle-between agents --config east.toml"))
+        .assert_exit(0);
+    assert_eq!(hub.post_message(&message).await, "ACSC");
+}

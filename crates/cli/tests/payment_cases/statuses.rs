@@ -280,3 +280,87 @@ fn an_id_with_an_invisible_character_is_not_paid() {
     }
     network.assert_credits(&[]);
 }
+
+#[test]
+fn a_customer_whose_name_ends_with_the_currency_is_no_bank() {
+    let network = Network::start_small();
+    for command in [
+        "account open acme.EUR --member member-0",
+        "issue acme.EUR --amount 100",
+    ] {
+        network.devnet.run_command(command).assert_exit(0);
+    }
+    let message = read_message("duplicate-1.xml", 1)
+        .replace(">acme<", ">acme.EUR<")
+        .replace(">finn<", ">bob<");
+    network.pay_text(&message, "").assert_exit(0);
+    (network.pay_text(&message, "--settle-between agents")).assert_exit(4);
+    network.assert_statuses(&["PDNG"], &["AM05"]);
+}
+
+#[test]
+fn a_uuid_of_any_version_is_one_id_in_every_encoding() {
+    let mut network = Network::start_small();
+    let uuid = "01941f29-7c00-7a3b-8c4d-0123456789ab";
+    let spellings = [uuid.to_owned(), uuid.to_uppercase().replace('-', "")];
+    for reference in &spellings {
+        let command = format!("{PAYMENT} --reference {reference}");
+        network.devnet.run_command(&command).assert_exit(0);
+    }
+    let rows = spellings.map(|id| format!("\n{},alice,bob,1", id.replace("019", "029")));
+    (network.pay_text(&format!("txid,payer,payee,amount{}", rows.concat()), ""))
+        .assert_exit(1)
+        .assert_contains("is also on line 2");
+    network.assert_credits(&[("bob", 1)]);
+}
+
+#[test]
+fn a_repetition_with_another_remittance_is_not_rejected_under_any_key() {
+    let mut network = Network::start_small();
+    for key in ["--reference R-1", "--sequence 1"] {
+        for (remittance, exit_code) in [("Caf\u{e9}", 0), ("Cafe\u{301} ", 0), ("Tea", 4)] {
+            (network.run_with_argument(&format!("{PAYMENT} {key} --remittance"), remittance))
+                .assert_exit(exit_code);
+        }
+    }
+    // Such a file may number its rows wrongly, so none of them is sent.
+    let rows = "sequence,payer,payee,amount,remittance\n1,alice,bob,1,Tea\n2,alice,bob,1,Tea";
+    network.pay_text(rows, "").assert_exit(1);
+    network.assert_credits(&[("bob", 2)]);
+}
+
+#[test]
+fn a_batch_whose_first_run_had_an_ambiguous_date_can_be_saved_again() {
+    let mut network = Network::start_small();
+    for (batch_id, first_date) in [("a", "12/1/2023"), ("b", "01/12/23")] {
+        for (date, exit_code) in [
+            (first_date, 0),
+            ("12/01/23", 0),
+            ("2023-12-01", 0),
+            ("1/12/2023", 0),
+            ("2023-12-02", 1),
+        ] {
+            let rows = format!("payer,payee,amount,date\nalice,bob,1,{date}");
+            (network.pay_text(&rows, &format!("--batch-id {batch_id}"))).assert_exit(exit_code);
+        }
+    }
+    network.assert_credits(&[("bob", 2)]);
+}
+
+#[test]
+fn daily_reruns_outlive_the_id_window() {
+    let mut network = Network::observe_devnet(Devnet::start_with_retention(1, 1), &["bob"]);
+    for day_index in 0..4 {
+        if day_index > 0 {
+            network.devnet.advance_days(1);
+        }
+        let today = network.devnet.get_today();
+        let rows = format!("payment_id,payer,payee,amount,date\nG-{day_index},alice,bob,1,{today}");
+        network
+            .pay_text(&rows, "--batch-id suppliers")
+            .assert_exit(0);
+        let rows = "sequence,payer,payee,amount\n1,alice,bob,10";
+        network.pay_text(rows, "").assert_exit(0);
+    }
+    network.assert_credits(&[("bob", 14)]);
+}

@@ -186,3 +186,23 @@ fn payment_from_before_the_activation_is_returned_once() {
     send_return("R1", 0, "returns 1.00");
     send_return("R2", 3, "already_returned");
 }
+
+#[test]
+fn what_version_0_5_0_paid_is_not_paid_again_under_only_its_instruction_id() {
+    let mut network = start_fixture("0.5.0", 2);
+    (network.devnet).write_file("client.toml", "id_fields = ['uetr', 'tx_id', 'instr_id']");
+    network.pay_case("instruction-id.xml", "").assert_exit(0);
+    let today = network.devnet.get_today();
+    let message = read_case("instruction-id.xml").replace("2024-01-08<", &format!("{today}<"));
+    for transaction_id in ["", "<TxId>T-2</TxId>"] {
+        (network.pay_text(&message.replace("<TxId>T-1</TxId>", transaction_id), ""))
+            .assert_exit(1)
+            .assert_contains("InstrId");
+    }
+    // The ledger decides about a resending that keeps its `TxId`.
+    network.pay_text(&message, "").assert_exit(4);
+    network.assert_credits(&[]);
+    let new_ids = message.replace("T-1", "T-2").replace("I-1", "I-2");
+    network.pay_text(&new_ids, "").assert_exit(0);
+    network.assert_credits(&[("emma", 35)]);
+}

@@ -96,7 +96,7 @@ impl Agent<'_> {
         let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
         let context = StatusContext {
             horizon: self.get_horizon(),
-            genesis_version: self.genesis.version,
+            genesis: self.genesis,
         };
         let decision = row.payment.compute_status(holder, &[], context)?;
         row.record_decision(&decision, self.genesis);

@@ -324,7 +324,7 @@ fn the_same_payment_between_the_customers_accounts_is_withheld() {
     let [alice, bob, other_bank] = ["alice", "bob", "member-2.EUR"].map(parse_account);
     let context = StatusContext {
         horizon: Day::MIN,
-        genesis_version: 5,
+        genesis: &Banks::new().network.genesis,
     };
     let withheld = Status::Withheld(Withholding::SimilarPayment);
     for (transfer, expected) in [
@@ -382,7 +382,7 @@ fn an_instant_payment_is_pending_until_its_resolution() {
     let payment = Banks::new().create_payment();
     let context = StatusContext {
         horizon: Day::MIN,
-        genesis_version: 5,
+        genesis: &Banks::new().network.genesis,
     };
     let reservation = execute_payment(&payment, Outcome::Reserved, true);
     let compute_status = |holders: &[SettlementReceipt]| {
@@ -427,7 +427,7 @@ fn a_resent_return_is_not_rejected_after_the_id_of_its_original_was_used_again()
     let holder = execute_payment(&plan_return("2027-01-08"), Outcome::Settled, true);
     let context = StatusContext {
         horizon: Day::MIN,
-        genesis_version: 5,
+        genesis: &banks.network.genesis,
     };
     let decision = plan_return("2027-01-10").compute_status(&holder, &[], context);
     assert_eq!(
@@ -469,7 +469,7 @@ fn earlier_messages_keep_their_content_and_status_after_a_bic_has_moved() {
     later_payment.transfer.as_mut().unwrap().payer = parse_account("member-2.EUR");
     let context = StatusContext {
         horizon: Day::MIN,
-        genesis_version: 5,
+        genesis: &banks.network.genesis,
     };
     let decision = plan_return(&banks, &later_payment).compute_status(&holder, &[], context);
     assert_eq!(
@@ -497,7 +497,7 @@ fn a_resending_keeps_its_reason_at_a_gateway_that_lacks_its_creditor_agent() {
     };
     let context = StatusContext {
         horizon: Day::MIN,
-        genesis_version: 5,
+        genesis: &banks.network.genesis,
     };
     assert_eq!(
         resending.compute_status(&own, &[], context).unwrap().status,

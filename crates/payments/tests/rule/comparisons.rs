@@ -1,6 +1,7 @@
 //! Pairs of transactions with one id that the histories of `cases.txt` cannot express: other kinds, details and batches.
 
 use vatrena_payments::{Attempt, Payment, PaymentKind};
+use vatrena_types::testing::parse_account;
 use vatrena_types::{
     Digest, Height, Original, Outcome, ReasonCode, SettlementReceipt, Transaction,
 };
@@ -27,8 +28,7 @@ pub fn sign_payment(payment: &Payment, nonce: u8) -> Transaction {
         expires_at_ms: u64::MAX,
         nonce: [nonce; 16],
     };
-    let key = get_key(payment.transfer.unwrap().payer);
-    payment.sign_payment(attempt, key).unwrap()
+    (payment.sign_payment(attempt, get_key(parse_account("alice")))).unwrap()
 }
 
 pub fn create_settled_receipt(transaction: Transaction) -> SettlementReceipt {
@@ -56,6 +56,13 @@ fn create_detailed_payment(remittance: &str, attributes: &[(&str, &str)]) -> Pay
     payment.details.attributes =
         Vec::from_iter((attributes.iter()).map(|&(name, text)| (name.into(), text.into())));
     Payment::from_transaction(&sign_payment(&payment, 0))
+}
+
+fn create_transfer(payer: &str, payee: &str) -> Payment {
+    let mut payment = create_payment("X");
+    let transfer = payment.transfer.as_mut().unwrap();
+    (transfer.payer, transfer.payee) = (parse_account(payer), parse_account(payee));
+    payment
 }
 
 pub fn list_comparisons() -> Vec<Comparison> {
@@ -144,6 +151,51 @@ pub fn list_comparisons() -> Vec<Comparison> {
             "settled",
         ),
     ];
+    let uuid = create_payment("01941f29-7c00-7a3b-8c4d-0123456789ab");
+    let mut other_encoding = create_payment("01941F297C007A3B8C4D0123456789AB");
+    comparisons.push((
+        "uuid-of-version-7",
+        uuid.clone(),
+        other_encoding.clone(),
+        "settled",
+    ));
+    other_encoding.details.business_date = Some(convert_day(-1));
+    comparisons.push((
+        "uuid-of-version-7-with-other-date",
+        uuid,
+        other_encoding,
+        "withheld",
+    ));
+    let [composed, decomposed] =
+        ["Caf\u{e9}", " Cafe\u{301}"].map(|text| create_detailed_payment(text, &[]));
+    comparisons.push(("other-normal-form", composed, decomposed, "settled"));
+    for (name, payer, payee, status) in [
+        ("customers-of-the-agents", "alice", "bob", "withheld"),
+        (
+            "customer-with-currency-suffix",
+            "acme.EUR",
+            "bob",
+            "withheld",
+        ),
+        (
+            "other-creditor-agent",
+            "member-0.EUR",
+            "member-2.EUR",
+            "duplicate",
+        ),
+    ] {
+        let between_agents = create_transfer("member-0.EUR", "member-1.EUR");
+        comparisons.push((name, between_agents, create_transfer(payer, payee), status));
+    }
+    let mut other_amount = credit();
+    other_amount.transfer.as_mut().unwrap().amount += 1;
+    let between_agents = create_transfer("member-0.EUR", "member-1.EUR");
+    comparisons.push((
+        "customers-with-other-amount",
+        between_agents,
+        other_amount,
+        "duplicate",
+    ));
     for create_kind in [Return, Recall, RecallRefusal] {
         for (name, reason, original_id, status) in [
             ("same-follow-up", "DUPL", "P", "settled"),

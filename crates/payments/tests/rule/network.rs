@@ -43,6 +43,12 @@ pub struct Network {
     claims: Vec<(IdDigest, IdClaim, usize)>,
 }
 
+/// That of a new network of three members, without an id window.
+pub static CONTEXT: LazyLock<StatusContext> = LazyLock::new(|| StatusContext {
+    horizon: Day::MIN,
+    genesis: Box::leak(TestNetwork::with_payment_ids(3, None).genesis.into()),
+});
+
 pub fn get_key(account: AccountId) -> &'static SecretKey {
     static KEYS: LazyLock<[(&str, SecretKey); 5]> = LazyLock::new(|| {
         ["alice", "bob", "carol", "member-0", "issuer-eur"].map(|name| (name, derive_key(name)))
@@ -119,7 +125,7 @@ impl Network {
     }
 
     /// Returns the context of a status whose own receipt is `own`.
-    pub fn create_context(&self, own: Option<&SettlementReceipt>) -> StatusContext {
+    pub fn create_context(&self, own: Option<&SettlementReceipt>) -> StatusContext<'_> {
         let genesis = &self.committee.genesis;
         StatusContext {
             horizon: match own.map(|own| own.proof.header) {
@@ -127,10 +133,10 @@ impl Network {
                 Some(header) => genesis.find_horizon(header.height, header.timestamp_ms),
                 None => self.get_horizon(),
             },
-            genesis_version: if self.defect == Some(Defect::LegacyDateFromBlock) {
-                4
+            genesis: if self.defect == Some(Defect::LegacyDateFromBlock) {
+                CONTEXT.genesis
             } else {
-                genesis.version
+                genesis
             },
         }
     }

@@ -6,13 +6,13 @@ use std::collections::BTreeSet;
 use std::mem::discriminant;
 
 use serde_json::{Value, json};
-use vatrena_payments::{Decision, Payment, Rejection, Status, StatusContext, Withholding};
+use vatrena_payments::{Decision, Payment, Rejection, Status, Withholding};
 use vatrena_types::testing::parse_account;
-use vatrena_types::{Day, ReasonCode, SettlementReceipt, Transaction};
+use vatrena_types::{Height, IdField, IdMask, Outcome, ReasonCode, SettlementReceipt, Transaction};
 
 use crate::cases::replay_cases;
 use crate::comparisons::{Comparison, create_settled_receipt, list_comparisons, sign_payment};
-use crate::network::get_key;
+use crate::network::{CONTEXT, create_receipt, get_key};
 use crate::world::{Answer, World, format_status};
 
 const PATH: &str = concat!(
@@ -22,13 +22,9 @@ const PATH: &str = concat!(
 const DESCRIPTION: &str = "The status table of docs/payment-ids.md. `payment` and `transaction` are indexes into `transactions`; \
     a payment whose transfer is unparsable is a Void. `own` is the own receipt, or null if the payment is dated before `horizon` \
     and was looked up. `receipts` are what the node offers as holders, and a client ignores those that are none. Each receipt has \
-    a block of its own. `status` is settled (ACSC); rejected, voided or duplicate (RJCT); or withheld (PDNG). `lookups` have the status of a receipt that a lookup of an id \
+    a block of its own. `status` is settled (ACSC); rejected, voided or duplicate (RJCT); or withheld (PDNG). The settlement accounts are member-0.EUR to member-2.EUR. \
+    `lookups` have the status of a receipt that a lookup of an id \
     returns. In `cancellations`, `cancellation` has the claims and the business date that one of `transaction` must have.";
-
-const CONTEXT: StatusContext = StatusContext {
-    horizon: Day::MIN,
-    genesis_version: 5,
-};
 
 #[derive(Default)]
 struct Vectors {
@@ -84,7 +80,7 @@ impl Vectors {
             "own": answer.own.as_ref().map(|own| self.convert_receipt(own)),
             "receipts": Vec::from_iter(answer.receipts.iter().map(|receipt| self.convert_receipt(receipt))),
             "horizon": context.horizon.0,
-            "genesis_version": context.genesis_version,
+            "genesis_version": context.genesis.version,
             "status": format_status(status),
             "reason": status.and_then(format_reason),
         });
@@ -95,25 +91,39 @@ impl Vectors {
     }
 
     fn add_comparison(&mut self, (name, first, resending, expected): Comparison) {
-        let own = create_settled_receipt(sign_payment(&first, 1));
-        let status = resending.compute_status(&own, &[], CONTEXT).unwrap().status;
+        let holder = create_settled_receipt(sign_payment(&first, 1));
+        let transaction = sign_payment(&resending, 2);
+        let mut own = holder.clone();
+        if !transaction.has_same_identity(&holder.transaction) {
+            let mut mask = IdMask::default();
+            mask.insert_field(IdField::Reference, false);
+            let timestamp_ms = holder.proof.header.timestamp_ms;
+            own = create_receipt(
+                transaction.clone(),
+                Outcome::Duplicate(mask),
+                Height(2),
+                timestamp_ms,
+            );
+        }
+        let holders = [holder];
+        let status = (resending.compute_status(&own, &holders, *CONTEXT).unwrap()).status;
         assert_eq!(format_status(Some(status)), expected, "{name}");
         let case = json!({
             "name": name,
-            "payment": self.add_transaction(&sign_payment(&resending, 2)),
+            "payment": self.add_transaction(&transaction),
             "own": self.convert_receipt(&own),
-            "receipts": [],
+            "receipts": [self.convert_receipt(&holders[0])],
             "horizon": CONTEXT.horizon.0,
-            "genesis_version": CONTEXT.genesis_version,
+            "genesis_version": CONTEXT.genesis.version,
             "status": expected,
             "reason": format_reason(status),
         });
         self.cases.push(case);
-        self.add_cancellation(&own.transaction);
+        self.add_cancellation(&holders[0].transaction);
     }
 
     fn add_cancellation(&mut self, transaction: &Transaction) {
-        let key = get_key(transaction.get_body().payer);
+        let key = get_key(parse_account("alice"));
         let cancellation = transaction
             .sign_cancellation(u64::MAX, [1; 16], key)
             .unwrap();
@@ -138,7 +148,7 @@ impl Vectors {
             );
             if !receipt.proof.outcome.is_duplicate() && self.known_cases.insert(format!("{kind:?}"))
             {
-                let status = Decision::from_lookup(receipt, &[], CONTEXT).status;
+                let status = Decision::from_lookup(receipt, &[], *CONTEXT).status;
                 let lookup = json!({
                     "receipt": self.convert_receipt(receipt),
                     "status": format_status(Some(status)),

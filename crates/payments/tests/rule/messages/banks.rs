@@ -10,7 +10,7 @@ use vatrena_payment_file::{
 };
 use vatrena_payments::{
     Agent, Attempt, Decision, FileOptions, Finding, Inquiry, OutgoingMessage, Payer, Payment,
-    PlannedRow, StatusContext, StoredPayment, Transfer,
+    PlannedRow, StoredPayment, Transfer,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
 use vatrena_types::{
@@ -19,14 +19,10 @@ use vatrena_types::{
 };
 
 use super::xml::{BICS, MOVED_BIC, TODAY};
+use crate::network::CONTEXT;
 use crate::network::create_receipt;
 
 pub const NOW_MS: u64 = 1_800_000_000_000;
-
-const CONTEXT: StatusContext = StatusContext {
-    horizon: Day::MIN,
-    genesis_version: 5,
-};
 
 pub struct Banks {
     pub network: TestNetwork,
@@ -205,7 +201,7 @@ impl Banks {
         };
         let decision = row
             .payment
-            .compute_status(&own, &self.log, CONTEXT)
+            .compute_status(&own, &self.log, *CONTEXT)
             .unwrap();
         let markers = row
             .payment
@@ -259,7 +255,7 @@ impl Banks {
         let receipt = receipts.find(|receipt| receipt.transaction.has_claim(claim));
         receipt.map_or(Finding::Absent, |receipt| {
             Finding::Found(StoredPayment {
-                decision: Decision::from_lookup(receipt, &self.log, CONTEXT),
+                decision: Decision::from_lookup(receipt, &self.log, *CONTEXT),
                 receipt: receipt.clone(),
             })
         })

@@ -1,0 +1,135 @@
+//! Sends and looks up the `Void`s that name a CSV file: its binding and its marker.
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use vatrena_client::Settled;
+use vatrena_keys::SigningKey;
+use vatrena_payments::{Attempt, Binding, BindingState, Payment, Plan, RowsMarker};
+use vatrena_types::{AccountId, ReasonCode, Transaction, TransactionError};
+
+use crate::accounts::AccountReader;
+use crate::{KeySource, SendError, Sender};
+
+type Signer<'a> = (AccountId, &'a SigningKey);
+
+impl Sender {
+    /// Binds at one member after the other, so that the first decides between two concurrent files.
+    pub(crate) async fn bind_file(
+        &self,
+        binding: &mut Binding<'_>,
+        plan: &mut Plan,
+        reader: &mut AccountReader<'_, impl KeySource>,
+        is_read_only: bool,
+    ) -> Result<()> {
+        let mut signers = plan.list_member_signers();
+        // A client may sign for several members. Binding at a fixed one too keeps a batch id unique when an
+        // edit moves its rows to a payer at another member.
+        if binding.has_batch_id() {
+            for (&member, signer) in &mut signers {
+                if !self.client.get_group().can_read_member(member) {
+                    *signer = reader.assume_settlement_signer(member).await?.or(*signer);
+                }
+            }
+            signers.extend(
+                reader
+                    .find_settlement_signer()
+                    .await?
+                    .map(|(member, name)| (member, Some(name))),
+            );
+        }
+        let date = plan.select_binding_date(
+            self.get_genesis().get_rules(),
+            self.client.get_ledger_time_ms(),
+        );
+        for (member, signer) in signers {
+            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
+            let payment = binding.create_payment(member, date)?;
+            let mut answer = None;
+            // A further `Void` would renew the id beyond its holder.
+            if !is_read_only && date.is_some() && !binding.derives_ids() {
+                answer = match self.look_up_void(&payment, signer).await {
+                    Err(SendError::Read(error)) if error.is_access_denied() => None,
+                    result => result?,
+                };
+            }
+            if answer.is_none() {
+                answer = match signer.filter(|_| !is_read_only) {
+                    Some(signer) => Some(self.claim_name(&payment, signer).await?),
+                    None => self.look_up_void(&payment, signer).await?,
+                };
+            }
+            let state = answer.as_ref().map_or(BindingState::Unbound, |settled| {
+                BindingState::from_answer(&settled.receipt, &settled.holders)
+            });
+            binding.record_state(member, state, &mut plan.rows)?;
+        }
+        if let Some(marker) = binding.find_marker(plan).filter(|_| !is_read_only) {
+            for (member, signer) in plan.list_member_signers() {
+                if let Some(signer) = signer {
+                    let payment = marker.create_payment(binding, member, date)?;
+                    self.claim_name(&payment, (signer, &reader.keys[&signer]))
+                        .await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks `marker` up at each member at which a row can be paid.
+    pub(crate) async fn is_marker_used(
+        &self,
+        marker: RowsMarker,
+        plan: &Plan,
+        reader: &AccountReader<'_, impl KeySource>,
+    ) -> Result<bool> {
+        let date = plan.select_binding_date(
+            self.get_genesis().get_rules(),
+            self.client.get_ledger_time_ms(),
+        );
+        for (member, signer) in plan.list_member_signers() {
+            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
+            let keyring = self.client.get_group().get_keyring();
+            let payments = marker.list_payments(keyring, member, date);
+            let lookups = (payments.iter()).map(|payment| self.look_up_void(payment, signer));
+            if signer.is_some() && try_join_all(lookups).await?.iter().any(Option::is_some) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn claim_name(&self, payment: &Payment, signer: Signer<'_>) -> Result<Settled> {
+        let result = self
+            .submit_transaction(|attempt| sign_void(payment, signer, attempt))
+            .await;
+        Ok(result.context("cannot bind the file to its name")?.1)
+    }
+
+    /// Looks up the one id of `payment`, which has no transfer. `signer` authorizes that, if the credential does not.
+    pub(crate) async fn look_up_void(
+        &self,
+        payment: &Payment,
+        signer: Option<Signer<'_>>,
+    ) -> Result<Option<Settled>, SendError> {
+        let group = self.client.get_group();
+        let key_proof = signer
+            .filter(|_| !group.can_read_member(payment.details.member))
+            .map(|signer| sign_void(payment, signer, self.create_attempt(0)))
+            .transpose()?;
+        let claim = payment.iter_claims().next().expect("a `Void` has an id");
+        Ok(self.look_up_claim(claim, None, key_proof.as_ref()).await?)
+    }
+}
+
+fn sign_void(
+    payment: &Payment,
+    (signer, key): Signer,
+    attempt: Attempt,
+) -> Result<Transaction, TransactionError> {
+    payment.sign_void(
+        signer,
+        (ReasonCode::NARRATIVE, &payment.remittance),
+        attempt,
+        key,
+    )
+}
