@@ -19,7 +19,8 @@ A network without a window orders no renewal, so the default network stores no r
 
 **What remains.** The client gets the first receipt either way, so it cannot tell whether a node has ordered the renewal. A Byzantine validator, or one of
 0.6.0, can omit it. The id then lasts W days after the previous sending. To close that, an answer would need the renewal's receipt, which clients of 0.6.0
-reject as a false holder.
+reject as a false holder. Asking f + 1 validators instead would multiply the load of each later rerun by 32 on 64 validators. The expected failure
+`a_resending_renews_its_ids_although_one_validator_answers_from_the_log` shows the gap.
 
 ## The start of a window
 

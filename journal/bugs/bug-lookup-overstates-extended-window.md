@@ -6,6 +6,6 @@
 
 **Cause.** The period came from the present window, but the horizon never moves back.
 
-**Fix.** `lookup` names the first day whose ids the network still has, if any epoch has had a window.
+**Fix.** `lookup` and the `payment` commands name the first day whose ids the network still has, if any epoch has had a window.
 
 **Test.** `lookup_states_an_absence_only_for_the_days_that_the_network_remembers` in `crates/cli/tests/payment_ids.rs`.

@@ -295,6 +295,9 @@ fn lookup_states_an_absence_only_for_the_days_that_the_network_remembers() {
             .assert_exit(4)
             .assert_contains(&format!("since {}", first_day.add_days(2)));
     }
+    (devnet.run_command("payment recall --from alice --reference INV-1 --reason DUPL --id R-1"))
+        .assert_exit(1)
+        .assert_contains(&format!("since {}", first_day.add_days(2)));
 }
 
 #[test]

@@ -147,6 +147,15 @@ async fn add_follow_ups(
     }
 }
 
+/// Returns the period for which the absence of an id holds.
+pub fn describe_remembered_period(session: &Session) -> String {
+    let now_ms = session.get_reader().get_ledger_time_ms();
+    match session.genesis.find_first_remembered_day(now_ms) {
+        Some(day) => format!("since {day} (earlier ids are forgotten)"),
+        None => "so far".to_owned(),
+    }
+}
+
 /// With `is_partial`, some of `claims` are denied rather than unused.
 fn describe_absence(
     session: &Session,
@@ -154,11 +163,7 @@ fn describe_absence(
     claims: &[Claim],
     is_partial: bool,
 ) -> StatusOutput {
-    let now_ms = session.get_reader().get_ledger_time_ms();
-    let period = match session.genesis.find_first_remembered_day(now_ms) {
-        Some(day) => format!("since {day} (earlier ids are forgotten)"),
-        None => "so far".to_owned(),
-    };
+    let period = describe_remembered_period(session);
     let omits_members = claims.len() < session.genesis.validators.len()
         && arguments.member.is_none()
         && arguments.payer.is_none();

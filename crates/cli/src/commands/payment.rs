@@ -410,13 +410,8 @@ async fn find_payment(
         }
     }
     let settled = settled.with_context(|| {
-        let now_ms = session.get_reader().get_ledger_time_ms();
-        let period = (session.genesis.find_first_remembered_day(now_ms))
-            .map(|day| format!(" since {day} (earlier ids are forgotten)"));
-        format!(
-            "no payment of {from} has {claim}{}",
-            period.unwrap_or_default()
-        )
+        let period = super::lookup::describe_remembered_period(session);
+        format!("no payment of {from} has {claim} {period}")
     })?;
     let decision = session.get_sender().decide_current_status(settled).await?;
     let receipt = match (decision.status, &decision.receipt) {

@@ -70,6 +70,19 @@ async fn a_later_copy_never_replaces_the_first_receipt() {
     }
 }
 
+/// A known issue: no answer proves the renewal.
+#[tokio::test]
+#[should_panic(expected = "the resending has not renewed its ids")]
+async fn a_resending_renews_its_ids_although_one_validator_answers_from_the_log() {
+    let mock = start_network(&[Behavior::SkipOrdering]).await;
+    let payment = append_payment(&mock, ["X", ""], 1);
+    mock.ledger.lock().clock_lag_ms = 0;
+    let settled = submit_payment(&mock, payment).await.unwrap();
+    assert_eq!(settled.get_height(), 1);
+    let block_count = mock.ledger.lock().blocks.len();
+    assert!(block_count > 1, "the resending has not renewed its ids");
+}
+
 #[tokio::test]
 async fn a_holder_is_missing_only_if_a_quorum_omits_it() {
     for (omitting_count, expected_holder_count) in [(1, 1), (3, 0)] {

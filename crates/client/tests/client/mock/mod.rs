@@ -83,7 +83,7 @@ pub enum Behavior {
     DelayPages(Duration),
     /// Answers reads truthfully as of the first block, like a validator that has been cut off since.
     CutOff,
-    /// Answers with the settlement of the sequence, and orders nothing.
+    /// Answers with the settlement of the sequence or the ids, and orders nothing.
     SkipOrdering,
     /// Flips a bit in every proof, at this index modulo its length.
     FlipBit {

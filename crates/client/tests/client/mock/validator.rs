@@ -106,6 +106,11 @@ impl MockValidator {
             .lock()
             .insert(body.sequence);
         match behavior {
+            Behavior::SkipOrdering if transaction.has_ids() => {
+                let (ledger, claim) = (self.ledger.lock(), transaction.get_claim());
+                let settlement = find_id_settlement(&ledger, &claim, Some(&transaction), behavior);
+                return Vec::from_iter(settlement.map(Event::Settlement));
+            }
             Behavior::SkipOrdering => {
                 let settlement = self
                     .ledger
