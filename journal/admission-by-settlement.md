@@ -17,6 +17,8 @@ The closed loop of `crates/load-control/tests` runs the real window and the real
 
 The lag exceeds 5 s because the average still has the earlier, higher rate. A first guess at the test's bound, 7 s, was wrong for that reason; the bound is now the lease at that Δ. On processes, a prototype with a target of 12 s had a lag of 24 s.
 
+The average first began at a rate of 0, as in the prototype, so a lane whose load was 2 s old had a window of under a second. Settlement takes that long on saturated links, and `load_beyond_the_links_keeps_goodput_and_is_over_within_seconds` failed with 3,474 payments in one second, against its bound of 3,520. The average is now divided by the weight of its samples, and 12 seeds of that test have exactly the goodput that they have without a settlement window. Its bound still holds in only 5 of them, as in 0.6.0; a commit window that is 250 ms longer made it 1.
+
 ## A validator whose own execution is late
 
 | Rule | Commits a second | Longest lag |

@@ -10,4 +10,4 @@
 
 **Test.** `admission_follows_the_slowest_executor_of_the_quorum` in `crates/load-control/tests/closed_loop/main.rs`. Its lag is 7.7 s, and was 33 s.
 
-**Cost.** While nothing settles, commits pause after about 5 s instead of 15, and sooner in a lane whose load is new.
+**Cost.** While nothing settles, commits pause after about 5 s instead of 15, and sooner in a lane whose load has just multiplied.
