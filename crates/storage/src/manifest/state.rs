@@ -233,6 +233,8 @@ impl StoreState {
         edits.extend(copies.map(|(number, copy)| StoreEdit::ArchiveSegment(number, copy.clone())));
         let numbers = self.unindexed_numbers.iter().copied();
         edits.extend(numbers.map(StoreEdit::MarkUnindexed));
+        let numbers = self.compacted_numbers.iter().copied();
+        edits.extend(numbers.map(StoreEdit::MarkCompacted));
         for (&location, &header) in &self.quarantined_batches {
             edits.push(StoreEdit::QuarantineBatch(location, header));
         }
@@ -286,5 +288,25 @@ impl ManifestState {
         copies
             .map(|(_, copy)| copy)
             .filter(move |copy| copy.directory == *directory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rewrite_keeps_the_marks_of_a_segment() {
+        let (mut state, mut rewritten) = (StoreState::default(), StoreState::default());
+        let edits = [
+            StoreEdit::AddSegment,
+            StoreEdit::MarkUnindexed,
+            StoreEdit::MarkCompacted,
+        ];
+        edits
+            .into_iter()
+            .for_each(|create_edit| state.apply_edit(create_edit(3)));
+        (state.list_edits().into_iter()).for_each(|edit| rewritten.apply_edit(edit));
+        assert_eq!(rewritten, state);
     }
 }
