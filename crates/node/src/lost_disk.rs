@@ -11,12 +11,12 @@ use crate::{
     config::NodeDirectory, identity::read_wal_records, status::Status, transfer::is_first_start,
 };
 
-/// Writes the mark if a validator that has run keeps its write-ahead log, but has lost its unordered batches
+/// Writes the mark if a validator that has run keeps its write-ahead log, but has lost an unordered batch
 /// or all its headers. It must precede the opening of those stores, which creates their segments.
 pub(crate) fn mark_lost_stores(directory: &NodeDirectory) -> Result<()> {
     let has_stores = has_segments(&directory.get_batches_directory())?
         && has_segments(&directory.get_blocks_directory())?
-        && !BatchStore::lacks_pending_segment(&directory.get_batches_directory())?;
+        && !BatchStore::lacks_pending_batch(&directory.get_batches_directory())?;
     if !has_stores
         && !is_first_start(directory)?
         && !WalRecord::shows_lost_data(&read_wal_records(directory)?)

@@ -236,9 +236,9 @@ impl BatchStore {
         ))
     }
 
-    /// Returns whether a segment is missing that may have held unordered batches of the store in `directory`.
+    /// Returns whether an unordered batch of the store in `directory` is corrupt, or may be in a missing segment.
     /// It must precede the opening of the store, whose next checkpoint forgets those batches.
-    pub fn lacks_pending_segment(directory: impl Into<DiskPath>) -> Result<bool> {
+    pub fn lacks_pending_batch(directory: impl Into<DiskPath>) -> Result<bool> {
         let directory = &directory.into();
         let segments = SegmentStore::open_read_only(directory)?;
         let contents = read_indexed_checkpoint(&segments)?;
@@ -254,8 +254,13 @@ impl BatchStore {
             }
         });
         let is_needed = |number: &u32| *number >= first_scanned || numbers.contains(number);
+        let records = RecordReader::new(segments.clone());
+        let is_corrupt = |batch: &PendingBatch| {
+            (records.read_record(batch.location)).is_err_and(|error| error.is_corruption())
+        };
         Ok(segments.list_numbers()?.last() < Some(&first_scanned)
-            || segments.list_absent_numbers()?.iter().any(is_needed))
+            || segments.list_absent_numbers()?.iter().any(is_needed)
+            || checkpoint.pending.iter().any(is_corrupt))
     }
 
     /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.

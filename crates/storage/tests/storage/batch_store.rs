@@ -109,6 +109,20 @@ fn restart_recovers_the_checkpoint_and_the_tail() {
     }
 }
 
+/// The validator may have attested it. An ordered batch is repaired from its index entry instead.
+#[test]
+fn corrupt_unordered_batch_counts_as_lost() {
+    let directory = StoreDirectory::new();
+    let locations = write_store(directory.path());
+    for (index, is_lost) in [(0, false), (2 * ORDERED_HEIGHT as usize, true)] {
+        corrupt_record(directory.path(), locations[index]);
+        assert_eq!(
+            BatchStore::lacks_pending_batch(directory.path()).unwrap(),
+            is_lost
+        );
+    }
+}
+
 #[test]
 fn corrupt_batch_is_never_served_and_its_repair_is_durable() {
     let directory = StoreDirectory::new();
