@@ -97,7 +97,7 @@ fn check_collector(role: &Role, payloads: &[&[u8]]) {
 fn check_witness_queue(payloads: &[&[u8]]) {
     let (mut queue, height) = (WitnessQueue::new(VALIDATOR_COUNT), Height(1));
     let progress = Progress {
-        indexed_height: height,
+        executed_height: height,
         certified_height: height,
     };
     queue.release_requests(Duration::ZERO, progress);
