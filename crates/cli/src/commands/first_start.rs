@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
+use vatrena_client::{
+    Credential, Grant,
+    proto::{GetChangesRequest, RECOVERY_KEY, parse_stated_number},
+    transport::Endpoint,
+};
 use vatrena_node::{config::NodeDirectory, first_start::has_finalized_block, read_transport_key};
 use vatrena_types::{Genesis, ResultCertificate, Validator, decode};
 
@@ -50,7 +54,8 @@ pub(super) async fn check_never_finalized(
     Ok(Exit::Success)
 }
 
-/// Returns true for a verified certificate or change, and false if `validator` has neither.
+/// Returns true for a verified certificate or change, and false if `validator` has neither. After a recovery that
+/// `genesis` lacks, neither can be verified, so the validator's statement of that recovery counts too.
 async fn fetch_finality_proof(
     genesis: &Genesis,
     validator: &Validator,
@@ -61,7 +66,14 @@ async fn fetch_finality_proof(
     endpoint.unpin_key();
     endpoint.set_credential(credential);
     let mut client = endpoint.connect().await?;
-    let response = (client.get_changes(GetChangesRequest { after_epoch: 0 })).await?;
+    let response = (client.get_changes(GetChangesRequest { after_epoch: 0 })).await;
+    let metadata = response
+        .as_ref()
+        .map_or_else(|status| status.metadata(), |response| response.metadata());
+    if parse_stated_number(metadata.as_ref(), RECOVERY_KEY) > 0 {
+        return Ok(true);
+    }
+    let response = response?;
     if let Some(change) = response.get_ref().changes.first() {
         genesis.clone().apply_changes(&[decode(change)?])?;
         return Ok(true);

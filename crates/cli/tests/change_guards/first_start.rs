@@ -141,6 +141,35 @@ fn first_start_option_works_only_until_the_network_has_run() {
 }
 
 #[test]
+fn first_start_option_is_refused_after_a_recovery_that_the_genesis_file_lacks() {
+    let launch = Launch::initialize_members();
+    let nodes = MEMBERS.map(|name| {
+        (launch.join_network(name, "--genesis genesis.toml")).assert_exit(0);
+        launch.start_node(name)
+    });
+    launch.open_account();
+    let mut decide = "recovery decide --genesis genesis.toml --output decision".to_owned();
+    for (name, mut node) in MEMBERS.into_iter().zip(nodes) {
+        node.stop_with(Signal::TERM);
+        let inspect = format!("recovery inspect --dir {name} --output {name}.report");
+        launch.run_command(&inspect).assert_exit(0);
+        decide += &format!(" {name}.report");
+    }
+    launch.run_command(&decide).assert_exit(0);
+    let _nodes = ["bank-a", "bank-c"].map(|name| {
+        (launch.run_command(&format!("recovery apply --dir {name} decision"))).assert_exit(0);
+        launch.start_node(name)
+    });
+    let open = "account open bob --currency EUR --config bank-a/client.toml --timeout 100";
+    launch.run_command(open).assert_exit(0);
+    launch.run_shell("rm -r bank-b/data");
+    (launch
+        .join_network("bank-b", "--genesis genesis.toml --first-start")
+        .assert_exit(1))
+    .assert_contains("the network has finalized a block");
+}
+
+#[test]
 fn members_launch_another_network_after_one_that_made_a_change() {
     let mut launch = Launch::initialize_members();
     let start_nodes = |launch: &Launch, options: &str| {
