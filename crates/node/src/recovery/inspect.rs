@@ -306,7 +306,11 @@ impl Inspection<'_> {
             let batches = list_batches(&block.header, |id| {
                 self.report.batch_parents.get(id).copied()
             });
-            if batches.is_some() && height <= log.own_height {
+            if let Some(batches) = batches.filter(|_| height <= log.own_height) {
+                // After the loss of the index, these are the batches of the whole log.
+                if height + RECENT_BLOCK_COUNT < log.own_height {
+                    (batches.iter()).for_each(|id| _ = self.report.batch_parents.remove(id));
+                }
                 self.add_complete_range(height, height);
                 if block.certificate.is_some() {
                     range_end.clear();

@@ -459,3 +459,16 @@ fn loss_of_the_manifest_hides_no_block_of_the_continued_chain() {
         }
     }
 }
+
+#[test]
+fn report_of_a_node_without_its_batch_index_lists_only_recent_batches() {
+    let chain = create_chain(600);
+    let progress = Progress {
+        assembled: 0,
+        ..Progress::create_uniform(600)
+    };
+    let nodes = create_nodes(&chain, &[progress]);
+    let recent_count: usize = chain[340..].iter().map(|block| block.batches.len()).sum();
+    assert!(nodes[0].inspect_files(u64::MAX).batch_parents.len() <= recent_count);
+    assert_eq!(decide_from_nodes(&nodes).unwrap().agreed.height, 600);
+}

@@ -34,7 +34,7 @@ fn get_part_name(run_name: &str, offset: u64) -> String {
 
 impl SealedLog {
     /// Returns whether the node has written to this store and still may, and its last answer was no failure.
-    pub(crate) fn is_writable(&self) -> bool {
+    pub fn is_writable(&self) -> bool {
         self.store.store_id.lock().is_some()
             && self.store.get_failure().is_none()
             && !self.is_foreign.load(Relaxed)

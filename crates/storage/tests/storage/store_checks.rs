@@ -233,6 +233,13 @@ fn a_validator_takes_over_copies_of_the_disk_and_the_store_of_a_follower() {
         let owner = create_owner(Some(ValidatorIndex(0)), "validator");
         Worker::start(&disk, &store, owner).unwrap().run_rounds(20)
     };
+    let mut worker = Worker::start(&disk, &store, create_owner(None, "other")).unwrap();
+    worker.run_rounds(1);
+    assert!(
+        !worker.log.get_sealed_log().unwrap().is_writable(),
+        "feed runs would go to this store"
+    );
+    drop(worker);
     assert!(
         run_validator()
             .failure
