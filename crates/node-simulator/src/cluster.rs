@@ -49,8 +49,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub coalition: Option<Coalition>,
     pub history: SharedHistory,
-    /// Whether about half of the nodes have an object store.
-    has_stores: bool,
+    /// With which a node has an object store.
+    store_probability: f64,
     snapshot_interval_blocks: u64,
     scheduled_actions: Vec<(Duration, Action)>,
 }
@@ -62,14 +62,14 @@ impl Cluster {
         genesis: Genesis,
         coalition: Option<Coalition>,
         snapshot_interval_blocks: u64,
-        has_stores: bool,
+        store_probability: f64,
     ) -> Result<Self> {
         let mut cluster = Self {
             genesis,
             nodes: Vec::new(),
             coalition,
             history: SharedHistory::default(),
-            has_stores,
+            store_probability,
             scheduled_actions: Vec::new(),
             snapshot_interval_blocks,
         };
@@ -79,7 +79,8 @@ impl Cluster {
 
     pub fn install_new_members(&mut self) -> Result<()> {
         for member in self.nodes.len()..self.genesis.validators.len() {
-            let has_store = self.has_stores && rand::random_bool(0.5);
+            let has_store =
+                self.store_probability > 0.0 && rand::random_bool(self.store_probability);
             install_node(
                 member,
                 &self.genesis,

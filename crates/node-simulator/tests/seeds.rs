@@ -156,6 +156,19 @@ fn recovery_keeps_every_payment_of_a_surviving_voter() {
 }
 
 #[test]
+fn recovery_from_stores_keeps_every_payment_and_old_disks_do_not_fork() {
+    assert_coverage(
+        "--scenario store-recovery --seeds 8",
+        &[
+            "damaged a checkpoint",
+            "the object store is ahead",
+            "unmounted a store",
+            "change: ",
+        ],
+    );
+}
+
+#[test]
 fn scan_repairs_the_framing_of_a_record() {
     run_simulator("--scenario corrupt-framing");
 }

@@ -5,6 +5,7 @@ mod lost_files;
 mod random;
 pub mod recovery;
 mod stalls;
+mod store_recovery;
 mod upgrade;
 
 use anyhow::Result;
@@ -56,6 +57,8 @@ pub enum Scenario {
     CorruptFraming,
     /// A majority loses its data, twice, and the members recover the network.
     Recovery,
+    /// The members recover from their stores, after up to two changes. With an odd seed, every disk is old; otherwise lost.
+    StoreRecovery,
 }
 
 impl Scenario {
@@ -73,8 +76,12 @@ impl Scenario {
                 (self == Self::BoundaryLiars)
                     .then(|| coalitions.next())
                     .flatten(),
-                choose_value(&[1, 2, 8]),
-                false,
+                match self {
+                    // Without a snapshot there is no backup.
+                    Self::StoreRecovery => choose_value(&[8, 4_096]),
+                    _ => choose_value(&[1, 2, 8]),
+                },
+                f64::from(self == Self::StoreRecovery),
             );
         }
         let validator_count = choose_value(&[3, 3, 4, 5]);
@@ -88,7 +95,7 @@ impl Scenario {
             generate_genesis(validator_count, version)?,
             coalition,
             choose_value(&[8, 32, 4_096]),
-            true,
+            0.5,
         )
     }
 
@@ -102,6 +109,7 @@ impl Scenario {
             Self::MissedChange => epochs::miss_change(cluster, seed / 4 % 2 * 4),
             Self::RestoredQuorum => epochs::restore_quorum(cluster),
             Self::Recovery => (0..2).try_for_each(|_| recovery::recover_network(cluster)),
+            Self::StoreRecovery => store_recovery::recover_from_stores(cluster, seed % 2 == 1),
             Self::CorruptFraming => lost_files::corrupt_framing(cluster),
             Self::StalledThread => {
                 let index = seed as usize % stalls::EPOCH_THREADS.len();

@@ -56,6 +56,14 @@ pub fn recover_network(cluster: &mut Cluster) -> Result<()> {
         delete_path(&get_disk(LAGGING_MEMBER), Path::new(DATA_DIRECTORY))?;
     }
 
+    let records = run_recovery_steps(cluster)?;
+    approval.map_or(Ok(()), |approval| wait_for_change(cluster, approval))?;
+    cluster.genesis = cluster.genesis.with_recoveries(&records);
+    wait_for_recovery(cluster)
+}
+
+/// Inspects the stopped nodes, decides and applies. Returns the records that the clients get.
+pub fn run_recovery_steps(cluster: &Cluster) -> Result<Vec<RecoveryRecord>> {
     let inspect_member = |member| {
         run_on_host(get_node_host(member), move |root| {
             inspect_node(
@@ -86,9 +94,7 @@ pub fn recover_network(cluster: &mut Cluster) -> Result<()> {
     }
     let records = decision.list_records();
     PUBLISHED_RECORDS.lock().clone_from(&records);
-    approval.map_or(Ok(()), |approval| wait_for_change(cluster, approval))?;
-    cluster.genesis = cluster.genesis.with_recoveries(&records);
-    wait_for_recovery(cluster)
+    Ok(records)
 }
 
 /// Runs `run_client` with `genesis`. Whenever the members publish a recovery, it cancels that and runs it again with
