@@ -39,7 +39,7 @@ At 64 validators, nine of twelve runs took 645 to 798 ms, and three about 900.
 Deferring the blame for up to 2h, until the last block is certified, moved the median at 32 validators from 873 to 859 ms, and the worst quiet run from 492 to 342. The median's gain is within the spread of the runs, so that rule was dropped.
 
 **Model checker.** Early echoes multiply its states. No fork exists in the searches of [the model checker](../crates/simulator/README.md#model-checker); the largest has 144 million states. Without the second comparison with the lock, it finds one.
-With early echoes, seven validators, and five with rounds 2,1, did not finish in 20 minutes on a busy machine. A model that wrote none of the code reviewed the rule.
+With early echoes, seven validators, and five with rounds 2,1, did not finish in 20 minutes on a busy machine. The first of those was later run to its end: `model --validators 7 --byzantine 3 --rounds 1,1 --wide-start` found no fork in 195,400,395 states, after 18 minutes of CPU time. CI keeps the search without early echoes for that reason. A model that wrote none of the code reviewed the rule.
 
 ## Not built
 
