@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -209,3 +210,23 @@ def test_example_pays_once_and_finds_the_payment_in_the_feed(devnet: Path) -> No
         (entry,) = read_entries(client, account="bob")
     assert outputs[0] == outputs[1]
     assert outputs[0].endswith(f"the feed continues at {entry.next_cursor}\n")
+
+
+def test_reader_soon_leaves_the_first_node_that_holds_it_back(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call_method, connections = Connection.call_method, list[Connection]()
+
+    def delay_page(connection: Connection, method: str, request: Any, *arguments: Any) -> Any:
+        if method == "GetFeed":
+            request.max_bytes = 32_000
+            connections.append(connection)
+            time.sleep(1.1 * (connection is connections[0]))
+        return call_method(connection, method, request, *arguments)
+
+    with Client(devnet / "genesis.toml") as client:
+        send_payments(client, devnet, [1] * 600)
+        monkeypatch.setattr(Connection, "call_method", delay_page)
+        pages = client.read_feed(account="bob")
+        assert [next(pages).is_at_head for _ in range(3)] == [False] * 3
+    assert connections[-1] is not connections[0]

@@ -12,6 +12,8 @@ from conftest import REPOSITORY, run_devnet
 
 from vatrena import (
     Client,
+    FeedCursor,
+    FormatError,
     Genesis,
     SecretKey,
     SettlementReceipt,
@@ -31,6 +33,13 @@ def test_receipt(vector: dict[str, Any]) -> None:
     for genesis, is_valid in zip(NETWORKS, vector["is_valid"], strict=True):
         with nullcontext() if is_valid else pytest.raises(VerificationError):
             verify_receipt_file(bytes.fromhex(vector["bytes"]), genesis)
+
+
+@pytest.mark.xfail(strict=True, reason="its inputs are the same as without a recovery")
+def test_verifier_without_the_decision_refuses_an_abandoned_receipt() -> None:
+    vector = next(each for each in VECTORS["receipts"] if each["is_valid"] == [True, False])
+    with pytest.raises(VerificationError):
+        verify_receipt_file(bytes.fromhex(vector["bytes"]), NETWORKS[0])
 
 
 @pytest.mark.parametrize("vector", VECTORS["head_proofs"])
@@ -60,6 +69,8 @@ def test_client_continues_only_with_the_decision(binary: str, tmp_path: Path) ->
     shutil.copytree(directory, backup, symlinks=True)
     with run_devnet(binary, directory):
         abandoned = send_payment(2)
+        with Client(genesis_path, timeout_s=120) as client:
+            *_, page = client.read_feed(account="bob")
     shutil.rmtree(directory)
     backup.rename(directory)
     for name in names:
@@ -80,6 +91,15 @@ def test_client_continues_only_with_the_decision(binary: str, tmp_path: Path) ->
             kept.transaction.id,
             continued.transaction.id,
         ]
+        for stale in (page.next_cursor, FeedCursor.parse_text(str(page.next_cursor))):
+            with pytest.raises(FormatError, match="continue with cursor") as error:
+                next(client.read_feed(account="bob", cursor=stale))
+        rewound = FeedCursor.parse_text(str(error.value).split()[-1])
+        pages = list(client.read_feed(account="bob", cursor=rewound))
+        assert [entry for page in pages for entry in page.entries] == entries[1:]
+        for cursor in (pages[-1].next_cursor, entries[-1].next_cursor, client.get_latest_cursor()):
+            stored = FeedCursor.parse_text(str(cursor))
+            assert not next(client.read_feed(account="bob", cursor=stored)).entries
         without_record = Genesis.parse_toml(genesis_path.read_text().split("[[recovery]]")[0])
         with Client(without_record, timeout_s=2) as outdated, pytest.raises(UnavailableError):
             outdated.get_balance("bob")

@@ -29,7 +29,7 @@ from vatrena._details_codec import EPOCH
 from vatrena._zip215 import check_cofactored_equation, is_valid_signature
 from vatrena.assertion import FeedRange
 from vatrena.certificate import AssertionCertificate, verify_certificate
-from vatrena.feed import verify_page
+from vatrena.feed import create_request, verify_page
 from vatrena.head_proof import HeadProof
 from vatrena.merkle import compute_root, hash_leaf
 from vatrena.payment import canonicalize_id
@@ -204,7 +204,7 @@ def test_empty_page_must_reach_a_later_block(name: str, *, is_valid: bool) -> No
     assert isinstance(predicate, FeedRange)
     response = ledger_pb2.GetFeedResponse()
     response.ranges.add(
-        end=ledger_pb2.Cursor(**vars(predicate.end)),
+        end=create_request(predicate.subject, predicate.end, 0, waits=False).start,
         height=assertion.height,
         timestamp_ms=assertion.timestamp_ms,
         signatures=content.removeprefix(encode_value(assertion)),

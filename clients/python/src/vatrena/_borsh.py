@@ -202,7 +202,8 @@ def _create_fields_reader(codecs: list[Codec]) -> Callable[[Reader], tuple[Any, 
 
 def _create_struct_codec(struct_type: Any) -> Codec:
     annotations = typing.get_type_hints(struct_type, include_extras=True)
-    codecs = {f.name: _get_codec(annotations[f.name]) for f in dataclasses.fields(struct_type)}
+    fields = (f for f in dataclasses.fields(struct_type) if f.metadata.get("is_encoded", True))
+    codecs = {f.name: _get_codec(annotations[f.name]) for f in fields}
     runs = itertools.groupby(codecs.items(), lambda item: item[1].layout is None and item[0])
     readers = [_create_fields_reader([codec for _, codec in run]) for _, run in runs]
     writers = [(operator.attrgetter(name), codec.write) for name, codec in codecs.items()]

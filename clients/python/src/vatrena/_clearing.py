@@ -9,6 +9,7 @@ from decimal import Decimal
 from ._arguments import check_type
 from ._borsh import encode_text
 from ._details_codec import EPOCH, convert_to_day
+from ._input import quote_account
 from ._settlement import SettlementCalls
 from ._submission import find_follow_up
 from .assertion import compute_reservation_key
@@ -92,7 +93,8 @@ class ClearingCalls(SettlementCalls):
     def _answer_payment(
         self, key: SigningKey, reserve: Transaction, reason: str | None
     ) -> SettlementReceipt:
-        payee, ids = _get_reserve(reserve).payee, reserve.details or PaymentDetails(0)
+        payee = quote_account(_get_reserve(reserve).payee)
+        ids = reserve.details or PaymentDetails(0)
         payment = compute_reservation_key(ids.member, ids.list_ids()[0])
         details = PaymentDetails(self._find_payer_member(payee), uetr=uuid.uuid4())
         today = max(convert_to_day(self._pool.get_log_time_ms()), self._pool.compute_id_horizon())
@@ -163,6 +165,7 @@ class ClearingCalls(SettlementCalls):
         reference: str,
         business_date: date | None,
     ) -> Settlement:
+        signer = quote_account(signer)
         details = PaymentDetails(
             self._find_payer_member(signer),
             reference=reference,

@@ -9,7 +9,13 @@ from dataclasses import replace
 from ._connection import parse_credential_member
 from ._plaintext import Payload
 from ._validators import ValidatorPool
-from .errors import MissingKeyError, NotSentError, UnavailableError, VerificationError
+from .errors import (
+    MissingKeyError,
+    NotSentError,
+    UnavailableError,
+    UnknownAccountError,
+    VerificationError,
+)
 from .genesis import PAYMENT_IDS_PROTOCOL
 from .payment import PaymentDetails
 from .status import Answer
@@ -63,10 +69,10 @@ class Encryptor:
                 self._refresh_genesis()
                 if self._pool.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
                     return None
-            details = details or PaymentDetails(self._find_member(body.payer) or 0)
+            details = details or PaymentDetails(self.get_member(body.payer))
             other_member = self._find_member(other_account)
             payload = Payload(details, remittance)
-            # The ledger rejects a payment to an absent account.
+            # If another member opens an absent account now, the ledger still rejects this payload.
             encrypt_to_members = functools.partial(
                 self._pool.keyring.encrypt_payload,
                 signer=body.payer,
@@ -81,10 +87,20 @@ class Encryptor:
         except UnavailableError as error:
             raise NotSentError(f"cannot encrypt the payment's details: {error}") from error
 
+    def get_member(self, account: str) -> int:
+        """Return the member of a customer account, also of an unreadable one."""
+        if (member := self._find_member(account)) is None:
+            raise UnknownAccountError(f"customer account {account} does not exist")
+        return member
+
     def _find_member(self, account: str) -> int | None:
         if account not in self._members:
             member = self._pool.genesis.find_settling_member(account)
             member = self._read_member(account) if member is None else member
+            if member < 0:
+                # An absence holds only up to the high-water mark.
+                self._pool.read_value(self._pool.raise_to_current_height)
+                member = self._read_member(account)
             if member < 0:
                 return None
             if len(self._members) == _MAX_CACHED_ACCOUNTS:
@@ -106,10 +122,13 @@ class Encryptor:
         pool.denials.clear()
         while time.monotonic() < deadline:
             names = [validator.name for validator in pool.genesis.validators]
-            for index in sorted(pool.queue, key=lambda index: names[index] != own_name):
+            ranks = {
+                index: (pool.is_unreliable(index), names[index] != own_name) for index in pool.queue
+            }
+            for index in sorted(ranks, key=ranks.__getitem__):
                 if (started_at_s := time.monotonic()) >= deadline:
                     break
-                with pool.absorb_failure(index):
+                with pool.absorb_failure(index), pool.judge_duration(index):
                     response = pool.connect_validator(index).call_method(
                         "GetAccountMembers",
                         request,

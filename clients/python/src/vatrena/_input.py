@@ -91,6 +91,11 @@ def normalize_account(name: str) -> str:
     return compact.upper()
 
 
+def quote_account(name: str) -> str:
+    """Return the input that denotes the ledger's account `name`, whatever its form."""
+    return f"={name}"
+
+
 def normalize_operation(operation: Operation) -> Operation:
     if isinstance(operation, Pay):
         return Pay(normalize_account(operation.payee), operation.currency, operation.amount)

@@ -19,6 +19,7 @@ from .errors import (
 from .feed import FeedEntry, FeedPage, create_request, verify_page
 from .genesis import Genesis
 from .log import Block, Settlements, verify_blocks, verify_settlements
+from .recovery import check_cursor
 from .v1 import ledger_pb2
 
 # A validator could hold a reader back, so a log stream moves to the next one once it has waited
@@ -27,8 +28,10 @@ _LOG_STREAM_TIMEOUT_FACTOR = 3
 # A feed stays at its validator only while the pages reach a block of at most this age.
 _MAX_PAGE_AGE_MS = 2_000
 # A node's rate for reads grows only while it is used. So a reader that is behind stays at one node
-# for this long, if each page has entries of `_LARGE_PAGE_BYTES`.
-_CATCH_UP_DURATION_S = 20
+# for some time, if each page has entries of `_LARGE_PAGE_BYTES`. That time begins well below the
+# timeout of an instant payment, since the node may be the cause, and doubles with each node.
+_MIN_CATCH_UP_DURATION_S = 2
+_MAX_CATCH_UP_DURATION_S = 20
 _LARGE_PAGE_BYTES = 16 << 10
 
 _Item = TypeVar("_Item", Block, tuple[Block, Settlements])
@@ -37,18 +40,20 @@ _Item = TypeVar("_Item", Block, tuple[Block, Settlements])
 def read_feed(
     pool: ValidatorPool, subject: Subject, cursor: FeedCursor | None, *, follow: bool
 ) -> Iterator[FeedPage]:
-    selected_at_s = time.monotonic()
-    for page in _read_pages(pool, subject, cursor or FeedCursor(), follow=follow):
+    cursor = cursor or FeedCursor()
+    check_cursor(pool.genesis.recoveries, cursor)
+    selected_at_s, catch_up_duration_s = time.monotonic(), _MIN_CATCH_UP_DURATION_S
+    for page in _read_pages(pool, subject, cursor, follow=follow):
         # A validator could hold the reader back with short or old pages.
-        is_catching_up = (
-            not page.is_at_head
-            and page.count_entry_bytes() >= _LARGE_PAGE_BYTES
-            and time.monotonic() < selected_at_s + _CATCH_UP_DURATION_S
-        )
-        if not is_catching_up:
+        is_large = not page.is_at_head and page.count_entry_bytes() >= _LARGE_PAGE_BYTES
+        is_overdue = time.monotonic() >= selected_at_s + catch_up_duration_s
+        if page.is_at_head and time.time() * 1000 <= page.timestamp_ms + _MAX_PAGE_AGE_MS:
+            selected_at_s, catch_up_duration_s = time.monotonic(), _MIN_CATCH_UP_DURATION_S
+        elif is_overdue or not is_large:
             selected_at_s = time.monotonic()
-            if not page.is_at_head or time.time() * 1000 > page.timestamp_ms + _MAX_PAGE_AGE_MS:
-                pool.queue.rotate(-1)
+            pool.queue.rotate(-1)
+            if is_overdue:
+                catch_up_duration_s = min(2 * catch_up_duration_s, _MAX_CATCH_UP_DURATION_S)
         yield page
         if page.is_at_head and not follow:
             return
@@ -124,7 +129,7 @@ def _read_page(
         pool.raise_high_water_mark(response.ranges[-1].height)
         return page
 
-    return (pool.read_value if waits else pool.read_current_value)(ask_validator)
+    return (pool.read_value if waits else pool.read_current_value)(ask_validator, is_transfer=True)
 
 
 def follow_log(pool: ValidatorPool, from_height: int) -> Iterator[Block]:
@@ -208,7 +213,9 @@ def _follow_stream(
 
     while True:
         subject = f"block {next_height}"
-        index, first_item, items = pool.read_value(start_stream, is_excluded, subject)
+        index, first_item, items = pool.read_value(
+            start_stream, is_excluded, subject, is_transfer=True
+        )
         occupied.add(index)
         with pool.absorb_failure(index), contextlib.closing(items):
             for item in itertools.chain([first_item], items):

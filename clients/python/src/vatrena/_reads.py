@@ -34,6 +34,7 @@ from .errors import (
 from .feed import FeedPage
 from .genesis import Genesis
 from .log import Block
+from .recovery import get_recovery_number
 from .v1 import ledger_pb2
 
 _T = TypeVar("_T")
@@ -144,7 +145,8 @@ class ReadCalls:
         It ends at the head of the log. With `follow` it waits for entries without end, and yields
         about one empty page per second while there are none. After an `UnavailableError`, call it
         again with the `next_cursor` of the last page. With `partition=(index, count)`, it yields
-        one of `count` disjoint parts of a member's feed.
+        one of `count` disjoint parts of a member's feed. It raises `FormatError` for a cursor
+        whose block a recovery may have abandoned.
         """
         check_type("cursor", cursor, FeedCursor | None)
         subject: Subject
@@ -162,7 +164,9 @@ class ReadCalls:
 
     def get_latest_cursor(self) -> FeedCursor:
         """Return the cursor that skips every block that was committed before the call."""
-        return FeedCursor(self.get_head_height() + 1)
+        return FeedCursor(
+            self.get_head_height() + 1, 0, 0, get_recovery_number(self.genesis.recoveries)
+        )
 
     def follow_log(self, from_height: int = 1) -> Iterator[Block]:
         """Yield consecutive verified blocks without end; an idle network makes one per second.

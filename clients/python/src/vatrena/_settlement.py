@@ -16,7 +16,13 @@ from ._input import (
     normalize_account,
 )
 from ._signing import SigningCalls
-from ._submission import NoEffectError, find_claim, resolve_reservation, submit_group
+from ._submission import (
+    NoEffectError,
+    find_claim,
+    find_first_claim,
+    resolve_reservation,
+    submit_group,
+)
 from .change import compute_revocation_delay_ms
 from .crypto import SigningKey
 from .errors import (
@@ -25,6 +31,7 @@ from .errors import (
     FormatError,
     NotSentError,
     OutcomeUnknownError,
+    OutsideScopeError,
     QuotaExceededError,
     UnavailableError,
     VatrenaError,
@@ -167,7 +174,7 @@ class SettlementCalls(SigningCalls):
         """
         member_index = self._find_member_index(member)
         claims = (PaymentClaim(member_index, id_) for id_ in list_payment_ids(payment_id))
-        answer = next(filter(None, (find_claim(self._pool, claim) for claim in claims)), None)
+        answer = find_first_claim(self._pool, claims)
         if answer is None:
             return None
         if answer.own.proof.outcome.is_duplicate():
@@ -262,8 +269,10 @@ class SettlementCalls(SigningCalls):
                 return None
         except UnavailableError as error:
             return NotSentError(str(error))
-        except AccessDeniedError:
+        except OutsideScopeError:
             pass
+        except AccessDeniedError as error:
+            return error
         return FormatError(
             f"business_date {day} is after today, {today}, and a payment settles when it is sent; "
             "nothing was sent"
@@ -341,7 +350,7 @@ class SettlementCalls(SigningCalls):
             answers = [
                 find_claim(self._pool, claim, submitted=payment) for claim in payment.list_claims()
             ]
-        except AccessDeniedError:
+        except OutsideScopeError:
             answers = []
         receipts = [
             resolve_reservation(self._pool, receipt)

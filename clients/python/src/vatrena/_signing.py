@@ -7,7 +7,6 @@ from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 from ._arguments import check_duration, check_key, check_type
-from ._connection import parse_credential_member
 from ._details_codec import convert_to_day
 from ._encryption import Encryptor
 from ._input import (
@@ -19,8 +18,8 @@ from ._reads import ReadCalls
 from .account import Customer
 from .crypto import SigningKey
 from .errors import (
-    AccessDeniedError,
     FormatError,
+    OutsideScopeError,
     UnknownAccountError,
 )
 from .genesis import PAYMENT_IDS_PROTOCOL
@@ -154,19 +153,17 @@ class SigningCalls(ReadCalls):
         return details
 
     def _find_payer_member(self, payer: str) -> int:
-        """Return the member of `payer` or, if that account is unreadable, of the credential.
-
-        The ledger rejects a payment that names a wrong member, and consumes no sequence for it.
-        """
+        """Return the member of `payer`, which need not be that of the credential."""
         try:
             return self._get_member(payer)
-        except AccessDeniedError:
-            if self._pool.credential is None:
-                raise
-            return self._find_member_index(parse_credential_member(self._pool.credential))
+        except OutsideScopeError:
+            return self._encryptor.get_member(normalize_account(payer))
 
     def _get_member(self, account: str) -> int:
-        role = self.get_recent_account(account).role
+        try:
+            role = self.get_recent_account(account).role
+        except UnknownAccountError:
+            role = self.get_account(account).role
         if not isinstance(role, Customer):
             raise FormatError(f"{account} is not a customer account")
         return role.member

@@ -1,8 +1,9 @@
 """Submits transactions, looks up their claims, and verifies the answers."""
 
 import collections
+import contextlib
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from ._borsh import U64, AccountName, Reference, decode_value, encode_value
 from ._connection import Connection
@@ -22,6 +23,7 @@ from .errors import (
     AccessDeniedError,
     NotSentError,
     OutcomeUnknownError,
+    OutsideScopeError,
     QuotaExceededError,
     VatrenaError,
     VerificationError,
@@ -108,6 +110,11 @@ def _create_request_batches(
     return batches
 
 
+def _follow_announcement(pool: ValidatorPool, index: int, epoch: int, timeout_s: float) -> None:
+    if epoch > pool.genesis.epoch and not pool.follow_changes(index, timeout_s):
+        raise VerificationError(f"it states epoch {epoch}, and has no change that leads there")
+
+
 def _submit_to_validator(
     pool: ValidatorPool, index: int, pending: dict[int, Transaction], timeout_s: float
 ) -> Iterator[tuple[int, Answer | VatrenaError]]:
@@ -115,15 +122,17 @@ def _submit_to_validator(
     requests = _create_request_batches(pending)
     certificates: _Certificates = {}
     connection = pool.connect_validator(index)
-    with connection.open_stream(
-        "SubmitBatches", requests, ledger_pb2.SubmitBatchesResponse, timeout_s
-    ) as batches:
-        if connection.stream_epoch > pool.genesis.epoch:
-            pool.follow_changes(index, timeout_s)
+    with (
+        pool.judge_duration(index),
+        connection.open_stream(
+            "SubmitBatches", requests, ledger_pb2.SubmitBatchesResponse, timeout_s
+        ) as batches,
+    ):
+        _follow_announcement(pool, index, connection.stream_epoch, timeout_s)
         for response in (response for batch in batches for response in batch.responses):
             kind = response.WhichOneof("event")
-            if kind == "new_epoch" and response.new_epoch.epoch > pool.genesis.epoch:
-                pool.follow_changes(index, timeout_s)
+            if kind == "new_epoch":
+                _follow_announcement(pool, index, response.new_epoch.epoch, timeout_s)
             if kind not in _LAST_ANSWER_KINDS or response.tag not in pending:
                 continue
             submitted = pending.pop(response.tag)
@@ -143,7 +152,7 @@ def _submit_to_validator(
                 cause = response.unreadable_settlement or f"refused: {response.refusal.message}"
                 pool.last_error = f"validator {index}: {cause}"
                 if response.refusal.cause == ledger_pb2.REFUSAL_CAUSE_NOT_PERMITTED:
-                    pool.record_denial(index, response.refusal.message)
+                    pool.record_denial(index, OutsideScopeError(response.refusal.message))
             if not pending:
                 return
 
@@ -214,9 +223,32 @@ def find_claim(
             raise VerificationError(f"the answer lacks the receipt that has used {claim}")
         return min(answers.values(), key=Answer.count_missing_holders)
 
-    answer = pool.read_value(ask_validator)
-    # A receipt is final, whereas an absence must be current.
-    return answer if answer or after_expiry else pool.read_current_value(ask_validator)
+    if after_expiry:
+        return pool.read_value(ask_validator)
+    with contextlib.suppress(OutsideScopeError):
+        answer = pool.read_value(ask_validator)
+        if answer and _is_in_force_under_any_window(pool, answer.own):
+            return answer
+    # The one correct node behind an absence or a denial may not have executed the newest block yet,
+    # and the node behind a receipt may hide a change after which its id was forgotten.
+    return pool.read_current_value(ask_validator)
+
+
+def find_first_claim(pool: ValidatorPool, claims: Iterable[Claim]) -> Answer | None:
+    """Return the use of the first of `claims` that is readable, or `None` if all are unused.
+
+    A payee's member is denied each id of the payer's member but those of its credits.
+    """
+    denial = None
+    for claim in claims:
+        try:
+            if answer := find_claim(pool, claim):
+                return answer
+        except OutsideScopeError as error:
+            denial = error
+    if denial:
+        raise denial
+    return None
 
 
 def find_follow_up(
@@ -264,6 +296,12 @@ def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> Sett
 def _is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:
     claim_date = compute_claim_date(receipt, pool.genesis.id_retention_days)
     return claim_date >= pool.compute_claim_horizon()
+
+
+def _is_in_force_under_any_window(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:
+    claim_date = compute_claim_date(receipt, pool.genesis.id_retention_days)
+    today = convert_to_day(pool.get_log_time_ms())
+    return not receipt.transaction.has_payment_id() or claim_date >= today
 
 
 def _verify_answer(

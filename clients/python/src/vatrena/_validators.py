@@ -26,6 +26,7 @@ from .change import apply_changes
 from .errors import (
     AccessDeniedError,
     FormatError,
+    OutsideScopeError,
     UnavailableError,
     VerificationError,
 )
@@ -43,7 +44,15 @@ NONCE_BYTES = 16
 # What a validator that is down, slow or lying can cause.
 _VALIDATOR_ERRORS = (grpc.RpcError, OSError, FormatError, VerificationError)
 _TIMEOUT_CODE = grpc.StatusCode.DEADLINE_EXCEEDED
-_DENIAL_CODES = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
+_DENIAL_TYPES = {
+    grpc.StatusCode.UNAUTHENTICATED: AccessDeniedError,
+    grpc.StatusCode.PERMISSION_DENIED: OutsideScopeError,
+}
+# An answer that takes this part of an attempt's timeout makes the next call begin at another
+# validator. The answer to an instant payment takes two calls.
+_SLOW_ANSWER_FRACTION = 1 / 3
+# How long a validator counts as unreliable after a failure or a slow answer.
+_UNRELIABLE_DURATION_S = 60
 
 _T = TypeVar("_T")
 
@@ -74,7 +83,11 @@ class ValidatorPool:
             self.queue.append(self.genesis.get_validator_index(preferred_validator))
         self.credential = None if credential is None else load_credential(credential)
         # The validators that have denied access to the current call, in the current epoch.
-        self.denials: set[int] = set()
+        self.denials: dict[int, type[AccessDeniedError]] = {}
+        # The monotonic time of each validator's last failure or slow answer.
+        self._failed_at_s: dict[int, float] = {}
+        # A validator whose answer to the previous call was slow.
+        self._slow_index: int | None = None
         self._connections: dict[int, Connection] = {}
         self.last_error = "no validator was asked"
         # The latest verified block time, for a log that is dated ahead.
@@ -121,7 +134,9 @@ class ValidatorPool:
         self.raise_high_water_mark(block.height)
         self.raise_log_timestamp(block.timestamp_ms)
 
-    def read_current_value(self, ask_validator: Callable[[Connection, float], _T]) -> _T:
+    def read_current_value(
+        self, ask_validator: Callable[[Connection, float], _T], *, is_transfer: bool = False
+    ) -> _T:
         """Like `_read_value`, after the high-water mark has been raised to the current height."""
         is_current = False
 
@@ -133,15 +148,17 @@ class ValidatorPool:
                 is_current = True
             return ask_validator(connection, max(ends_at_s - time.monotonic(), 0))
 
-        return self.read_value(ask_for_both)
+        return self.read_value(ask_for_both, is_transfer=is_transfer)
 
     def read_value(
         self,
         ask_validator: Callable[[Connection, float], _T],
         is_excluded: Callable[[int], bool] = lambda _: False,
         subject: str = "answer",
+        *,
+        is_transfer: bool = False,
     ) -> _T:
-        """Return the first proven answer.
+        """Return the first proven answer. Unless `is_transfer`, its duration is judged.
 
         The first timeout of up to f validators is not counted. Those are not asked again, as long
         as f + 1 others remain that `is_excluded` permits, so that one of them is correct.
@@ -162,7 +179,9 @@ class ValidatorPool:
             epoch, self.is_answer_started = self.genesis.epoch, False
             timeout_s = max(min(timeout_s, deadline - started_at_s), initial_timeout_s)
             with self.absorb_failure(index):
-                return ask_validator(self.connect_validator(index), timeout_s)
+                connection = self.connect_validator(index)
+                with contextlib.nullcontext() if is_transfer else self.judge_duration(index):
+                    return ask_validator(connection, timeout_s)
             elapsed_s = time.monotonic() - started_at_s
             if self.genesis.epoch != epoch:
                 unresponsive.clear()
@@ -182,7 +201,9 @@ class ValidatorPool:
         """Yield the index and the time limit of one validator after another, until the timeout."""
         deadline = time.monotonic() + self.timeout_s + allowance_s
         self.denials.clear()
-        is_retry = False
+        if self.queue[0] == self._slow_index:
+            self.queue.rotate(-1)
+        is_retry, self._slow_index = False, None
         while True:
             for _ in range(len(self.queue)):
                 remaining_s = deadline - time.monotonic()
@@ -193,6 +214,18 @@ class ValidatorPool:
                 yield self.queue[0], min(attempt_timeout_s, remaining_s)
                 self.queue.rotate(-1)
             time.sleep(_RETRY_PAUSE_S)
+
+    @contextlib.contextmanager
+    def judge_duration(self, index: int) -> Iterator[None]:
+        """Record the validator as unreliable if the block succeeds slowly."""
+        started_at_s = time.monotonic()
+        yield
+        if time.monotonic() > started_at_s + _SLOW_ANSWER_FRACTION * self.attempt_timeout_s:
+            self._failed_at_s[index] = time.monotonic()
+            self._slow_index = index
+
+    def is_unreliable(self, index: int) -> bool:
+        return time.monotonic() < self._failed_at_s.get(index, -math.inf) + _UNRELIABLE_DURATION_S
 
     @contextlib.contextmanager
     def absorb_failure(self, index: int) -> Iterator[None]:
@@ -208,13 +241,16 @@ class ValidatorPool:
                 self.last_error = f"validator {index}: {cause}"
             if connection := self._connections.pop(index, None):
                 connection.close()
-            if isinstance(error, grpc.Call) and error.code() in _DENIAL_CODES:
-                self.record_denial(index, str(cause))
+            if isinstance(error, grpc.Call) and error.code() in _DENIAL_TYPES:
+                self.record_denial(index, _DENIAL_TYPES[error.code()](str(cause)))
+            else:
+                self._failed_at_s[index] = time.monotonic()
 
-    def record_denial(self, index: int, reason: str) -> None:
-        self.denials.add(index)
-        if len(self.denials) >= self.genesis.get_quorum():
-            raise AccessDeniedError(reason)
+    def record_denial(self, index: int, denial: AccessDeniedError) -> None:
+        """Raise `denial` once a quorum has given one of its type. Any f validators may lie."""
+        self.denials[index] = type(denial)
+        if list(self.denials.values()).count(type(denial)) >= self.genesis.get_quorum():
+            raise denial
 
     def connect_validator(self, index: int) -> Connection:
         if index not in self._connections:

@@ -1,7 +1,8 @@
 """Statements without a Merkle proof, which a quorum of validators signs on demand."""
 
+import re
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ._borsh import U8, U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr, encode_value
 from .crypto import hash_message
@@ -11,24 +12,43 @@ from .payment import Claim, FollowUp, IdNamespace, PaymentId, SequenceClaim, can
 _MAX_PARTITION_COUNT = 64
 
 
-@dataclass(frozen=True, order=True)
+@dataclass(frozen=True, order=True, init=False)
 class FeedCursor:
     """The position of a transaction in the log. The default is the start of the log."""
 
-    height: U64 = 0
-    batch_index: U32 = 0
-    transaction_index: U32 = 0
+    height: U64
+    batch_index: U32
+    transaction_index: U32
+    recovery_number: int | None = field(default=0, compare=False, metadata={"is_encoded": False})
+    """The last recovery before the position was read. A mere height refers to the present log."""
+
+    def __init__(
+        self,
+        height: int = 0,
+        batch_index: int | None = None,
+        transaction_index: int = 0,
+        recovery_number: int | None = None,
+    ) -> None:
+        if recovery_number is None and batch_index is not None:
+            recovery_number = 0
+        vars(self).update(
+            height=height,
+            batch_index=batch_index or 0,
+            transaction_index=transaction_index,
+            recovery_number=recovery_number,
+        )
 
     @classmethod
     def parse_text(cls, text: str) -> "FeedCursor":
         """Parse a height, or the result of `str`, which is also the command line's format."""
-        fields = text.split(".")
-        if len(fields) not in (1, 3) or not all(f.isascii() and f.isdigit() for f in fields):
+        match = re.fullmatch(r"([0-9]+)(?:\.([0-9]+)\.([0-9]+)(?:r([0-9]+))?)?", text)
+        if match is None:
             raise FormatError(f"invalid cursor {text!r}: expected HEIGHT.BATCH.TRANSACTION")
-        return cls(*map(int, fields))
+        return cls(*map(int, filter(None, match.groups())))
 
     def __str__(self) -> str:
-        return f"{self.height}.{self.batch_index}.{self.transaction_index}"
+        suffix = f"r{self.recovery_number}" if self.recovery_number else ""
+        return f"{self.height}.{self.batch_index}.{self.transaction_index}{suffix}"
 
 
 @dataclass(frozen=True)

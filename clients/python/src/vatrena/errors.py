@@ -41,6 +41,10 @@ class AccessDeniedError(VatrenaError):
     """Like `OutcomeUnknownError.results`."""
 
 
+class OutsideScopeError(AccessDeniedError):
+    """The credential is valid, and may not read the subject, which may or may not exist."""
+
+
 class QuotaExceededError(AccessDeniedError):
     """The validators expect the ledger to reject the transaction, and that quota is exhausted."""
 

@@ -10,7 +10,7 @@ import functools
 import itertools
 import struct
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from ._borsh import U32, decode_value, encode_value
 from .assertion import AccountSubject, FeedCursor, FeedRange, PartitionSubject, Subject
@@ -22,6 +22,7 @@ from .keyring import Keyring
 from .merkle import MerklePath, hash_leaf
 from .outcome import Outcome, SettlementProof
 from .receipt import SettlementReceipt
+from .recovery import get_recovery_number
 from .transaction import Pay, Reserve, Return, Transaction, compute_transaction_id
 from .v1 import ledger_pb2
 
@@ -68,7 +69,7 @@ class FeedEntry:
     def next_cursor(self) -> FeedCursor:
         """The cursor that resumes the feed after this entry."""
         own = self.position
-        return FeedCursor(own.height, own.batch_index, own.transaction_index + 1)
+        return replace(own, transaction_index=own.transaction_index + 1)
 
     def build_receipt(self, genesis: Genesis) -> SettlementReceipt:
         """Return the entry's receipt, for which it also verifies the payer's signature."""
@@ -108,7 +109,11 @@ def create_request(
     # Raises `FormatError` for a value out of range.
     encode_value(subject)
     encode_value(start)
-    cursor = ledger_pb2.Cursor(**vars(start))
+    cursor = ledger_pb2.Cursor(
+        height=start.height,
+        batch_index=start.batch_index,
+        transaction_index=start.transaction_index,
+    )
     request = ledger_pb2.GetFeedRequest(start=cursor, minimum_height=minimum_height, waits=waits)
     if isinstance(subject, AccountSubject):
         request.account = subject.name
@@ -126,7 +131,7 @@ def verify_page(
     genesis: Genesis,
     keyring: Keyring | None = None,
 ) -> FeedPage:
-    entries = []
+    entries, recovery_number = [], get_recovery_number(genesis.recoveries)
     certificate, encoded_header, batch_indexes = None, b"", dict[tuple[bytes, bytes], int]()
     for proof, item in zip(_expand_proofs(response), response.entries, strict=True):
         transaction = item.transaction
@@ -145,7 +150,7 @@ def verify_page(
                 raise FormatError(f"{len(remainder)} bytes follow the paths of a proof")
             batch_path.verify_leaf(hash_leaf(batch_key[0]), header.results_root, "outcome")
             batch_indexes[batch_key] = batch_path.index
-        position = (header.height, batch_indexes[batch_key], result_path.index)
+        position = (header.height, batch_indexes[batch_key], result_path.index, recovery_number)
         entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction, keyring))
     end, last = _verify_ranges(subject, start, response, entries, genesis), response.ranges[-1]
     page = FeedPage(tuple(entries), end, end.height > last.height, last.timestamp_ms)
@@ -198,7 +203,7 @@ def _verify_ranges(
             domain = _ENTRIES_DOMAIN
             message += encode_value(len(results), U32) + b"".join(results)
         digest = hash_message(domain, message)
-        end = FeedCursor(*fields)
+        end = FeedCursor(*fields, get_recovery_number(genesis.recoveries))
         try:
             verify_assertion(item, FeedRange(subject, start, end, digest), genesis)
         except VerificationError as error:

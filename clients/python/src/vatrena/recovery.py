@@ -1,12 +1,16 @@
 """The `[[recovery]]` tables of a genesis file, by which a client refuses abandoned blocks."""
 
 import itertools
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from .crypto import hash_message
-from .errors import VerificationError
+from .errors import FormatError, VerificationError
+
+if TYPE_CHECKING:
+    from .assertion import FeedCursor
 
 _VIEWS_PER_RECOVERY = 1 << 32
 
@@ -62,6 +66,31 @@ def find_recovery(records: Sequence[RecoveryRecord], height: int | None) -> Reco
     return earlier[-1] if earlier else None
 
 
+def get_recovery_number(records: Sequence[RecoveryRecord]) -> int:
+    return records[-1].number if records else 0
+
+
+def check_cursor(records: Sequence[RecoveryRecord], cursor: "FeedCursor") -> None:
+    """Raise `FormatError` if a recovery has reused the heights before `cursor`."""
+    if (number := cursor.recovery_number) is None:
+        return
+    if number > get_recovery_number(records):
+        raise FormatError(f"cursor {cursor} is from after a recovery that the genesis file lacks")
+    first_heights = (
+        height
+        for record in records
+        if record.number > number
+        for height in (record.agreed_height + 1, *(first for first, _ in record.disputed_ranges))
+    )
+    height = min(first_heights, default=math.inf)
+    if (cursor.height, cursor.batch_index, cursor.transaction_index) > (height, 0, 0):
+        raise FormatError(
+            f"cursor {cursor} is from before a recovery that may have abandoned the blocks from "
+            f"{height} on; reconcile the entries that were read from those blocks, and continue "
+            f"with cursor {height}"
+        )
+
+
 def derive_history_id(chain_id: bytes, record: RecoveryRecord | None) -> bytes:
     """Return what a signature after the recovery of `record` covers instead of `chain_id`."""
     return hash_message("vatrena/6/recovered-network", chain_id + record.id) if record else chain_id
@@ -70,7 +99,7 @@ def derive_history_id(chain_id: bytes, record: RecoveryRecord | None) -> bytes:
 def check_view(records: Sequence[RecoveryRecord], height: int, view: int) -> None:
     """Check that a block was proposed after the last recovery below its height, and no other."""
     number, expected = view // _VIEWS_PER_RECOVERY, find_recovery(records, height)
-    if number > (records[-1].number if records else 0):
+    if number > get_recovery_number(records):
         raise VerificationError(
             f"the block follows recovery {number}, which the genesis file lacks; add it with "
             "`vatrena recovery apply --genesis`"
@@ -81,7 +110,7 @@ def check_view(records: Sequence[RecoveryRecord], height: int, view: int) -> Non
 
 def check_stated_recovery(records: Sequence[RecoveryRecord], stated_number: int) -> None:
     """Raise `ConnectionError` if the last recovery that a node states is not the known one."""
-    known_number = records[-1].number if records else 0
+    known_number = get_recovery_number(records)
     if stated_number < known_number:
         raise ConnectionError(f"the node has not applied recovery {known_number}")
     if stated_number > known_number:
