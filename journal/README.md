@@ -140,6 +140,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Review of replaced fault tests and of freshness](replaced-fault-tests-review.md)
 - [Review of epoch entry and of signature checks before execution](review-of-epoch-entry-and-signatures.md)
 - [Enumerating submissions against the identity rule](payment-enumeration.md)
+- [The three results of a lookup](lookup-results.md)
 
 ## Measurement
 

@@ -40,7 +40,7 @@ impl Session {
         let (client, transaction) = (self.get_reader(), submission.get_transaction().clone());
         let body = transaction.get_body();
         let is_unusable = match client.get_account_with_sequences(body.payer).await {
-            Err(error) if error.is_access_denied() => {
+            Err(error) if error.is_outside_scope() => {
                 submission.confirm_unusable_sequence().await
                     && client.get_head_height().await.is_ok()
             }

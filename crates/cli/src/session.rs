@@ -326,7 +326,7 @@ impl Session {
         if let Some(claim) = claim {
             match self.get_reader().get_settlement_by_claim(claim).await {
                 Ok(Some(_)) => return Ok(()),
-                Err(error) if !error.is_access_denied() => return Err(error.into()),
+                Err(error) if !error.is_outside_scope() => return Err(error.into()),
                 _ => {}
             }
         }
@@ -371,7 +371,7 @@ impl Session {
             return Ok(signer);
         }
         let proof = match (self.client.get_recent_account(name).await, grant) {
-            (Err(error), Some(grant)) if error.is_access_denied() => {
+            (Err(error), Some(grant)) if error.is_outside_scope() => {
                 let signer = self.assume_signer(name, grant, currency).await?;
                 return signer.ok_or(error.into());
             }

@@ -77,7 +77,7 @@ impl Session {
             (Some(_), 1) => None,
             (None, _) => self.find_confirmed_signer(name, &candidates).await?,
             (Some(_), _) => match self.get_reader().get_account(name).await {
-                Err(error) if error.is_access_denied() => {
+                Err(error) if error.is_outside_scope() => {
                     self.find_confirmed_signer(name, &candidates).await?
                 }
                 // A node with `anonymous_access` serves the account, and would confirm any key.
@@ -116,7 +116,7 @@ impl Session {
             return Ok(());
         };
         match self.get_reader().get_account(payer.id).await {
-            Err(error) if error.is_access_denied() => {}
+            Err(error) if error.is_outside_scope() => {}
             // A node with `anonymous_access` proves the account, and would confirm any member.
             result => {
                 if let Some(proof) = result?
@@ -166,10 +166,14 @@ impl Session {
             details: None,
             remittance: &[],
         };
+        // A signature authorizes a lookup only if the ledger would accept its date.
+        let business_date = (self.genesis.get_rules().id_window_days)
+            .map(|_| self.get_sender().compute_first_date());
         let mut lookups = FuturesUnordered::new();
         for &(member, key) in candidates {
             let details = PaymentDetails {
                 member,
+                business_date,
                 reference: Some(format!("{:032x}", rand::random::<u128>()).parse()?),
                 ..PaymentDetails::default()
             };
@@ -184,7 +188,7 @@ impl Session {
         }
         while let Some(result) = lookups.next().await {
             match result {
-                Err(error) if error.is_access_denied() => {}
+                Err(error) if error.is_outside_scope() => {}
                 result => return Ok(Some(result?)),
             }
         }

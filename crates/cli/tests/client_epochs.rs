@@ -221,7 +221,10 @@ fn log_reader_outlasts_an_outage_after_a_suspension() {
 
 /// Returns a network that has suspended the member of the accounts dora and erik.
 fn start_with_suspended_member() -> Devnet {
-    let mut devnet = Devnet::start(4);
+    suspend_member(Devnet::start(4))
+}
+
+fn suspend_member(mut devnet: Devnet) -> Devnet {
     devnet.require_credentials();
     for name in ["dora", "erik"] {
         run_checked(&devnet, &format!("account open {name} --member member-3"));
@@ -245,6 +248,52 @@ fn customer_of_a_suspended_member_pays_through_another_member() {
         run_uninformed(&devnet, &config, "balance dora").assert_exit(1);
     }
     assert_eq!(devnet.read_balance("dora"), "96.00");
+}
+
+#[test]
+fn key_and_member_of_an_unreadable_payer_are_found_under_an_id_window() {
+    let devnet = suspend_member(Devnet::start_with_retention(4, 30));
+    // The state after a crash between the settlement of a rotation and the renaming of its key file.
+    let old_key = devnet.read_file("keys/alice.key");
+    run_checked(&devnet, "account rotate-key alice");
+    let keys = devnet.get_directory().join("keys");
+    std::fs::copy(keys.join("alice.key"), keys.join("alice.key.next")).unwrap();
+    devnet.write_file("keys/alice.key", &old_key);
+
+    let config = issue_credential(&devnet, "gateway", "submit");
+    for payer in ["alice", "dora"] {
+        let options = format!("--reference {payer} --business-date {}", devnet.get_today());
+        let payment = format!("pay --from {payer} --to bob --amount 1 {options}");
+        run_uninformed(&devnet, &config, &payment).assert_exit(0);
+    }
+}
+
+#[test]
+fn denied_read_of_a_suspended_members_customer_voids_no_payment() {
+    let devnet = start_with_suspended_member();
+    let config = issue_credential(&devnet, "reader", "submit,read-own");
+    let format_row = |payer| {
+        format!(
+            r#"<CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId><TxId>{payer}</TxId></PmtId>
+            <IntrBkSttlmAmt Ccy="EUR">1.00</IntrBkSttlmAmt>
+            <DbtrAcct><Id><Othr><Id>{payer}</Id></Othr></Id></DbtrAcct>
+            <DbtrAgt><FinInstnId><BICFI>BANKDDDD</BICFI></FinInstnId></DbtrAgt>
+            <CdtrAcct><Id><Othr><Id>alice</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>"#
+        )
+    };
+    let message = format!(
+        r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+        <GrpHdr><MsgId>M1</MsgId><NbOfTxs>2</NbOfTxs></GrpHdr>{}</FIToFICstmrCdtTrf></Document>"#,
+        ["dora", "erik"].map(format_row).concat()
+    );
+    devnet.write_file("message.xml", message);
+    let [present, absent] =
+        ["keys/erik.key", "erik.key"].map(|name| devnet.get_directory().join(name));
+    std::fs::rename(&present, &absent).unwrap();
+    run_uninformed(&devnet, &config, "pay-file message.xml");
+    assert_eq!(devnet.read_balance("dora"), "99.00");
+    std::fs::rename(&absent, &present).unwrap();
+    run_uninformed(&devnet, &config, "pay-file message.xml").assert_exit(0);
 }
 
 #[test]

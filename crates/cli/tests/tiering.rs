@@ -544,3 +544,42 @@ fn validators_use_an_s3_server_that_hangs_for_a_while() {
     cluster.assert_passes_audit(FIRST);
     server.stop_with(Signal::KILL);
 }
+
+#[test]
+fn a_node_without_its_store_denies_no_lookup_of_a_possible_credit() {
+    let mut cluster = start_with_directories(2);
+    for command in [
+        "credential issue payee --member member-1 --scope read-own",
+        "pay --from alice --to bob --amount 1 --reference RENT",
+    ] {
+        cluster.run_command(command).assert_exit(0);
+    }
+    fs::write(cluster.get_path("payee.toml"), "credential = \"payee.pem\"").unwrap();
+    pay_until_evicted(&mut cluster);
+    let move_stores = |cluster: &Cluster, [from, to]: [&str; 2]| {
+        for name in cluster.list_validators() {
+            let [from, to] = [from, to].map(|prefix| cluster.get_path(format!("{prefix}-{name}")));
+            fs::rename(from, to).unwrap();
+        }
+    };
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+        cluster.edit_config(&name, |config| config.anonymous_access = false);
+    }
+    move_stores(&cluster, ["store", "unmounted"]);
+    cluster.start_validators();
+    cluster.run_command("balance alice").assert_exit(0);
+    let look_up = |options: &str| {
+        cluster.run_command(&format!(
+            "lookup --member member-0 --config payee.toml {options}"
+        ))
+    };
+    // The error must not show whether the reference is used.
+    for reference in ["RENT", "UNUSED"] {
+        look_up(&format!("--reference {reference} --timeout 2"))
+            .assert_contains("no verified answer");
+    }
+    move_stores(&cluster, ["unmounted", "store"]);
+    look_up("--reference RENT").assert_exit(0);
+    look_up("--reference UNUSED").assert_contains("access denied");
+}

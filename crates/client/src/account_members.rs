@@ -38,7 +38,17 @@ impl Client {
     }
 
     /// Returns the member of each customer account in `names`, of which there are at most [`crate::MAX_ACCOUNT_MEMBER_NAMES`].
+    /// `None` holds up to a height that [`Self::get_head_height`] would have returned.
     pub async fn list_account_members(&self, names: &[AccountId]) -> Result<Members, ReadError> {
+        let members = self.list_recent_members(names).await?;
+        if !members.contains(&None) {
+            return Ok(members);
+        }
+        self.raise_to_current_height().await?;
+        self.list_recent_members(names).await
+    }
+
+    async fn list_recent_members(&self, names: &[AccountId]) -> Result<Members, ReadError> {
         let request = &GetAccountMembersRequest {
             names: names.iter().map(AccountId::to_string).collect(),
             minimum_height: self.get_high_water_mark(),

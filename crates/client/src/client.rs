@@ -24,6 +24,8 @@ use crate::{
 const MIGRATION_DELAY_MS: Range<u64> = 5_000..20_000;
 /// The same, for a move back to the preferred validator.
 const RETURN_DELAY_MS: Range<u64> = 1..3_000;
+/// How long reads begin at the node that has answered in place of a silent or unavailable one.
+const DETOUR_DURATION: Duration = Duration::from_secs(10);
 /// A longer timeout could overflow the deadline of a call.
 const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 86_400);
 
@@ -73,6 +75,8 @@ struct Routing {
     route: Route,
     own_connection: Option<Arc<Connection>>,
     migrate_at: Option<Instant>,
+    /// The node at which reads begin instead of that of `route`, and until when. Only submissions move `route`.
+    read_detour: Option<(NodeIndex, Instant)>,
 }
 
 impl Client {
@@ -116,6 +120,7 @@ impl Client {
                 route: Route::new(preferred_validator),
                 own_connection: None,
                 migrate_at: None,
+                read_detour: None,
             }),
         }))
     }
@@ -262,10 +267,18 @@ impl Client {
     /// Like [`Self::select_connection`], among the group's connections for reads.
     pub(crate) fn select_read_connection(&self, now: Instant) -> Option<Arc<Connection>> {
         let (group, mut routing) = (self.get_group(), self.0.routing.lock());
+        if let Some((node_index, _)) = routing.read_detour.filter(|&(_, until)| now < until) {
+            return Some(group.get_read_connection(node_index, now));
+        }
         let time = group.context.get_time(now);
         let validator_index =
             (group.context.policy.lock()).choose_route(&mut routing.route, time)?;
         Some(group.get_read_connection(validator_index, now))
+    }
+
+    /// Records that the first node of a read has not answered, and that the one at `node_index` has.
+    pub(crate) fn divert_reads(&self, node_index: NodeIndex) {
+        self.0.routing.lock().read_detour = Some((node_index, Instant::now() + DETOUR_DURATION));
     }
 
     /// Makes the next [`Self::select_connection`] replace an own connection that is of no use.

@@ -1,7 +1,10 @@
 //! The state that all clients and connections of one group share.
 
 use std::{
-    sync::{Arc, OnceLock, Weak, atomic::AtomicU64},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 
@@ -40,6 +43,8 @@ pub(crate) struct GroupContext {
     pub credential: Option<Credential>,
     pub keyring: Arc<Keyring>,
     pub account_members: MemberCache,
+    /// Whether a quorum has answered the last read without a proof before the own member's validator did.
+    pub is_trusted_validator_late: AtomicBool,
     /// A Unix time at which the latest known epoch was still in force.
     pub epoch_confirmed_at_ms: AtomicU64,
     /// `None` for a member that is not active. It is never locked together with `policy`.
@@ -108,6 +113,7 @@ impl GroupContext {
             credential,
             keyring,
             account_members: MemberCache::default(),
+            is_trusted_validator_late: AtomicBool::new(false),
             epoch_confirmed_at_ms: AtomicU64::new(0),
             endpoints: RwLock::default(),
         };

@@ -130,6 +130,13 @@ impl Client {
         }
     }
 
+    /// Makes every later read include the blocks that were committed when this call began.
+    pub(crate) async fn raise_to_current_height(&self) -> Result<(), ReadError> {
+        let height = self.find_current_height(self.compute_deadline()).await?;
+        self.raise_high_water_mark(height);
+        Ok(())
+    }
+
     async fn prove_head(&self, minimum_height: u64, deadline: Instant) -> Result<u64, ReadError> {
         let (context, freshness) = (
             &self.get_group().context,

@@ -77,7 +77,7 @@ impl Client {
         let member = payload.details.member;
         let other_member = match other_member {
             Some(other_member) => other_member,
-            // The ledger rejects a payment to an absent account.
+            // The account is absent. If another member opens it now, the ledger still rejects this payload.
             None => self
                 .find_account_member(other_account)
                 .await

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatrena_types::{
-    BatchError, CertificateError, DecodeError, Outcome, ProofError, TransactionError,
+    BatchError, CertificateError, DecodeError, Outcome, ProofError, StaleCursor, TransactionError,
 };
 
 use crate::proto::{Refusal, RefusalCause};
@@ -38,12 +38,20 @@ pub enum NodeError {
         queued_count: usize,
         delay: Duration,
     },
-    /// A quorum of validators, or of the listed followers, has denied access. It holds the reason that the last one gave.
+    /// A quorum of validators, or of the listed followers, finds the call outside the credential's scope. It holds
+    /// the reason that the last one gave.
     #[error("access denied: {0}")]
     AccessDenied(String),
+    /// Such a quorum finds the credential missing or invalid. That says nothing about the subject of the call, and
+    /// it ends when a suspended member is resumed.
+    #[error("access denied: {0}")]
+    InvalidCredential(String),
     /// A certified change has activated a protocol version that this library lacks, so no node can help.
     #[error("{0}")]
     UnsupportedProtocol(String),
+    /// The feed would skip entries at this cursor, so no node was asked.
+    #[error(transparent)]
+    StaleCursor(StaleCursor),
     /// The answer decides nothing, through no fault of the node. For example, it concerns an id that
     /// the network may have forgotten.
     #[error("{0}")]
@@ -62,22 +70,30 @@ impl NodeError {
         matches!(self, Self::InvalidAnswer(_) | Self::Stale { .. })
     }
 
+    pub(crate) fn is_access_denied(&self) -> bool {
+        matches!(self, Self::AccessDenied(_) | Self::InvalidCredential(_))
+    }
+
     pub(crate) fn create_invalid_answer(reason: impl ToString) -> Self {
         Self::InvalidAnswer(reason.to_string())
     }
 }
 
-/// The nodes that have denied access to one call. Any f of them may be Byzantine.
+/// The nodes that have denied access to one call. Any f of them may be Byzantine, so only denials of one kind add up.
 #[derive(Default)]
-pub(crate) struct Denials(Witnesses);
+pub(crate) struct Denials {
+    of_scope: Witnesses,
+    of_credential: Witnesses,
+}
 
 impl Denials {
     pub fn get_nodes(&self, group: &ClientGroup) -> vatrena_types::ValidatorSet {
-        self.0.get_nodes(group)
+        let nodes = [self.of_scope, self.of_credential].map(|nodes| nodes.get_nodes(group));
+        nodes.iter().flat_map(|nodes| nodes.iter()).collect()
     }
 
-    /// Returns [`NodeError::AccessDenied`] if `error` is a denial and completes a quorum of them.
-    /// [`NodeError::UnsupportedProtocol`] is proven, so it is returned at once.
+    /// Returns [`NodeError::AccessDenied`] or [`NodeError::InvalidCredential`] if `error` completes a quorum of
+    /// such denials. [`NodeError::UnsupportedProtocol`] is proven, so it is returned at once.
     pub fn record_error(
         &mut self,
         group: &ClientGroup,
@@ -85,19 +101,27 @@ impl Denials {
         error: &NodeError,
     ) -> Option<NodeError> {
         use tonic::Code::{PermissionDenied, Unauthenticated};
-        let reason = match error {
+        let (witnesses, denial) = match error {
             NodeError::UnsupportedProtocol(_) => return Some(error.clone()),
             NodeError::Call {
-                code: Unauthenticated | PermissionDenied,
+                code: Unauthenticated,
                 message,
-            } => message,
-            NodeError::Refused(refusal) if refusal.cause() == RefusalCause::NotPermitted => {
-                &refusal.message
-            }
+            } => (
+                &mut self.of_credential,
+                NodeError::InvalidCredential(message.clone()),
+            ),
+            NodeError::Call {
+                code: PermissionDenied,
+                message,
+            } => (&mut self.of_scope, NodeError::AccessDenied(message.clone())),
+            NodeError::Refused(refusal) if refusal.cause() == RefusalCause::NotPermitted => (
+                &mut self.of_scope,
+                NodeError::AccessDenied(refusal.message.clone()),
+            ),
             _ => return None,
         };
-        self.0.add_node(group, validator_index);
-        (self.0.has_quorum(group)).then(|| NodeError::AccessDenied(reason.clone()))
+        witnesses.add_node(group, validator_index);
+        witnesses.has_quorum(group).then_some(denial)
     }
 }
 
@@ -175,7 +199,7 @@ pub enum SubmitError {
     },
 }
 
-/// No validator delivered a verified answer in time, access is denied, this library is outdated, or too many reads are queued.
+/// No validator delivered a verified answer in time, access is denied, this library or a cursor is outdated, or too many reads are queued.
 #[derive(Debug, Clone, thiserror::Error)]
 #[error("{}", match self.is_immediate() {
     true => last_error.to_string(),
@@ -193,13 +217,20 @@ impl ReadError {
         matches!(
             self.last_error,
             NodeError::AccessDenied(_)
+                | NodeError::InvalidCredential(_)
+                | NodeError::StaleCursor(_)
                 | NodeError::TooManyReads { .. }
                 | NodeError::UnsupportedProtocol(_)
         )
     }
 
+    /// Whether the credential is valid, and may not read the subject. The subject may or may not exist.
+    pub fn is_outside_scope(&self) -> bool {
+        matches!(self.last_error, NodeError::AccessDenied(_))
+    }
+
     /// Whether the credential is missing, invalid or insufficient, so that a retry cannot succeed.
     pub fn is_access_denied(&self) -> bool {
-        matches!(self.last_error, NodeError::AccessDenied(_))
+        self.last_error.is_access_denied()
     }
 }

@@ -1,7 +1,7 @@
 //! Verified lookups of what has followed a payment: its resolution, its return, its recall and that one's refusal.
 
 use tokio::time::timeout_at;
-use vatrena_types::{Claim, FollowUp, Height, Outcome, SettlementReceipt, Transaction};
+use vatrena_types::{Claim, FollowUp, Outcome, SettlementReceipt, Transaction};
 
 use crate::{Client, ReadError, Settled, reads::Purpose, settlement_reads::Query};
 
@@ -18,8 +18,7 @@ impl Client {
         if let Some(receipt) = self.look_up_follow_up(payment, kind, false).await? {
             return Ok(Some(receipt));
         }
-        let height = self.find_current_height(self.compute_deadline()).await?;
-        self.raise_high_water_mark(Height(height));
+        self.raise_to_current_height().await?;
         self.look_up_follow_up(payment, kind, false).await
     }
 

@@ -1,6 +1,6 @@
 //! Reads without a proof. A quorum has a correct validator, so an answer that a quorum gives is right.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -40,8 +40,10 @@ impl Client {
         let mut calls = FuturesUnordered::from_iter(
             trusted_node.map(|index| start_call(index, Duration::ZERO)),
         );
+        let is_late = &group.context.is_trusted_validator_late;
+        let asks_alone = trusted_node.is_some() && !is_late.load(Ordering::Relaxed);
         let (mut asked_count, mut fan_out_at) =
-            (0, Instant::now() + REPEAT_INTERVAL * calls.len() as u32);
+            (0, Instant::now() + REPEAT_INTERVAL * u32::from(asks_alone));
         let (mut answers, mut denials) = (Vec::<(T, Witnesses)>::new(), Denials::default());
         let mut failure = (client.get_preferred_validator(), NodeError::NoAnswer);
         while Instant::now() < deadline {
@@ -57,7 +59,10 @@ impl Client {
                 }
             };
             match result {
-                Ok(answer) if Some(node_index) == trusted_node => return Ok(answer),
+                Ok(answer) if Some(node_index) == trusted_node => {
+                    is_late.store(false, Ordering::Relaxed);
+                    return Ok(answer);
+                }
                 Ok(answer) => {
                     let index = answers
                         .iter()
@@ -68,6 +73,7 @@ impl Client {
                         });
                     answers[index].1.add_node(group, node_index);
                     if answers[index].1.has_quorum(group) {
+                        is_late.store(true, Ordering::Relaxed);
                         return Ok(answers.swap_remove(index).0);
                     }
                 }

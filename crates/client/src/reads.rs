@@ -333,6 +333,7 @@ impl Client {
             Purpose::Query | Purpose::FirstPage => self.select_read_connection(started_at),
             _ => self.select_connection(started_at),
         };
+        let first_index = (first_connection.as_ref()).map(|connection| connection.validator_index);
         if let Some(connection) = first_connection {
             asked.insert(ValidatorIndex(connection.validator_index));
             calls.push(start_call(connection));
@@ -367,7 +368,14 @@ impl Client {
             }
             tokio::select! {
                 Some((validator_index, result)) = calls.next() => match result {
-                    Ok(answer) => return Ok(answer),
+                    Ok(answer) => {
+                        if matches!(purpose, Purpose::Query)
+                            && first_index.is_some_and(|index| index != validator_index)
+                        {
+                            self.divert_reads(validator_index);
+                        }
+                        return Ok(answer);
+                    }
                     Err(error) => {
                         if let Some(last_error) = denials.record_error(group, validator_index, &error) {
                             return Err(create_error((validator_index, last_error)));

@@ -55,13 +55,20 @@ impl Client {
         &self,
         claim: Claim,
     ) -> Result<Option<Settled>, ReadError> {
-        if let Some(settled) = self.look_up_claim(&claim, None, None).await? {
-            return Ok(Some(settled));
+        let settled = match self.look_up_claim(&claim, None, None).await {
+            Ok(Some(settled)) if self.is_in_force_under_any_window(&settled.receipt) => {
+                return Ok(Some(settled));
+            }
+            Err(error) if error.is_outside_scope() => None,
+            result => result?,
+        };
+        // The one correct node behind an absence or a denial may not have executed the newest block yet, and the
+        // node behind a receipt may hide a change after which its id was forgotten.
+        self.raise_to_current_height().await?;
+        match settled.filter(|settled| self.check_in_force(&claim, &settled.receipt).is_ok()) {
+            Some(settled) => Ok(Some(settled)),
+            None => self.look_up_claim(&claim, None, None).await,
         }
-        // The one correct signer of that absence may not have known the newest block yet.
-        let height = self.find_current_height(self.compute_deadline()).await?;
-        self.raise_high_water_mark(Height(height));
-        self.look_up_claim(&claim, None, None).await
     }
 
     /// Like [`Self::get_settlement_by_claim`]. If transaction versions below 6 have executed the id several
@@ -263,11 +270,24 @@ impl Client {
         }
     }
 
-    /// Fails if the claims of `receipt` have expired, so that a later payment may have executed with its id.
-    fn check_in_force(&self, claim: &Claim, receipt: &SettlementReceipt) -> Result<(), NodeError> {
+    fn compute_claim_date(&self, receipt: &SettlementReceipt) -> Day {
         let (genesis, header) = (self.get_group().get_genesis(), &receipt.proof.header);
         let rules = genesis.find_epoch(header.height).get_rules();
-        let claim_date = rules.compute_claim_date(&receipt.transaction, header.timestamp_ms);
+        rules.compute_claim_date(&receipt.transaction, header.timestamp_ms)
+    }
+
+    /// Returns whether no change, known or not, can have ended the claims of `receipt`.
+    fn is_in_force_under_any_window(&self, receipt: &SettlementReceipt) -> bool {
+        !receipt.transaction.has_ids()
+            || self.compute_claim_date(receipt) >= Day::from_timestamp_ms(self.get_ledger_time_ms())
+    }
+
+    /// Fails if the claims of `receipt` have expired, so that a later payment may have executed with its id.
+    fn check_in_force(&self, claim: &Claim, receipt: &SettlementReceipt) -> Result<(), NodeError> {
+        let (genesis, claim_date) = (
+            self.get_group().get_genesis(),
+            self.compute_claim_date(receipt),
+        );
         let horizon = genesis.find_horizon(Height::MAX, self.get_ledger_time_ms());
         match claim_date >= horizon {
             true => Ok(()),

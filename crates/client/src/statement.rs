@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use tokio::time::timeout;
 use vatrena_types::{
-    AccountId, AccountProof, FeedCursor, FeedSubject, Height, Outcome, ResultHeader,
+    AccountId, AccountProof, FeedCursor, FeedSubject, Height, Outcome, ResultHeader, SavedCursor,
     SettlementReceipt,
 };
 
@@ -59,7 +59,7 @@ impl Client {
         let create_reader = |opening_balance| StatementReader {
             feed: self.read_feed(
                 FeedSubject::Account(proof.account.id),
-                FeedCursor::from_height(first_height),
+                SavedCursor::from_height(first_height),
             ),
             last_height: proof.certificate.statement.height,
             end_ms,
@@ -91,7 +91,7 @@ impl Client {
                 Some(balance) = &mut query => break balance,
                 entries = reader.read_page() => entries?,
             };
-            search.add_entries(proof.account.id, &entries, reader.feed.get_cursor());
+            search.add_entries(proof.account.id, &entries, *reader.feed.get_cursor());
             reader.truncate_to_period(&mut entries);
             period_bytes += entries
                 .iter()

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use foldhash::HashMap;
 use futures_util::future::try_join_all;
+use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 use vatrena_keys::SigningKey;
@@ -19,6 +20,11 @@ use crate::Gateway;
 use crate::error::HttpError;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// No gateway sends a payment by a directory that was replaced longer ago than this.
+pub const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(10);
+
+/// When the last read of a snapshot began, and its result. One read runs at a time.
+pub(crate) type LastRead = Mutex<Option<(Instant, Result<Arc<AccountSnapshot>, String>)>>;
 
 pub struct AccountSnapshot {
     pub directory: Directory,
@@ -26,6 +32,7 @@ pub struct AccountSnapshot {
     pub payers: HashMap<AccountId, Payer>,
     /// Never empty.
     keys: BTreeMap<AccountId, Signer>,
+    /// It includes every block that was committed by then.
     pub read_at: Instant,
 }
 
@@ -85,15 +92,34 @@ impl Gateway {
 
     pub(crate) async fn refresh_accounts(self: Arc<Self>) {
         loop {
-            match self.read_snapshot().await {
-                Ok(snapshot) => _ = self.accounts.send_replace(Some(snapshot.into())),
-                Err(error) => tracing::warn!("cannot read the bank's accounts: {error:#}"),
+            if let Err(error) = self.read_current_snapshot().await {
+                tracing::warn!("{}", error.message);
             }
             sleep(REFRESH_INTERVAL).await;
         }
     }
 
-    async fn read_snapshot(&self) -> Result<AccountSnapshot> {
+    /// Returns a snapshot whose read has begun after this call. Concurrent calls share one.
+    pub(crate) async fn read_current_snapshot(&self) -> Result<Arc<AccountSnapshot>, HttpError> {
+        let called_at = Instant::now();
+        let mut last_read = self.last_read.lock().await;
+        let result = match &*last_read {
+            Some((started_at, result)) if *started_at > called_at => result.clone(),
+            _ => {
+                let started_at = Instant::now();
+                let result = (self.read_snapshot(started_at).await.map(Arc::new))
+                    .map_err(|error| format!("cannot read the bank's accounts: {error:#}"));
+                if let Ok(snapshot) = &result {
+                    self.accounts.send_replace(Some(snapshot.clone()));
+                }
+                *last_read = Some((started_at, result.clone()));
+                result
+            }
+        };
+        result.map_err(HttpError::create_unavailable)
+    }
+
+    async fn read_snapshot(&self, read_at: Instant) -> Result<AccountSnapshot> {
         let client = &self.bank.client;
         let directory = client.get_directory().await?;
         let directory = directory
@@ -106,8 +132,8 @@ impl Gateway {
             .filter_map(|currency| genesis.find_settlement_account(name, currency.code));
         let accounts = try_join_all(names.map(|name| async move {
             match client.get_account(name).await {
-                // The directory was readable, so the account is absent or another member's.
-                Err(error) if error.is_access_denied() => Ok(None),
+                // A correct node finds the credential valid, and the account absent or another member's.
+                Err(error) if error.is_outside_scope() => Ok(None),
                 result => result.map(|proof| Some(proof?.account)),
             }
         }));
@@ -115,7 +141,7 @@ impl Gateway {
             directory,
             payers: HashMap::default(),
             keys: BTreeMap::new(),
-            read_at: Instant::now(),
+            read_at,
         };
         for account in accounts.await?.into_iter().flatten() {
             if let Some(mut payer) = Payer::from_account(genesis, &account)

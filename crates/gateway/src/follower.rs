@@ -12,7 +12,7 @@ use vatrena_client::FeedPage;
 use vatrena_payments::Delivery;
 use vatrena_sender::Answer;
 use vatrena_types::{
-    AccountId, FeedCursor, FeedSubject, Height, ReasonCode, ReservationKey, SettlementReceipt,
+    AccountId, FeedSubject, Height, ReasonCode, ReservationKey, SavedCursor, SettlementReceipt,
 };
 
 use crate::Gateway;
@@ -38,8 +38,8 @@ impl Gateway {
     pub(crate) async fn follow_feed(self: Arc<Self>) -> Result<()> {
         // The sender is a field of `self`, so the wait cannot fail.
         _ = self.accounts.subscribe().wait_for(Option::is_some).await;
-        let cursor = FeedCursor::from_height(Height(self.bank.client.get_high_water_mark() + 1));
-        self.recent_messages.start_at(cursor);
+        let cursor = SavedCursor::from_height(Height(self.bank.client.get_high_water_mark() + 1));
+        self.recent_messages.start_at(*cursor);
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_PAGES);
         let writer = tokio::spawn(self.clone().cache_pages(receiver));
         let mut reader = self
@@ -84,7 +84,7 @@ impl Gateway {
                 now_ms.saturating_sub(entry.proof.header.timestamp_ms) < MAX_ENTRY_AGE_MS
             };
             let (end, is_current) = (
-                page.next_cursor,
+                *page.next_cursor,
                 page.is_at_head() || page.entries.last().is_some_and(is_recent),
             );
             let snapshot = self.get_known_snapshot();

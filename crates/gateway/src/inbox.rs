@@ -188,7 +188,7 @@ impl Gateway {
         {
             return Ok(cursor);
         }
-        let latest = limit_duration(self.bank.client.get_latest_cursor()).await??;
+        let latest = *limit_duration(self.bank.client.get_latest_cursor()).await??;
         match cursor {
             Some(cursor) if cursor > latest => Err(HttpError::create_invalid(format_args!(
                 "cursor {cursor} is after the end of the log, {latest}, so it belongs to another network"
@@ -213,7 +213,10 @@ impl Gateway {
                 feed: self
                     .bank
                     .client
-                    .read_feed(FeedSubject::from_partition(self.member, partition), cursor)
+                    .read_feed(
+                        FeedSubject::from_partition(self.member, partition),
+                        self.get_genesis().save_cursor(cursor),
+                    )
                     .without_signature_checks(),
                 partition,
                 receipts: VecDeque::new(),
@@ -243,7 +246,7 @@ impl Gateway {
             consume_budget().await;
         }
         if reader.receipts.is_empty() {
-            page.next_cursor = reader.feed.get_cursor().max(page.next_cursor);
+            page.next_cursor = page.next_cursor.max(*reader.feed.get_cursor());
         }
         is_at_head &= reader.receipts.is_empty();
         if !is_at_head {

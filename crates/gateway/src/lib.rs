@@ -30,6 +30,7 @@ use vatrena_payment_file::ReadOptions;
 use vatrena_sender::Sender;
 use vatrena_types::{AccountId, Genesis, IdField, PublicKey, ValidatorIndex};
 
+pub use accounts::MAX_DIRECTORY_AGE;
 pub use config::GatewayConfig;
 pub use inbox::InboxQuery;
 
@@ -52,6 +53,7 @@ struct Gateway {
     member: ValidatorIndex,
     sender: Sender,
     accounts: watch::Sender<Option<Arc<accounts::AccountSnapshot>>>,
+    last_read: accounts::LastRead,
     admission: admission::Admission,
     recent_messages: recent_messages::RecentMessages,
     open_payments: open_payments::OpenPayments,
@@ -105,6 +107,7 @@ pub async fn run_gateway(
         member,
         sender: Sender::new(bank.client.clone()).with_time_zone(bank.time_zone.clone()),
         accounts: watch::Sender::default(),
+        last_read: accounts::LastRead::default(),
         admission: admission::Admission::new(&config),
         recent_messages: recent_messages::RecentMessages::default(),
         open_payments: open_payments::OpenPayments::default(),

@@ -5,23 +5,29 @@ use futures_util::future::join_all;
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use vatrena_payment_file::{
-    Action, FollowUpFields, MessageHeader, MessageType, PaymentFile, PaymentSummary, ReadOptions,
-    ReasonCode, ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
+    Action, FollowUpFields, MessageHeader, MessageType, PaymentSummary, ReadOptions, ReasonCode,
+    ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
 };
 use vatrena_payments::{
-    Agent, Decision, FileOptions, Finding, Inquiry, PlannedRow, Status, StoredPayment,
+    Agent, Decision, FileOptions, Finding, Inquiry, Plan, PlannedRow, Status, StoredPayment,
 };
 use vatrena_sender::Answer;
-use vatrena_types::{self as types, Claim, Outcome, ReservationKey};
+use vatrena_types::{self as types, Claim, Outcome, ReservationKey, Transaction};
 
 use crate::Gateway;
-use crate::accounts::AccountSnapshot;
+use crate::accounts::{AccountSnapshot, MAX_DIRECTORY_AGE};
 use crate::error::HttpError;
 
 /// Parsing a larger body would delay the other tasks of its thread.
 const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
 
 type Report = (PaymentSummary, TransferStatus);
+
+/// A request whose agents and accounts are resolved by one snapshot.
+enum RequestPlan {
+    Transfers(Plan),
+    References(ReferringMessage, Vec<Inquiry>),
+}
 
 /// One request, with the state that it started from.
 #[derive(Clone, Copy)]
@@ -38,38 +44,32 @@ impl Gateway {
         (body, body_permit): (Vec<u8>, SemaphorePermit<'_>),
         encoding: Option<&'static Encoding>,
     ) -> Result<String, HttpError> {
-        let size_bytes = body.len();
-        let snapshot = &*self.get_snapshot()?;
-        let agent = self.create_agent(snapshot);
-        let options = ReadOptions {
-            encoding,
-            today: self.sender.compute_last_due_date(),
-            id_fields: self.bank.id_fields.clone(),
-            settles_between_agents: true,
-            time_zone: Some(self.bank.time_zone.clone()),
-            ..ReadOptions::default()
-        };
-        let request = match size_bytes {
-            ..=MAX_INLINE_BODY_BYTES => Request::parse(body, &options),
-            _ => block_in_place(|| Request::parse(body, &options)),
-        };
-        let request = request.map_err(HttpError::create_invalid)?;
+        let mut snapshot = self.get_snapshot()?;
+        let request = self.parse_request(&body, encoding)?;
         let (message_type, transaction_count) = match &request {
             Request::Transfers(file) => (MessageType::CreditTransfer, file.rows.len()),
             Request::References(message) => (message.message_type, message.references.len()),
         };
         let _permit = self
             .admission
-            .admit_message(message_type, transaction_count, size_bytes)?;
+            .admit_message(message_type, transaction_count, body.len())?;
         drop(body_permit);
-        let submission = Submission {
-            gateway: self,
-            snapshot,
-            agent,
+        let submission = self.create_submission(&snapshot);
+        let plan = match submission.plan_request(request) {
+            Ok(plan) if !submission.needs_current_snapshot(&plan) => plan,
+            _ => {
+                snapshot = self.read_current_snapshot().await?;
+                let request = self.parse_request(&body, encoding)?;
+                self.create_submission(&snapshot).plan_request(request)?
+            }
         };
-        let (message, reports) = match request {
-            Request::Transfers(file) => submission.send_transfers(file).await?,
-            Request::References(message) => submission.send_references(message).await?,
+        drop(body);
+        let submission = self.create_submission(&snapshot);
+        let (message, reports) = match plan {
+            RequestPlan::Transfers(plan) => submission.send_transfers(plan).await?,
+            RequestPlan::References(message, inquiries) => {
+                submission.send_references(message, &inquiries).await?
+            }
         };
         for (_, status) in &reports {
             self.metrics.count_transaction(message_type, status);
@@ -83,20 +83,84 @@ impl Gateway {
             .map(|(id, definition)| (id.as_str(), definition.as_str()));
         Ok(format_status_report(&header, message, &reports))
     }
+
+    fn parse_request(
+        &self,
+        body: &[u8],
+        encoding: Option<&'static Encoding>,
+    ) -> Result<Request, HttpError> {
+        let options = ReadOptions {
+            encoding,
+            today: self.sender.compute_last_due_date(),
+            id_fields: self.bank.id_fields.clone(),
+            settles_between_agents: true,
+            time_zone: Some(self.bank.time_zone.clone()),
+            ..ReadOptions::default()
+        };
+        let parse_body = || Request::parse(body.to_vec(), &options);
+        let request = match body.len() {
+            ..=MAX_INLINE_BODY_BYTES => parse_body(),
+            _ => block_in_place(parse_body),
+        };
+        request.map_err(HttpError::create_invalid)
+    }
+
+    fn create_submission<'a>(&'a self, snapshot: &'a AccountSnapshot) -> Submission<'a> {
+        Submission {
+            gateway: self,
+            snapshot,
+            agent: self.create_agent(snapshot),
+        }
+    }
 }
 
 /// The id and the definition of the message that a report is about, and the statuses of its transactions.
 type MessageReport = (Option<(String, String)>, Vec<Report>);
 
 impl Submission<'_> {
-    async fn send_transfers(self, file: PaymentFile) -> Result<MessageReport, HttpError> {
-        let options = FileOptions {
-            is_unpaid_before_upgrade: self.gateway.config.unpaid_before_upgrade,
-            ..FileOptions::default()
+    fn plan_request(self, request: Request) -> Result<RequestPlan, HttpError> {
+        let plan = match request {
+            Request::Transfers(file) => {
+                let options = FileOptions {
+                    is_unpaid_before_upgrade: self.gateway.config.unpaid_before_upgrade,
+                    ..FileOptions::default()
+                };
+                let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer());
+                (self.agent.plan_transfers(file, accounts, options)).map(RequestPlan::Transfers)
+            }
+            Request::References(mut message) => {
+                let references = std::mem::take(&mut message.references);
+                (self
+                    .agent
+                    .create_inquiries(message.message_type, references))
+                .map(|inquiries| RequestPlan::References(message, inquiries))
+            }
         };
-        let accounts = (&self.snapshot.payers, self.snapshot.get_void_signer());
-        let plan = self.agent.plan_transfers(file, accounts, options);
-        let mut plan = plan.map_err(HttpError::create_invalid)?;
+        plan.map_err(HttpError::create_invalid)
+    }
+
+    /// The snapshot may lack an agent, an account or a currency that the hub already knows. So only valid payments,
+    /// which the ledger checks again, and answers to known reservations go without a read.
+    fn needs_current_snapshot(self, plan: &RequestPlan) -> bool {
+        match plan {
+            RequestPlan::Transfers(plan) => {
+                plan.has_invalid_rows() || self.snapshot.read_at.elapsed() > MAX_DIRECTORY_AGE
+            }
+            RequestPlan::References(message, inquiries) => {
+                message.message_type != MessageType::StatusReport
+                    || (inquiries.iter()).any(|inquiry| self.find_open_payment(inquiry).is_none())
+            }
+        }
+    }
+
+    fn find_open_payment(self, answer: &Inquiry) -> Option<Transaction> {
+        let open_payments = &self.gateway.open_payments;
+        let (transaction, timestamp_ms) =
+            open_payments.find_payment(answer.get_reservation_key()?)?;
+        (self.agent.is_answer_to(answer, &transaction, timestamp_ms)).then_some(transaction)
+    }
+
+    async fn send_transfers(self, mut plan: Plan) -> Result<MessageReport, HttpError> {
         self.gateway.sender.check_deferred_rows(&mut plan).await?;
         let message = plan.messages.remove(0);
         let results = join_all(plan.rows.iter_mut().map(|row| self.send_row(row))).await;
@@ -126,12 +190,12 @@ impl Submission<'_> {
         Ok(self.gateway.sender.send_row(row, signer, key).await?)
     }
 
-    async fn send_references(self, message: ReferringMessage) -> Result<MessageReport, HttpError> {
+    async fn send_references(
+        self,
+        message: ReferringMessage,
+        inquiries: &[Inquiry],
+    ) -> Result<MessageReport, HttpError> {
         let message_type = message.message_type;
-        let inquiries = self
-            .agent
-            .create_inquiries(message_type, message.references)
-            .map_err(HttpError::create_invalid)?;
         let results = join_all(Vec::from_iter(
             inquiries
                 .iter()
@@ -184,14 +248,8 @@ impl Submission<'_> {
         inquiry: &Inquiry,
         rejection: Option<types::ReasonCode>,
     ) -> Result<Report, HttpError> {
-        let open_payments = &self.gateway.open_payments;
-        let cached = (inquiry.get_reservation_key())
-            .and_then(|key| open_payments.find_payment(key))
-            .filter(|(transaction, timestamp_ms)| {
-                self.agent.is_answer_to(inquiry, transaction, *timestamp_ms)
-            });
-        let transaction = match cached {
-            Some((transaction, _)) => transaction,
+        let transaction = match self.find_open_payment(inquiry) {
+            Some(transaction) => transaction,
             None => match Box::pin(self.select_payment(inquiry)).await? {
                 Finding::Found(StoredPayment { receipt, .. })
                     if receipt.proof.outcome == Outcome::Reserved =>
@@ -285,11 +343,7 @@ impl Submission<'_> {
                 decision: sender.decide_stored_transaction(&settled),
                 receipt: settled.receipt,
             })),
-            // The denial concerns the claim only if the credential itself is valid.
-            Err(error) if error.is_access_denied() => {
-                self.gateway.bank.client.get_head_height().await?;
-                Ok(Finding::Foreign)
-            }
+            Err(error) if error.is_outside_scope() => Ok(Finding::Foreign),
             Err(error) => Err(error.into()),
         }
     }

@@ -226,9 +226,34 @@ fn check_payment(
     check_customer_currency(ledger.get_account(payer), currency)?;
     check_customer_currency(ledger.get_account(payee), currency)?;
     check_agents(ledger, transaction, payee)?;
+    check_payload_readers(ledger, transaction, payee)?;
     transfers::check_parties(ledger, payer, payee)?;
     transfers::check_max_payment(ledger, currency, amount)?;
     Ok(payee)
+}
+
+/// A client that finds no payee encrypts the payload only to the payer's member. If another member has opened the
+/// account since, it could never read that payload, so the account still counts as unknown. A removed member reads none.
+#[inline]
+fn check_payload_readers(
+    ledger: &Ledger,
+    transaction: &Transaction,
+    payee: AccountIndex,
+) -> OperationResult {
+    let header = (transaction.get_payment_header())
+        .filter(|header| header.has_single_reader && ledger.get_rules().has_version_3());
+    let Some((header, payee_member)) = header.zip(ledger.get_account(payee).get_member()) else {
+        return Ok(());
+    };
+    let is_removed = |member| {
+        (ledger.network.get_genesis()).is_some_and(|genesis| {
+            genesis.get_member_status(member) == vatrena_types::MemberStatus::Removed
+        })
+    };
+    check_condition(
+        header.member == payee_member || is_removed(header.member) || is_removed(payee_member),
+        Outcome::UnknownAccount,
+    )
 }
 
 /// Checks that the debtor agent is the signer's member, and the creditor agent that of the customer at `payee`.

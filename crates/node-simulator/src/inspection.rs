@@ -17,7 +17,7 @@ use vatrena_node::{
     operator::{FindingCode, StatusReport},
 };
 use vatrena_simulated_kernel::get_elapsed_time;
-use vatrena_types::{AccountId, FeedCursor, FeedSubject, Genesis, Height, MemberStatus};
+use vatrena_types::{AccountId, FeedSubject, Genesis, Height, MemberStatus, SavedCursor};
 
 use crate::{
     checker::{Block, Log},
@@ -175,7 +175,7 @@ async fn check_node(cluster: &Cluster, member: usize, log: &Log) -> Result<()> {
 async fn check_account(client: &Client, account: AccountId, log: &Log) -> Result<()> {
     let mut reader = client.read_feed(
         FeedSubject::Account(account),
-        FeedCursor::from_height(Height(1)),
+        SavedCursor::from_height(Height(1)),
     );
     let mut feed = Vec::new();
     while reader.get_cursor().height.0 <= log.0.len() as u64 {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use vatrena_client::{ClientGroup, ClientOptions, Keyring};
 use vatrena_keys::SigningKey;
 use vatrena_sender::{Payment, Sender, Status, Transfer};
-use vatrena_types::{FeedCursor, FeedSubject, Genesis, PaymentDetails, Reference};
+use vatrena_types::{FeedCursor, FeedSubject, Genesis, PaymentDetails, Reference, SavedCursor};
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -63,7 +63,7 @@ pub async fn pay_and_follow(directory: &Path, reference: &str) -> Result<FeedCur
         .context("a settled payment has a receipt")?;
 
     // A real reader starts at the cursor that it stored with the last page that it booked.
-    let start = FeedCursor::from_height(receipt.proof.header.height);
+    let start = SavedCursor::from_height(receipt.proof.header.height);
     let mut feed = client.read_feed(FeedSubject::Account(transfer.payee), start);
     loop {
         let page = feed.wait_for_page().await?;

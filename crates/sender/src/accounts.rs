@@ -113,7 +113,7 @@ impl<'a, Keys: KeySource> AccountReader<'a, Keys> {
             true => self.client.get_account_with_sequences(name).await,
             false => self.client.get_account(name).await,
         };
-        if result.as_ref().is_err_and(|error| error.is_access_denied()) {
+        if result.as_ref().is_err_and(|error| error.is_outside_scope()) {
             if !self.own_accounts.contains(&name) {
                 return Ok(Err(PayerError::Unreadable));
             }
@@ -216,7 +216,11 @@ impl<'a, Keys: KeySource> AccountReader<'a, Keys> {
     }
 
     /// Returns a customer of `member` whose key is here: a settlement account, else a payer of the file, else any.
+    /// Returns `None` if the accounts of `member` are unreadable, since no row of it is then known to have an invalid payer.
     pub async fn find_signer(&mut self, member: ValidatorIndex) -> Result<Option<AccountId>> {
+        if !self.client.get_group().can_read_member(member) {
+            return Ok(None);
+        }
         let mut candidates = Vec::from_iter(self.own_accounts.iter().copied());
         candidates.sort_by_cached_key(|&name| {
             let is_payer = self
@@ -242,7 +246,7 @@ impl<'a, Keys: KeySource> AccountReader<'a, Keys> {
             && self.client.get_group().can_read_member(member)
         {
             let proof = match self.client.get_recent_account(name).await {
-                Err(error) if error.is_access_denied() => None,
+                Err(error) if error.is_outside_scope() => None,
                 result => result.with_context(|| format!("cannot read account {name}"))?,
             };
             let payer = proof.map_or(Err(PayerError::Unreadable), |proof| {

@@ -48,7 +48,7 @@ impl Sender {
             // A further `Void` would renew the id beyond its holder.
             if !is_read_only && date.is_some() && !binding.derives_ids() {
                 answer = match self.look_up_void(&payment, signer).await {
-                    Err(SendError::Read(error)) if error.is_access_denied() => None,
+                    Err(SendError::Read(error)) if error.is_outside_scope() => None,
                     result => result?,
                 };
             }

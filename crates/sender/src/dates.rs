@@ -54,7 +54,7 @@ impl Sender {
         deferral: Refusal,
     ) -> Result<Decision, SendError> {
         let decision = match self.look_up_payment(payment, Some(key)).await {
-            Err(SendError::Read(error)) if error.is_access_denied() => None,
+            Err(SendError::Read(error)) if error.is_outside_scope() => None,
             result => result?,
         };
         decision

@@ -80,7 +80,7 @@ impl Sender {
         let mut pairs = BTreeSet::new();
         for payment in payments {
             let member = payment.details.member;
-            // The ledger rejects a payment to an absent account.
+            // The account is absent. If another member opens it now, the ledger still rejects this payload.
             let found_member = get_unknown_payee(payment)
                 .and_then(|payee| members[&payee])
                 .unwrap_or(member);

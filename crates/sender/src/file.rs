@@ -299,7 +299,7 @@ impl Sender {
                 if decision.is_predicted && (row.signer.is_none() || row.is_deferred()) => {}
             Ok(Some(decision)) => row.record_decision(&decision, self.get_genesis()),
             Ok(None) => {}
-            Err(SendError::Read(error)) if error.is_access_denied() => {}
+            Err(SendError::Read(error)) if error.is_outside_scope() => {}
             Err(error) => return Err(error),
         }
         Ok(())

@@ -159,7 +159,7 @@ impl Sender {
     }
 
     /// Returns the earliest business date from today on that the network accepts.
-    pub(crate) fn compute_first_date(&self) -> Day {
+    pub fn compute_first_date(&self) -> Day {
         let now_ms = self.client.get_ledger_time_ms();
         Day::from_timestamp_ms(now_ms).max(self.get_genesis().get_rules().compute_horizon(now_ms))
     }

@@ -355,7 +355,7 @@ impl Sender {
             Box::pin(self.confirm_horizon(date)).await?;
         }
         let decision = match self.look_up_recent_payment(payment, Some(key)).await {
-            Err(SendError::Read(error)) if error.is_access_denied() => None,
+            Err(SendError::Read(error)) if error.is_outside_scope() => None,
             result => result?,
         };
         Ok(decision.unwrap_or_else(create_unreadable_decision))

@@ -375,6 +375,9 @@ pub struct PaymentHeader {
     pub namespace: IdNamespace,
     #[borsh(skip)]
     pub has_sealed_payload: bool,
+    /// Whether both slots of the sealed payload name the same encryption key.
+    #[borsh(skip)]
+    pub has_single_reader: bool,
     #[borsh(skip)]
     pub original: Option<Box<Original>>,
 }

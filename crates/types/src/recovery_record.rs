@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Certificate, CertificateError, CommitVote, Committee, Digest, FeedCursor, FeedCursorError,
     Genesis, Height, ResultHeader, StateHeader, Statement, StatementScope,
-    recovery_point::get_recovery_number,
+    crypto::implement_serde_as_text, recovery_point::get_recovery_number,
 };
 
 /// A `[[recovery]]` table of the genesis file. No quorum certifies it, so it is trusted as that file is.
@@ -234,6 +234,26 @@ pub struct SavedCursor {
     position: FeedCursor,
     recovery_number: Option<u16>,
 }
+
+impl SavedCursor {
+    /// Returns the cursor at which the block at `height` of the present log starts.
+    pub fn from_height(height: Height) -> Self {
+        Self {
+            position: FeedCursor::from_height(height),
+            recovery_number: None,
+        }
+    }
+}
+
+impl Deref for SavedCursor {
+    type Target = FeedCursor;
+
+    fn deref(&self) -> &FeedCursor {
+        &self.position
+    }
+}
+
+implement_serde_as_text!(SavedCursor);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StaleCursor {

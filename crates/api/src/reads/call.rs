@@ -78,7 +78,7 @@ impl<'a> Read<'a> {
         })?;
         let business_date = Some(business_date).filter(|&date| date > Day::MIN);
         let look_up = |reports_absence: bool| {
-            let (claim, request) = (claim.clone(), request.clone());
+            let (claim, request, head_height) = (claim.clone(), request.clone(), self.head_height);
             self.api
                 .read_pool
                 .run_read(self.principal, move |api, principal| {
@@ -95,7 +95,10 @@ impl<'a> Read<'a> {
                         Some(Ok(Finding::NoOwnReceipt)) => Err(Status::not_found(format!(
                             "{claim} is used, but the transaction has no own receipt"
                         ))),
-                        None => Err(principal.deny_read(claim)),
+                        None => {
+                            check_credits_readable(api, principal, height, head_height)?;
+                            Err(principal.deny_read(claim))
+                        }
                     }
                 })
         };
@@ -231,8 +234,33 @@ enum Finding {
     NoOwnReceipt,
 }
 
-/// Returns the result of the lookup, or `None` if it is outside the principal's scope. An error tells
-/// something about `claim`, so it needs the same scope as an absence.
+/// Fails if the node may have missed a payment to the principal's member, which a denial would report as none of its
+/// own. It does not depend on the claim, so it shows nothing about that.
+fn check_credits_readable(
+    api: &ApiState,
+    principal: &Principal,
+    certified_height: Height,
+    head_height: Height,
+) -> Result<(), Status> {
+    if !principal.has_scope(Scope::ReadOwn) {
+        return Ok(());
+    }
+    if certified_height < head_height {
+        return Err(Status::unavailable(format!(
+            "the settled height is {certified_height}, below the finalized height {head_height}"
+        )));
+    }
+    let log = &api.context.log;
+    if log.get_evicted_cursor().height > Height(0)
+        && (log.get_sealed_log()).is_some_and(|sealed_log| sealed_log.is_store_unavailable())
+    {
+        return Err(to_unavailable(LookupError::Unavailable("archive")));
+    }
+    Ok(())
+}
+
+/// Returns the result of the lookup, or `None` if it is outside the principal's scope. An error needs the same scope
+/// as an absence, unless the unreadable payment may be a credit to the principal's member.
 fn find_visible_settlement(
     api: &ApiState,
     principal: &Principal,
@@ -293,7 +321,12 @@ fn find_visible_settlement(
         }
     };
     find_result().transpose().filter(|result| {
+        let is_failure = matches!(
+            result,
+            Err(LookupError::Unavailable(_) | LookupError::Internal(_))
+        );
         matches!(result, Ok(Finding::Settlement(_)))
+            || (is_failure && principal.has_scope(Scope::ReadOwn))
             || api.settlements.read_ledger(|ledger| {
                 can_read_absence(ledger, principal, claim, authorization)
                     || authorization

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vatrena_client::{Client, FeedPage};
-use vatrena_types::{Claim, FeedCursor, FeedPartition, FeedSubject, ValidatorIndex};
+use vatrena_types::{Claim, FeedCursor, FeedPartition, FeedSubject, SavedCursor, ValidatorIndex};
 
 use super::clients::{READ_TIMEOUT, create_client};
 use super::signing::SignedPayment;
@@ -51,7 +51,7 @@ impl MergedFeed {
                 self.pending_entries.insert(key, (payment, verdict));
             }
         }
-        self.cursors[usize::from(partition.get_index())] = page.next_cursor;
+        self.cursors[usize::from(partition.get_index())] = *page.next_cursor;
         let end = *self.cursors.iter().min().expect("a feed has a partition");
         let later_entries = self.pending_entries.split_off(&(end, 0));
         for ((position, _), (payment, verdict)) in
@@ -142,7 +142,7 @@ async fn follow_subject(
     // This reveals whether the preferred validator has slow links.
     _ = timeout_at(deadline, client.connect()).await;
     sleep(context.clock.get_remaining(0.0)).await;
-    let (mut reader, mut read_until_s) = (client.read_feed(subject, FeedCursor::default()), 0.0);
+    let (mut reader, mut read_until_s) = (client.read_feed(subject, SavedCursor::default()), 0.0);
     while let Ok(result) = timeout_at(deadline, reader.wait_for_page()).await {
         match result {
             Ok(page) => {

@@ -15,7 +15,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout_at};
 use vatrena_client::{Client, FeedPage, SubmitError};
 use vatrena_types::{
-    FeedCursor, FeedSubject, Operation, ReasonCode, ReservationKey, SettlementReceipt, Transaction,
+    FeedSubject, Operation, ReasonCode, ReservationKey, SavedCursor, SettlementReceipt, Transaction,
 };
 
 use super::feeds::{MergedFeed, create_readers};
@@ -107,7 +107,7 @@ async fn follow_partition(
     // This reveals whether the preferred validator has slow links.
     _ = timeout_at(deadline, client.connect()).await;
     sleep(load.clock.get_remaining(0.0)).await;
-    let mut reader = client.read_feed(subject, FeedCursor::default());
+    let mut reader = client.read_feed(subject, SavedCursor::default());
     while let Ok(result) = timeout_at(deadline, reader.wait_for_page()).await {
         let Ok(page) = result else {
             load.records

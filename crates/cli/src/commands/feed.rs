@@ -55,7 +55,9 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     let subject = select_subject(&session, &arguments).await?;
     let cursor = match arguments.from {
-        Start::Cursor(cursor) => session.genesis.restore_cursor(cursor)?,
+        Start::Cursor(cursor) => session
+            .genesis
+            .save_cursor(session.genesis.restore_cursor(cursor)?),
         Start::Latest => session.get_reader().get_latest_cursor().await?,
     };
     let mut reader = session.get_reader().read_feed(subject, cursor);
@@ -72,7 +74,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         has_failed = result.is_err();
         let page = match result {
             Err(error) if arguments.follow && !error.is_access_denied() => {
-                let cursor = session.genesis.save_cursor(reader.get_cursor());
+                let cursor = reader.get_cursor();
                 print_diagnostic(format_args!("still waiting at cursor {cursor}: {error}"));
                 continue;
             }
@@ -90,7 +92,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             print_diagnostic(format_args!(
                 "complete up to height {}; continue with --from {}",
                 page.get_last_assertion().height,
-                session.genesis.save_cursor(page.next_cursor)
+                page.next_cursor
             ));
             return Ok(Exit::Success);
         }

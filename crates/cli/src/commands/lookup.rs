@@ -323,7 +323,7 @@ fn remove_expected_denials<T>(
     results: &mut Vec<Result<T, ReadError>>,
 ) -> bool {
     let is_denied =
-        |result: &Result<T, ReadError>| result.as_ref().is_err_and(ReadError::is_access_denied);
+        |result: &Result<T, ReadError>| result.as_ref().is_err_and(ReadError::is_outside_scope);
     if results.iter().all(is_denied) {
         return false;
     }

@@ -143,7 +143,7 @@ async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Re
     let proof = match session.get_reader().get_account(payee).await {
         // Only version 0.1.0 let another member open such an account.
         Err(error)
-            if error.is_access_denied()
+            if error.is_outside_scope()
                 && !has_agent
                 && legacy::is_first_release_network(&session.genesis) =>
         {
@@ -151,7 +151,7 @@ async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Re
                 "cannot check which member holds {payee}: {error}; adopt a directory, or use the scope read-all"
             )
         }
-        Err(error) if error.is_access_denied() => None,
+        Err(error) if error.is_outside_scope() => None,
         result => result?,
     };
     proof.map_or(Ok(()), |proof| {

@@ -4,6 +4,7 @@ mod connections;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod hub;
+mod lookups;
 mod round_trips;
 
 use harness::changes::{prepare_change, submit_change};
@@ -356,11 +357,7 @@ async fn a_message_about_a_rejected_duplicate_or_about_a_return_does_not_select_
             "PDNG NARR",
         ),
         // The debtor's bank has a rejected return with the id of the one that it has received.
-        (
-            &debtor,
-            format_return("R1", "T9", "1.00").replace(BIC_A, BIC_B),
-            "RJCT NOOR",
-        ),
+        (&debtor, format_return("R1", "T9", "1.00"), "RJCT NOOR"),
         (&debtor, ask_about_return(request.clone()), "PDNG NARR"),
     ] {
         assert_eq!(hub.post_message(&message).await, expected, "{message}");
@@ -409,8 +406,9 @@ async fn payments_are_recalled_and_returned_once() {
         (&creditor, format_return("R2", "T2", "15.00"), "ACSC"),
         (&creditor, format_return("R2", "T1", "5.00"), "RJCT AM05"),
         (&creditor, format_return("R3", "T2", "5.00"), "RJCT ARDT"),
-        (&creditor, format_return("R4", "T9", "5.00"), "RJCT NOOR"),
-        (&creditor, format_return("R5", "T1", "10.00"), "ACSC"),
+        // The lookup of another bank's id is denied, which proves nothing, so R4 stays unused.
+        (&creditor, format_return("R4", "T9", "5.00"), "PDNG NARR"),
+        (&creditor, format_return("R4", "T1", "10.00"), "ACSC"),
     ] {
         for _ in 0..2 {
             assert_eq!(hub.post_message(&message).await, expected, "{message}");

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use vatrena_types::{
-    FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_BYTES, ValidatorIndex, ValidatorSet,
+    FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_BYTES, SavedCursor, ValidatorIndex, ValidatorSet,
 };
 
 pub use self::page::FeedPage;
@@ -27,9 +27,11 @@ use crate::{
 const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// Hedges share the reader's link with the calls before them, so each asks for a smaller page, down to this.
 const MIN_PAGE_BYTES: u32 = 8 << 10;
-/// A node's rate for reads grows only while it is used. So a reader that is behind stays at one node for
-/// this long, if each page has transactions of [`LARGE_PAGE_BYTES`].
-const CATCH_UP_DURATION: Duration = Duration::from_secs(20);
+/// A node's rate for reads grows only while it is used. So a reader that is behind stays at one node for some
+/// time, if each page has transactions of [`LARGE_PAGE_BYTES`]. That time begins well below the timeout of an instant
+/// payment, since the node may be the cause, and doubles with each node that does not bring the reader to the head.
+const MIN_CATCH_UP_DURATION: Duration = Duration::from_secs(2);
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(20);
 const LARGE_PAGE_BYTES: usize = 8 << 10;
 
 /// Returns consecutive pages of one feed. After an error or a cancellation, it resumes at the same cursor.
@@ -37,12 +39,13 @@ pub struct FeedReader {
     client: Client,
     subject: FeedSubject,
     checks_signatures: bool,
-    cursor: FeedCursor,
+    cursor: SavedCursor,
     purpose: Purpose,
     /// The size of a page that the link is expected to deliver before a hedge.
     max_page_bytes: u32,
     /// Since when the present node has served no current page.
     behind_since: Option<Instant>,
+    catch_up_duration: Duration,
     /// It continues at `cursor`.
     stream: Option<FeedStream>,
 }
@@ -50,7 +53,8 @@ pub struct FeedReader {
 impl Client {
     /// Returns a reader of the feed of `subject`, from `cursor` on. The default cursor is the start of the
     /// log. The credential needs `read-all`, or `read-own` for its member and that member's accounts.
-    pub fn read_feed(&self, subject: FeedSubject, cursor: FeedCursor) -> FeedReader {
+    /// If a recovery may have abandoned the block of `cursor`, each read fails with [`NodeError::StaleCursor`].
+    pub fn read_feed(&self, subject: FeedSubject, cursor: SavedCursor) -> FeedReader {
         FeedReader {
             client: self.clone(),
             subject,
@@ -59,14 +63,16 @@ impl Client {
             purpose: Purpose::FirstPage,
             max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
             behind_since: None,
+            catch_up_duration: MIN_CATCH_UP_DURATION,
             stream: None,
         }
     }
 
     /// Returns the cursor that skips every block that was committed when the call began.
-    pub async fn get_latest_cursor(&self) -> Result<FeedCursor, ReadError> {
+    pub async fn get_latest_cursor(&self) -> Result<SavedCursor, ReadError> {
         let height = self.find_current_height(self.compute_deadline()).await?;
-        Ok(FeedCursor::from_height(Height(height + 1)))
+        let position = FeedCursor::from_height(Height(height + 1));
+        Ok(self.get_group().get_genesis().save_cursor(position))
     }
 }
 
@@ -82,13 +88,14 @@ impl FeedReader {
     }
 
     /// Returns the position at which the next page starts.
-    pub fn get_cursor(&self) -> FeedCursor {
+    pub fn get_cursor(&self) -> SavedCursor {
         self.cursor
     }
 
     /// Returns the next entries that have settled. Even a page before the head may have none. A page at
     /// the head includes every block that [`Client::get_account`] would.
     pub async fn read_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.check_cursor()?;
         self.stream = None;
         let deadline = self.client.compute_deadline();
         let minimum_height = self.client.find_current_height(deadline).await?;
@@ -100,6 +107,7 @@ impl FeedReader {
     ///
     /// The reader keeps a stream open, and receives and verifies a few pages ahead of the calls.
     pub async fn wait_for_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.check_cursor()?;
         let deadline = self.client.compute_deadline();
         if let Some(page) = self.continue_stream().await {
             return Ok(page);
@@ -117,10 +125,18 @@ impl FeedReader {
                 self.client.get_group(),
                 page.validator_index,
                 (self.subject, self.checks_signatures),
-                self.cursor,
+                *self.cursor,
             ));
         }
         Ok(page)
+    }
+
+    fn check_cursor(&self) -> Result<(), ReadError> {
+        let result = (self.client.get_group().get_genesis()).restore_cursor(self.cursor);
+        result.map(drop).map_err(|error| ReadError {
+            last_error: NodeError::StaleCursor(error),
+            ..self.client.create_timeout_error()
+        })
     }
 
     /// Returns `None` if there is no stream, or it has ended, failed or stalled.
@@ -155,7 +171,7 @@ impl FeedReader {
         waits: bool,
         deadline: Instant,
     ) -> Result<FeedPage, ReadError> {
-        let (client, subject, start) = (&self.client, self.subject, self.cursor);
+        let (client, subject, start) = (&self.client, self.subject, *self.cursor);
         let (context, checks_signatures) = (&client.get_group().context, self.checks_signatures);
         let request = &GetFeedRequest {
             start: Some(start.into()),
@@ -205,8 +221,13 @@ impl FeedReader {
             .map(|entry| entry.transaction.get_bytes().len());
         let is_large = !page.is_at_node_head() && entry_sizes.sum::<usize>() >= LARGE_PAGE_BYTES;
         let behind_since = self.behind_since.unwrap_or(started_at);
-        let is_catching_up =
-            !is_current && (is_large || was_buffered) && behind_since.elapsed() < CATCH_UP_DURATION;
+        let is_overdue = behind_since.elapsed() >= self.catch_up_duration;
+        let is_catching_up = !is_current && (is_large || was_buffered) && !is_overdue;
+        if is_current {
+            self.catch_up_duration = MIN_CATCH_UP_DURATION;
+        } else if is_overdue {
+            self.catch_up_duration = (2 * self.catch_up_duration).min(MAX_CATCH_UP_DURATION);
+        }
         self.behind_since = is_catching_up.then_some(behind_since);
         self.select_next_node(page.validator_index, is_current, is_catching_up);
         page

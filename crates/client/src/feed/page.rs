@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vatrena_types::{
     Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
-    MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate, SettlementProof,
-    SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
+    MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate, SavedCursor,
+    SettlementProof, SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
 };
 
 use crate::{
@@ -26,7 +26,7 @@ pub struct FeedPage {
     /// In log order. They include the subject's own rejected transactions, and operations other than payments.
     pub entries: Vec<SettlementReceipt>,
     /// Where the feed continues. Store it together with the effects of `entries`.
-    pub next_cursor: FeedCursor,
+    pub next_cursor: SavedCursor,
     /// On consecutive ranges. They show that `entries` is complete.
     pub(super) certificates: Vec<AssertionCertificate>,
     /// Whether the client had seen a later block before it asked for the page.
@@ -89,7 +89,7 @@ pub(super) async fn verify_page(
     let (certificates, end) = verify_ranges(context, subject, start, &response.ranges, &proofs)?;
     let mut page = FeedPage {
         entries: Vec::with_capacity(proofs.len()),
-        next_cursor: end,
+        next_cursor: context.get_genesis().save_cursor(end),
         certificates,
         is_superseded: false,
         validator_index,

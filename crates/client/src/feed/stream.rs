@@ -157,7 +157,7 @@ async fn receive_pages(
                 return Err(NodeError::Inconclusive(format!("epoch {epoch} has ended")));
             }
             let page = result?;
-            if page.next_cursor <= start {
+            if *page.next_cursor <= start {
                 return Err(NodeError::create_invalid_answer(format!(
                     "the page does not advance beyond cursor {start}"
                 )));

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use vatrena_client::{Client, ClientGroup, ClientOptions, FeedPage, NodeError};
-use vatrena_types::{FeedCursor, FeedSubject, ValidatorIndex, testing::parse_account};
+use vatrena_types::{FeedCursor, FeedSubject, SavedCursor, ValidatorIndex, testing::parse_account};
 
 use crate::{
     mock::{ACCOUNT_NAME, Behavior, MockNetwork},
@@ -86,8 +86,10 @@ async fn feed_stream_advances_on_a_slow_link_and_past_silent_nodes() {
         let mock = start_with_large_blocks(behaviors).await;
         let client = connect_slowly(&mock, bytes_per_s, ClientOptions::default().timeout).await;
         let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
-        let (mut reader, mut positions) =
-            (client.read_feed(subject, FeedCursor::default()), Vec::new());
+        let (mut reader, mut positions) = (
+            client.read_feed(subject, SavedCursor::default()),
+            Vec::new(),
+        );
         let expected = Vec::from_iter(
             mock.ledger
                 .lock()
@@ -110,7 +112,10 @@ async fn feed_stream_advances_on_a_slow_link_and_past_silent_nodes() {
 /// Reads the feed of the mock's account up to its head, and checks the number of entries.
 async fn read_pages(mock: &MockNetwork, client: &Client) -> Vec<FeedPage> {
     let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
-    let (mut reader, mut pages) = (client.read_feed(subject, FeedCursor::default()), Vec::new());
+    let (mut reader, mut pages) = (
+        client.read_feed(subject, SavedCursor::default()),
+        Vec::new(),
+    );
     while !pages.last().is_some_and(FeedPage::is_at_head) {
         pages.push(reader.read_page().await.unwrap());
     }
@@ -137,7 +142,7 @@ async fn latency_alone_does_not_shrink_the_pages_of_a_feed() {
     let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
     let mut reader = mock
         .create_client()
-        .read_feed(subject, FeedCursor::default());
+        .read_feed(subject, SavedCursor::default());
     for _ in 0..4 {
         reader.read_page().await.unwrap();
     }
@@ -177,4 +182,13 @@ async fn extreme_arguments_cause_no_panic() {
     client.get_head_height().await.unwrap();
     let status = client.get_status(ValidatorIndex(3)).await;
     assert!(matches!(status, Err(NodeError::Connection(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_soon_leaves_the_first_node_that_holds_it_back() {
+    let behavior = Behavior::ServeSingleEntries(Duration::from_millis(1_400));
+    let mock = start_with_large_blocks(&[behavior]).await;
+    let pages = read_pages(&mock, &mock.create_client()).await;
+    let indexes = Vec::from_iter(pages.iter().map(|page| page.validator_index));
+    assert!(indexes.len() <= 3, "{indexes:?}");
 }

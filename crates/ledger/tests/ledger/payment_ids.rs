@@ -244,3 +244,19 @@ proptest! {
         }
     }
 }
+
+/// A client encrypts only to the payer's member if the payee does not exist when it signs.
+#[test]
+fn a_payload_for_one_member_pays_no_other_member() {
+    for (payee, payee_key_id, expected) in [
+        ("carol", 1, Settled),
+        ("bob", 2, Settled),
+        ("bob", 1, UnknownAccount),
+    ] {
+        let details = PaymentDetails {
+            sealed_payload: [&[1][..], &[1; 68], &[payee_key_id; 68], &[0; 76]].concat(),
+            ..create_details(0, Some(1), None)
+        };
+        run_scenario(&[(create_payment("alice", payee, 10), &details, expected)]);
+    }
+}

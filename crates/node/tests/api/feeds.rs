@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tonic::{Code, Status};
 use vatrena_api::ApiFilter;
 use vatrena_client::{
-    Client, ClientGroup, ClientOptions, Scope,
+    Client, ClientGroup, ClientOptions, FeedReader, Scope,
     proto::{
         GetFeedRequest, GetFeedResponse, GetSettlementRequest, GetSettlementResponse, Settlement,
     },
@@ -30,13 +30,20 @@ fn select_account(name: &str) -> FeedSubject {
     FeedSubject::Account(parse_account(name))
 }
 
+fn open_feed(client: &Client, subject: FeedSubject, position: FeedCursor) -> FeedReader {
+    client.read_feed(
+        subject,
+        client.get_group().get_genesis().save_cursor(position),
+    )
+}
+
 /// Reads a feed up to its head, and returns its entries and the page count.
 async fn read_entries(
     client: &Client,
     subject: FeedSubject,
     cursor: FeedCursor,
 ) -> (Vec<SettlementReceipt>, usize) {
-    let (mut reader, mut entries) = (client.read_feed(subject, cursor), Vec::new());
+    let (mut reader, mut entries) = (open_feed(client, subject, cursor), Vec::new());
     for page_count in 1.. {
         let page = reader.read_page().await.unwrap();
         entries.extend_from_slice(&page.entries);
@@ -105,7 +112,11 @@ async fn a_feed_has_what_its_subject_signed_or_received_and_resumes_after_any_en
             assert_eq!(describe_entries(&remainder), expected[index + 1..]);
         }
     }
-    let mut reader = (cluster.client).read_feed(select_account("alice"), FeedCursor::default());
+    let mut reader = open_feed(
+        &cluster.client,
+        select_account("alice"),
+        FeedCursor::default(),
+    );
     let page = reader.read_page().await.unwrap();
     assert_eq!(page.iter_settled_payments().count(), 2);
 }
@@ -115,9 +126,9 @@ async fn a_waiting_reader_gets_each_payment_once_across_pages_and_restarts() {
     const PAYMENT_COUNT: u64 = 40;
     let mut cluster = Cluster::start().await;
     let start = FeedCursor::from_height(Height(cluster.client.get_high_water_mark() + 1));
-    let mut reader = cluster.client.read_feed(select_account("bob"), start);
+    let mut reader = open_feed(&cluster.client, select_account("bob"), start);
     let empty_page = reader.wait_for_page().await.unwrap();
-    assert!(empty_page.entries.is_empty() && empty_page.next_cursor > start);
+    assert!(empty_page.entries.is_empty() && *empty_page.next_cursor > start);
 
     // These exceed the size of one page, possibly within one block.
     let payments = (1..=PAYMENT_COUNT).map(|sequence| {
@@ -195,10 +206,8 @@ async fn a_member_at_the_head_gets_a_range_per_block_and_none_can_be_dropped() {
         }
         let start = FeedCursor::from_height(Height(heights[0]));
         let client = create_single_node_client(&cluster, Duration::from_secs(1));
-        let result = client.read_feed(subject, start).wait_for_page().await;
-        let page = cluster
-            .client
-            .read_feed(subject, start)
+        let result = open_feed(&client, subject, start).wait_for_page().await;
+        let page = open_feed(&cluster.client, subject, start)
             .wait_for_page()
             .await
             .unwrap();
@@ -227,16 +236,17 @@ async fn followed_partitions_have_each_payment_once_despite_cancelled_calls() {
     cluster
         .settle_transaction(cluster.network.sign_payment("alice", 1, "bob", 1))
         .await;
-    let start = client.get_latest_cursor().await.unwrap();
+    let start = *client.get_latest_cursor().await.unwrap();
     let (end_sender, end) = tokio::sync::watch::channel(FeedCursor::from_height(Height::MAX));
     let follow_partition = async |index| {
         let partition = FeedPartition::new(index, PARTITION_COUNT).unwrap();
-        let mut reader = client.read_feed(
+        let mut reader = open_feed(
+            &client,
             FeedSubject::from_partition(ValidatorIndex(0), partition),
             start,
         );
         let mut entries = reader.wait_for_page().await.unwrap().entries;
-        while reader.get_cursor() < *end.borrow() {
+        while *reader.get_cursor() < *end.borrow() {
             // Most calls are cancelled.
             if let Ok(page) =
                 tokio::time::timeout(Duration::from_millis(2), reader.wait_for_page()).await
@@ -284,7 +294,7 @@ async fn a_stream_cannot_omit_an_entry_of_a_later_page() {
     restart_last_node_with(&mut cluster, editor.clone()).await;
     let client = create_single_node_client(&cluster, Duration::from_secs(5));
     let subject = FeedSubject::Member(ValidatorIndex(0));
-    let mut reader = client.read_feed(subject, client.get_latest_cursor().await.unwrap());
+    let mut reader = open_feed(&client, subject, *client.get_latest_cursor().await.unwrap());
     reader.wait_for_page().await.unwrap();
     *editor.0.lock() = Vec::clear;
     let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
@@ -343,8 +353,7 @@ async fn a_single_node_cannot_omit_repeat_reorder_or_alter_an_entry() {
     for (edit_entries, cause) in edits {
         *editor.0.lock() = edit_entries;
         wait_for_value("the error names the cause", async || {
-            let error = client
-                .read_feed(subject, start)
+            let error = open_feed(&client, subject, start)
                 .read_page()
                 .await
                 .unwrap_err();
@@ -429,7 +438,7 @@ async fn a_read_all_credential_has_no_blocks_of_other_members_signed_in_advance(
     }
     for member in [1, u16::MAX] {
         let subject = FeedSubject::Member(ValidatorIndex(member));
-        let mut reader = cluster.client.read_feed(subject, start);
+        let mut reader = open_feed(&cluster.client, subject, start);
         let page = reader.wait_for_page().await.unwrap();
         assert_eq!(page.get_certificates().len(), 1, "{subject}");
     }

@@ -6,7 +6,7 @@ use vatrena_client::{
     proto::{GetSettlementRequest, RefusalCause, get_settlement_response, submit_response::Event},
 };
 use vatrena_types::{
-    Day, FeedCursor, FeedSubject, Outcome, PaymentDetails, Transaction,
+    Day, FeedSubject, Outcome, PaymentDetails, SavedCursor, Transaction,
     testing::{derive_key, parse_account, sign_legacy_payment},
 };
 
@@ -88,7 +88,7 @@ async fn the_payees_member_sees_only_the_settled_payment() {
     assert!(error.is_access_denied(), "{error}");
     let mut feed = client.read_feed(
         FeedSubject::Account(parse_account("carol")),
-        FeedCursor::default(),
+        SavedCursor::default(),
     );
     let page = feed.wait_for_page().await.unwrap();
     let payments = page

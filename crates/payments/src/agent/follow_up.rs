@@ -49,7 +49,9 @@ impl Agent<'_> {
         void_signer: AccountId,
     ) -> PlannedRow {
         let original = original.map_found(|receipt| Original::from_receipt(&receipt));
-        let signer = Some(void_signer).filter(|_| original.find_uncertainty().is_none());
+        let is_denied = matches!(original, Finding::Foreign);
+        let signer =
+            Some(void_signer).filter(|_| !is_denied && original.find_uncertainty().is_none());
         let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
         row.refusals.extend(fields.deferral.clone());
         // The ledger blocks a return to such a bank, but would record a recall that no gateway delivers.
@@ -169,7 +171,11 @@ impl Agent<'_> {
         let receipt = match original {
             Finding::Found(receipt) => receipt,
             Finding::Mismatch(mismatch) => return Err(mismatch.refusal),
-            Finding::Absent | Finding::Foreign => {
+            Finding::Foreign => {
+                self.check_quoted_dates(inquiry)?;
+                return Err(self.describe_foreign_ids());
+            }
+            Finding::Absent => {
                 self.check_quoted_dates(inquiry)?;
                 return Err(refuse_original(
                     "this bank has no payment with these ids and this debtor agent within the id window",

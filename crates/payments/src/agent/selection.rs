@@ -13,7 +13,7 @@ pub enum Finding<T> {
     Found(T),
     /// The claim, or the first id of the inquiry, is proven to be unused.
     Absent,
-    /// The bank may not read the claim.
+    /// The bank may not read the claim. A denial has no proof, so it never makes a message final.
     Foreign,
     /// A transaction has an id of the inquiry, and is not shown to be the one that it means.
     Mismatch(Mismatch),

@@ -94,6 +94,11 @@ impl SealedLog {
         self.store.check_identity().map(drop)
     }
 
+    /// Returns whether the last check of the store, or a read since then, has found it unavailable.
+    pub fn is_store_unavailable(&self) -> bool {
+        self.store.get_failure().is_some()
+    }
+
     /// Returns the height of the last sealed block.
     pub fn get_sealed_height(&self) -> Height {
         let root = self.root.read();

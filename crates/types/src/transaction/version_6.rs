@@ -139,6 +139,7 @@ fn read_header<'a>(
     let mut header = PaymentHeader {
         namespace,
         has_sealed_payload: has(HAS_SEALED_PAYLOAD),
+        has_single_reader: false,
         original: None,
         member,
         uetr: has(HAS_UETR)
@@ -155,10 +156,22 @@ fn read_header<'a>(
     let sealed_payload = has(HAS_SEALED_PAYLOAD)
         .then(|| read_sealed_payload(input))
         .transpose()?;
+    header.has_single_reader = sealed_payload.is_some_and(has_single_reader);
     header.original = has(HAS_ORIGINAL)
         .then(|| Original::deserialize(input).map(Box::new))
         .transpose()?;
     Ok((header, sealed_payload.unwrap_or_default()))
+}
+
+/// Returns whether `envelope` has format 1, and the same key id at the start of both of its slots.
+fn has_single_reader(envelope: &[u8]) -> bool {
+    const SLOT_BYTES: usize = 68;
+    let get_key_id = |slot_index| {
+        envelope
+            .get(1 + slot_index * SLOT_BYTES..)?
+            .first_chunk::<4>()
+    };
+    envelope.starts_with(&[1]) && get_key_id(1).is_some_and(|id| Some(id) == get_key_id(0))
 }
 
 fn read_sealed_payload<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {

@@ -252,7 +252,7 @@ fn prepend_activation(change: &mut Change, genesis: &Genesis, arguments: &Argume
 /// Returns the account at `name`, or `None` if there is none or the credential cannot read it.
 async fn find_holder(session: &Session, name: AccountId) -> Result<Option<Account>> {
     match session.get_reader().get_account(name).await {
-        Err(error) if error.is_access_denied() => Ok(None),
+        Err(error) if error.is_outside_scope() => Ok(None),
         result => Ok(result?.map(|proof| proof.account)),
     }
 }

@@ -73,6 +73,10 @@ pub enum Behavior {
     ClaimAbsence,
     /// Answers the lookup of a settlement with `PERMISSION_DENIED`, after a delay of 100 ms.
     DenyLookups,
+    /// Has executed only the first block, so it denies a later payment and lacks every account of a member.
+    LagExecution,
+    /// Answers the lookup of a settlement with this code.
+    FailLookups(tonic::Code),
     /// Answers everything with valid proofs about the first block.
     ServeFirstBlock,
     /// Proves the current height, and then serves the account of the first block.

@@ -40,6 +40,7 @@ pub struct Pipeline {
     pub received_sequences: Mutex<HashSet<u64>>,
     pub refused_read_count: AtomicUsize,
     pub head_count: AtomicUsize,
+    pub unanswered_read_count: AtomicUsize,
     /// With the validator that received each.
     pub log_requests: Mutex<Vec<(NodeIndex, ReadLogRequest)>>,
 }
@@ -54,6 +55,7 @@ impl Pipeline {
             received_sequences: Mutex::default(),
             refused_read_count: AtomicUsize::new(0),
             head_count: AtomicUsize::new(0),
+            unanswered_read_count: AtomicUsize::new(0),
             log_requests: Mutex::default(),
         }
     }

@@ -226,7 +226,10 @@ impl MockValidator {
     /// Returns the height at which this validator answers reads.
     async fn get_served_height(&self) -> u64 {
         match self.get_behavior() {
-            Behavior::Silent => std::future::pending().await,
+            Behavior::Silent => {
+                (self.pipeline.unanswered_read_count).fetch_add(1, Ordering::Relaxed);
+                std::future::pending().await
+            }
             Behavior::ServeFirstBlock | Behavior::CutOff => 1,
             _ => self.ledger.lock().blocks.len() as u64,
         }
@@ -318,9 +321,16 @@ impl Ledger for MockValidator {
         request: Request<GetSettlementRequest>,
     ) -> Result<Response<GetSettlementResponse>, Status> {
         let (request, height) = (request.into_inner(), self.get_served_height().await);
-        if self.get_behavior() == Behavior::DenyLookups {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            return Err(Status::permission_denied("the credential lacks a scope"));
+        match self.get_behavior() {
+            Behavior::LagExecution if request.minimum_height > 1 => {
+                return Err(Status::unavailable("the settled height is 1"));
+            }
+            Behavior::DenyLookups | Behavior::LagExecution => {
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                return Err(Status::permission_denied("the credential lacks a scope"));
+            }
+            Behavior::FailLookups(code) => return Err(Status::new(code, "mock failure")),
+            _ => {}
         }
         let ledger = self.ledger.lock();
         let settlement = match self.get_behavior() {
@@ -484,7 +494,14 @@ impl Ledger for MockValidator {
         if !is_lying {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        let members = vec![i32::from(is_lying); request.get_ref().names.len()];
+        let member = match self.get_behavior() {
+            Behavior::LagExecution if request.get_ref().minimum_height > 1 => {
+                return Err(Status::unavailable("the settled height is 1"));
+            }
+            Behavior::LagExecution => -1,
+            _ => i32::from(is_lying),
+        };
+        let members = vec![member; request.get_ref().names.len()];
         Ok(Response::new(
             vatrena_client::proto::GetAccountMembersResponse { members },
         ))

@@ -1,5 +1,6 @@
 //! Three banks with gateways, on a log in which the first transaction with a claim executes.
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
@@ -31,6 +32,8 @@ pub struct Banks {
     pub sends_reuse_markers: bool,
     /// Replaces a text in the document of the next follow-up, as a bank can that does not use a gateway.
     pub forgery: Option<(String, String)>,
+    /// Whether the next lookups, from the last element on, get a denial whatever their claim.
+    pub denials: RefCell<Vec<bool>>,
     key: SecretKey,
 }
 
@@ -82,6 +85,7 @@ impl Banks {
             log: Vec::new(),
             sends_reuse_markers: true,
             forgery: None,
+            denials: RefCell::default(),
             key: derive_key("payer"),
         };
         banks.move_bic(0);
@@ -251,6 +255,9 @@ impl Banks {
     }
 
     fn look_up_claim(&self, claim: &Claim) -> Finding<StoredPayment> {
+        if self.denials.borrow_mut().pop() == Some(true) {
+            return Finding::Foreign;
+        }
         let mut receipts = self.log.iter();
         let receipt = receipts.find(|receipt| receipt.transaction.has_claim(claim));
         receipt.map_or(Finding::Absent, |receipt| {

@@ -2,6 +2,7 @@
 
 mod banks;
 mod delivery;
+mod lookups;
 mod search;
 mod selection;
 mod xml;

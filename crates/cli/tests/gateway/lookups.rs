@@ -1,0 +1,48 @@
+//! An outdated directory gives no message a final status.
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use vatrena_types::Directory;
+
+use crate::harness::Devnet;
+use crate::hub::*;
+
+/// Returns once the directory in force gives `bic` to the member at `index`.
+fn assign_bic(devnet: &Devnet, bic: &str, index: usize) {
+    let output = devnet.run_command("member directory").assert_exit(0);
+    let mut directory: Directory = toml::from_str(&output.stdout).unwrap();
+    let id = bic.parse().unwrap();
+    for profile in &mut directory.members {
+        profile.routing_ids.retain(|other| *other != id);
+    }
+    directory.members[index].routing_ids.push(id);
+    devnet.write_file("directory.toml", toml::to_string(&directory).unwrap());
+    for member in ["member-0", "member-1"] {
+        let approve = format!("member approve directory.toml --member {member}");
+        devnet.run_command(&approve).assert_exit(0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_message_right_after_a_change_of_the_directory_is_judged_by_the_new_one() {
+    let (devnet, mut random) = (start_devnet(), SmallRng::seed_from_u64(1));
+    let [debtor, creditor] = [
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    ];
+    for index in 0..8 {
+        let (bic, id) = (format!("NEWBANK{index}"), format!("T{index}"));
+        let payment = format_payment(&id, "1.00", false);
+        let bank_index = random.random_range(0..2);
+        assign_bic(&devnet, &bic, bank_index);
+        for (hub, message) in [
+            (&debtor, payment),
+            (&creditor, format_return(&id, &id, "1.00")),
+        ] {
+            let message = message.replace([BIC_A, BIC_B][bank_index], &bic);
+            assert_eq!(hub.post_message(&message).await, "ACSC", "{message}");
+        }
+    }
+    assign_bic(&devnet, BIC_B, 2);
+    let payment = format_payment("MOVED", "1.00", false);
+    assert_eq!(debtor.post_message(&payment).await, "ACSC");
+}
