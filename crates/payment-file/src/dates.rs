@@ -61,7 +61,7 @@ pub fn normalize_date(text: &str) -> String {
     readings.join(crate::DATE_READING_SEPARATOR)
 }
 
-/// Lists what [`normalize_date`] may have returned before a spreadsheet saved a date whose result is now `text`.
+/// Lists what `normalize_date` may have returned before a spreadsheet saved a date whose result is now `text`.
 /// One index stands for the same pair of notations in all dates of a file.
 pub fn list_earlier_notations(text: &str) -> [String; EARLIER_NOTATION_COUNT] {
     let readings = Vec::from_iter(text.split(crate::DATE_READING_SEPARATOR));

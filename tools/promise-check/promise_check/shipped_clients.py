@@ -130,6 +130,11 @@ class CommandLineClient:
             return PaymentCall(instruction, "error", result.stderr)
         output = json.loads(result.stdout)
         outcome = "settled" if result.returncode == _EXIT_SETTLED else output["reason"]
+        if outcome == "sequence_used":
+            # `pay` writes only the payment's own receipt, so a lookup gets that of the holder.
+            lookup = next(self.look_up_payment(instruction.payer, instruction.sequence), None)
+            if lookup is None or not lookup.receipt_file:
+                return PaymentCall(instruction, "unknown", "the lookup of the holder has failed")
         receipt_file = self._receipt_path.read_bytes()
         return PaymentCall(instruction, "final", outcome, output["height"], receipt_file)
 
