@@ -63,6 +63,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [The ledger decides a payment's identity](ids-in-the-ledger.md)
 - [Keeping an id for a whole window after its last sending](claim-renewal.md)
 - [A payment's status follows from receipts](payment-status-from-receipts.md)
+- [One rule for dates and for statuses](one-rule-for-dates-and-statuses.md)
 - [Generated sequences take random steps](generated-sequences.md)
 - [Payment ids on an old ledger](old-ledger.md), and [a model's review](old-ledger-review.md)
 - [Payment files: paying nobody twice without local state](payment-files.md)

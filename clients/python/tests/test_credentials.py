@@ -172,6 +172,11 @@ def test_scopes_and_revocation(network: Path, run_command: Callable[[str], None]
             client.send_payment(
                 key, payer="alice", payee="bob", amount="1", currency="EUR", sequence=2
             )
+        with pytest.raises(AccessDeniedError) as denial:
+            client.submit_transactions(
+                [client.sign_operation(key, "alice", 2, Pay("bob", "EUR", 1))]
+            )
+        assert denial.value.results == [denial.value]
 
         stream = client.follow_own_settlements(height)
         next(stream)
