@@ -256,7 +256,7 @@ impl Run {
         }
     }
 
-    /// Quotes some fields of a payment that a hub has sent, whether or not it has settled.
+    /// Quotes some fields of a payment that a hub has sent, whether or not it has settled. One may be another payment's.
     fn send_inquiry(&mut self) -> Result<(), String> {
         let Some(intent) = self.intents.choose(&mut self.random).cloned() else {
             return Ok(());
@@ -268,6 +268,17 @@ impl Run {
             if !is_required && (self.random.random_bool(0.4) || field == "NOTPROVIDED") {
                 field.clear();
             }
+        }
+        let is_misquoted = self.random.random_bool(0.3);
+        if is_misquoted {
+            let mut other = self
+                .intents
+                .choose(&mut self.random)
+                .unwrap()
+                .fields
+                .clone();
+            let index = *[0, 4, 5, 6, 7, 8, 9].choose(&mut self.random).unwrap();
+            quotation.list_fields()[index].clone_from(other.list_fields()[index]);
         }
         let sent = match self.defect {
             Some(Defect::QuotationIgnored) => Fields {
@@ -299,7 +310,7 @@ impl Run {
                 .iter()
                 .all(|field| field.is_empty());
             require!(
-                is_unquoted && (is_creditor || intent.transaction_id.is_none()),
+                is_unquoted && (is_creditor || is_misquoted || intent.transaction_id.is_none()),
                 "{xml} selects a command's payment"
             );
             return Ok(());
@@ -324,7 +335,8 @@ impl Run {
             ]
             .map(String::clone)
         };
-        let is_other_payment = selected.debtor == intent.debtor
+        let is_other_payment = !is_misquoted
+            && selected.debtor == intent.debtor
             && get_required(&selected.fields) != get_required(&intent.fields);
         require!(
             !is_other_payment,
