@@ -26,4 +26,4 @@ Earlier fixes had each added one more compared field.
 ## The search
 
 `crates/payments/tests/rule/messages/search.rs` runs 150 seeds of 40 steps on the gateway's decisions, with a model of the log. Three banks reuse ids, forge documents, quote random fields and move a BIC.
-A second test takes out each rule in the model, and requires a violation. On the code of 0.6.0, the search fails at seed 0.
+A second test takes out each rule in the model, and requires a violation. The first version missed a removed comparison of the debtor agent, until inquiries also misquoted a field. On the code of 0.6.0, the search fails at seed 0.

@@ -15,6 +15,7 @@ from ._input import (
     list_payment_ids,
     normalize_account,
 )
+from ._message_ids import check_round_trip
 from ._signing import SigningCalls
 from ._submission import (
     NoEffectError,
@@ -239,7 +240,10 @@ class SettlementCalls(SigningCalls):
         """Return the status of each transaction, or of each of the `payments` that they cancel."""
         if self.genesis.protocol_version < PAYMENT_IDS_PROTOCOL:
             self._check_activation(transactions)
-        refusals = [self._check_is_due(each) or self._check_recorded(each) for each in transactions]
+        refusals = [
+            self._check_is_due(each) or self._check_round_trip(each) or self._check_recorded(each)
+            for each in transactions
+        ]
         sendable = list(itertools.compress(transactions, (not error for error in refusals)))
         sent_answers = iter(submit_group(self._pool, sendable) if sendable else ())
         answers = [error or next(sent_answers) for error in refusals]
@@ -252,7 +256,7 @@ class SettlementCalls(SigningCalls):
         return results
 
     def _check_is_due(self, transaction: Transaction) -> VatrenaError | None:
-        """Refuse a future business date, unless an id is used, so that no money can move."""
+        """Refuse a future business date, unless an id is used."""
         day, operation = transaction.business_date, transaction.body.operation
         if day is None or isinstance(operation, Void | Accept | Reject):
             return None
@@ -262,10 +266,29 @@ class SettlementCalls(SigningCalls):
         try:
             # An activation can put the horizon after today, and only that date can then be paid.
             self._refresh_genesis()
-            if day <= self._pool.compute_id_horizon() or any(
-                find_claim(self._pool, claim, submitted=transaction)
-                for claim in transaction.list_claims()
-            ):
+        except UnavailableError as error:
+            return NotSentError(str(error))
+        except AccessDeniedError as error:
+            return error
+        if day <= self._pool.compute_id_horizon():
+            return None
+        refusal = FormatError(
+            f"business_date {day} is after today, {today}, and a payment settles when it is sent; "
+            "nothing was sent"
+        )
+        return self._refuse_unless_used(transaction, refusal)
+
+    def _check_round_trip(self, transaction: Transaction) -> VatrenaError | None:
+        refusal = check_round_trip(self.genesis, transaction)
+        return refusal and self._refuse_unless_used(transaction, refusal)
+
+    def _refuse_unless_used(
+        self, transaction: Transaction, refusal: VatrenaError
+    ) -> VatrenaError | None:
+        """A transaction with a used id moves no money, and gets the status of an earlier one."""
+        try:
+            claims = transaction.list_claims()
+            if any(find_claim(self._pool, claim, submitted=transaction) for claim in claims):
                 return None
         except UnavailableError as error:
             return NotSentError(str(error))
@@ -273,10 +296,7 @@ class SettlementCalls(SigningCalls):
             pass
         except AccessDeniedError as error:
             return error
-        return FormatError(
-            f"business_date {day} is after today, {today}, and a payment settles when it is sent; "
-            "nothing was sent"
-        )
+        return refusal
 
     def _confirm_horizon(self, day: date) -> None:
         """Wait for a block whose horizon is after `day`. Until then, it can be paid."""

@@ -508,3 +508,24 @@ fn a_proprietary_id_with_the_shape_of_a_bic_is_no_bic() {
         assert_eq!(Banks::new().post_message(0, &xml), "ACSC");
     }
 }
+
+#[test]
+fn references_are_delivered_as_in_the_shared_vectors() {
+    let text = include_str!("../../../../../test-vectors/message-ids.json");
+    let vectors: serde_json::Value = serde_json::from_str(text).unwrap();
+    let references: Vec<(String, Option<String>)> =
+        serde_json::from_value(vectors["references"].clone()).unwrap();
+    for (reference, expected) in references {
+        let (mut banks, payment) = (Banks::new(), create_plain_payment("alice", &reference));
+        assert_eq!(
+            payment.check_round_trip(&banks.network.genesis).is_ok(),
+            expected.is_some(),
+            "{reference}"
+        );
+        banks.submit_payment(&payment);
+        assert_eq!(
+            find_text(&banks.read_last_message(1), "TxId"),
+            expected.unwrap_or_default()
+        );
+    }
+}

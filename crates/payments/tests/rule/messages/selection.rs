@@ -63,6 +63,24 @@ fn a_moved_bic_selects_no_payment_of_its_new_owner() {
 }
 
 #[test]
+#[should_panic(expected = "the return pays the new owner")]
+fn a_moved_bic_selects_no_payment_without_a_signed_agent() {
+    let mut banks = Banks::new();
+    banks.directory.members[0].routing_ids.reverse();
+    banks.submit_payment(&create_plain_payment("member-0.EUR", "T1"));
+    let delivered = Fields::from_transfer(&banks.read_last_message(1));
+    let mut other = create_plain_payment("member-2.EUR", "T1");
+    other.details.member.0 = 2;
+    banks.submit_payment(&other);
+    banks.move_bic(2);
+    let status = banks.post_message(1, &delivered.format_return("R1", ""));
+    assert!(
+        status != "ACSC" || banks.get_last_transfer().payee == get_account(0),
+        "the return pays the new owner"
+    );
+}
+
+#[test]
 fn each_id_that_a_payment_has_for_its_agent_selects_it() {
     let mut banks = Banks::new();
     let relay = format_agent("InstgAgt", MOVED_BIC) + "<Dbtr>";
