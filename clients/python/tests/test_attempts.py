@@ -1,6 +1,8 @@
 """Repetitions, denials and narrow credentials."""
 
+import contextlib
 import itertools
+import json
 import re
 import subprocess
 import time
@@ -16,6 +18,7 @@ from vatrena import (
     AccessDeniedError,
     Attribute,
     Client,
+    ExpiredError,
     Outcome,
     OutcomeUnknownError,
     Pay,
@@ -170,3 +173,20 @@ def test_repetition_returns_the_first_outcome_after_an_admission(
         repetition = send_payment(77)
         assert (repetition.outcome, repetition.is_repeated) == (Outcome.SETTLED, True)
         assert send_payment(78).outcome is Outcome.FOREIGN_ACCOUNT
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="no retirement is proven")
+def test_payment_under_a_skipped_sequence_is_rejected(binary: str, devnet: Path) -> None:
+    command = "pay --from alice --to bob --amount 1 --json"
+    first, _, last = (
+        json.loads(run_command(binary, devnet, command))["sequence"] for _ in range(3)
+    )
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    with Client(devnet / "genesis.toml") as client, contextlib.suppress(ExpiredError):
+        sequence = next(
+            item for item in range(first, last) if not client.find_receipt("alice", item)
+        )
+        settlement = client.send_payment(
+            key, payer="alice", payee="bob", amount="1", currency="EUR", sequence=sequence
+        )
+        assert not settlement.is_settled
