@@ -1,8 +1,10 @@
 """Only the two members of a payment read its payload."""
 
+import itertools
 import json
 import subprocess
 import time
+import tracemalloc
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,7 @@ import vatrena
 from vatrena import (
     Attribute,
     Client,
+    FormatError,
     Genesis,
     Keyring,
     MissingKeyError,
@@ -23,7 +26,7 @@ from vatrena import (
     Transaction,
     WithheldError,
 )
-from vatrena._plaintext import Payload
+from vatrena._plaintext import MAX_ATTRIBUTE_COUNT, Payload, decode_fields
 from vatrena.transaction import Void
 
 _VECTORS: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/payloads.json").read_text())
@@ -135,3 +138,47 @@ def test_payment_is_readable_at_two_members_and_repeatable_after_a_rotation(
             assert receipt.transaction.remittance == expected[1]
     with Client(genesis) as client, pytest.raises(MissingKeyError, match="no digest key"):
         client.send_payment(key, sequence=3, remittance="Secret", **payment)
+
+
+def test_attributes_are_counted_before_they_are_decoded(devnet: Path) -> None:
+    genesis, header = Genesis.load_file(devnet / "genesis.toml"), PaymentDetails(0)
+    keyring = Keyring(devnet / "keys/member-0.keyring")
+
+    def create_payload(attribute_count: int) -> Payload:
+        return Payload(replace(header, attributes=(Attribute("", ""),) * attribute_count), b"")
+
+    largest, too_large = map(create_payload, (MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_COUNT + 1))
+    assert decode_fields(largest.encode_fields(), header) == largest
+    with pytest.raises(FormatError, match="16385 attributes"):
+        decode_fields(too_large.encode_fields(), header)
+    with pytest.raises(FormatError, match="16385 attributes"):
+        keyring.encrypt_payload(genesis, "alice", 0, too_large)
+    # 4 + 4 + 1,000 * (2 + 64) bytes are 16 times 4,125.5.
+    envelope = keyring.encrypt_payload(genesis, "alice", 0, create_payload(1_000)).sealed_payload
+    assert envelope is not None
+    assert 4_126 <= len(envelope) < 4_126 + 32
+
+
+def test_readers_hold_few_plaintexts_at_a_time(devnet: Path) -> None:
+    payment_count, remittance = 200, b"x" * 250_000
+    client = Client(devnet / "genesis.toml", keyring=Keyring(devnet / "keys/member-0.keyring"))
+    key, start = SecretKey.load_file(devnet / "keys/alice.key"), client.get_latest_cursor()
+    client.submit_transactions(
+        [
+            client.sign_operation(key, "alice", sequence, Pay("bob", "EUR", 1), remittance)
+            for sequence in range(1, payment_count + 1)
+        ]
+    )
+    block_count = client.get_head_height() - start.height + 1
+    tracemalloc.start()
+    try:
+        pages = list(client.read_feed(account="alice", cursor=start))
+        blocks = list(itertools.islice(client.follow_log(start.height), block_count))
+        for transactions in (
+            (entry.transaction for page in pages for entry in page.entries),
+            (transaction for block in blocks for transaction, _ in block.results),
+        ):
+            assert sum(item.remittance == remittance for item in transactions) == payment_count
+        assert tracemalloc.get_traced_memory()[1] < payment_count * len(remittance) / 2
+    finally:
+        tracemalloc.stop()

@@ -52,6 +52,14 @@ pub fn print_stream_line(line: impl Display) -> anyhow::Result<()> {
     writeln!(io::stdout().lock(), "{line}").map_err(convert_stdout_error)
 }
 
+/// Like [`print_stream_line`], for output that `write` produces in parts.
+pub fn write_stream_output(
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    (write(&mut output).and_then(|()| output.flush())).map_err(convert_stdout_error)
+}
+
 /// Prints a line to standard error, and ignores a failure to do so.
 pub fn print_diagnostic(line: impl Display) {
     let _ = writeln!(io::stderr().lock(), "{line}");

@@ -212,9 +212,15 @@ impl GroupContext {
 
     /// Decodes a transaction that a node supplies with a settlement. The proof covers only its id,
     /// so a receipt with an unchecked signature could fail a later offline verification.
-    pub fn decode_settled_transaction(&self, encoded: &Bytes) -> Result<Transaction, NodeError> {
+    pub fn decode_signed_transaction(&self, encoded: &Bytes) -> Result<Transaction, NodeError> {
         let transaction = Transaction::decode(encoded.clone())?;
         transaction.verify_signature(self.chain_id)?;
+        Ok(transaction)
+    }
+
+    /// Like [`Self::decode_signed_transaction`], and decrypts the payload.
+    pub fn decode_settled_transaction(&self, encoded: &Bytes) -> Result<Transaction, NodeError> {
+        let transaction = self.decode_signed_transaction(encoded)?;
         self.keyring.try_decrypt(&transaction);
         Ok(transaction)
     }

@@ -95,7 +95,10 @@ impl Client {
             reader.truncate_to_period(&mut entries);
             period_bytes += entries
                 .iter()
-                .map(|entry| entry.transaction.get_bytes().len())
+                .map(|entry| &entry.transaction)
+                .map(|transaction| {
+                    transaction.get_bytes().len() + transaction.measure_decoded_bytes()
+                })
                 .sum::<usize>();
             match period_bytes <= MAX_BUFFERED_BYTES {
                 true => reader.buffer.append(&mut entries),

@@ -2,11 +2,12 @@
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use vatrena_client::Keyring;
 use vatrena_payments::Agent;
 use vatrena_types::{Outcome, ReservationKey, SettlementReceipt, Transaction};
 
 /// A payment beyond this is looked up when it is answered.
-const MAX_CACHED_BYTES: usize = 128 << 20;
+const MAX_CACHED_BYTES: usize = 64 << 20;
 /// The decoded fields of a transaction, and its entries in the table.
 const PAYMENT_OVERHEAD_BYTES: usize = 2 << 10;
 
@@ -15,13 +16,13 @@ pub struct OpenPayments(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// Under the key of each id of a payment, with the timestamp of its block.
+    /// Under the key of each id of a payment, with the timestamp of its block. The payloads are encrypted.
     payments: HashMap<ReservationKey, (Transaction, u64)>,
     size_bytes: usize,
 }
 
 fn estimate_size_bytes(transaction: &Transaction) -> usize {
-    PAYMENT_OVERHEAD_BYTES + transaction.get_bytes().len() + 2 * transaction.get_document().len()
+    PAYMENT_OVERHEAD_BYTES + transaction.get_bytes().len()
 }
 
 impl OpenPayments {
@@ -40,9 +41,13 @@ impl OpenPayments {
                 && table.size_bytes + size_bytes <= MAX_CACHED_BYTES
             {
                 table.size_bytes += size_bytes;
-                table.payments.extend(
-                    keys.map(|key| (key, (transaction.clone(), entry.proof.header.timestamp_ms))),
+                let payment = (
+                    transaction.copy_undecoded(),
+                    entry.proof.header.timestamp_ms,
                 );
+                table
+                    .payments
+                    .extend(keys.map(|key| (key, payment.clone())));
             } else if entry.is_resolution()
                 && let Some((removed, _)) =
                     keys.fold(None, |removed, key| table.payments.remove(&key).or(removed))
@@ -53,7 +58,12 @@ impl OpenPayments {
     }
 
     /// The payment may have ended meanwhile.
-    pub fn find_payment(&self, key: ReservationKey) -> Option<(Transaction, u64)> {
-        self.0.lock().payments.get(&key).cloned()
+    pub fn find_payment(
+        &self,
+        key: ReservationKey,
+        keyring: &Keyring,
+    ) -> Option<(Transaction, u64)> {
+        let (transaction, timestamp_ms) = self.0.lock().payments.get(&key).cloned()?;
+        Some((keyring.decrypt_copy(&transaction), timestamp_ms))
     }
 }

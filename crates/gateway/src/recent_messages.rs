@@ -51,7 +51,8 @@ impl Entry {
             position: receipt.get_position(),
             partition_key: PartitionKey::from_transaction(&receipt.transaction)
                 .unwrap_or_else(|| PartitionKey::from_position(receipt.get_position())),
-            json: json.into(),
+            // The cache counts the length, and escaping has doubled the capacity.
+            json: json.into_boxed_slice().into(),
         })
     }
 }

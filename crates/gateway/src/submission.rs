@@ -155,8 +155,10 @@ impl Submission<'_> {
 
     fn find_open_payment(self, answer: &Inquiry) -> Option<Transaction> {
         let open_payments = &self.gateway.open_payments;
-        let (transaction, timestamp_ms) =
-            open_payments.find_payment(answer.get_reservation_key()?)?;
+        let (transaction, timestamp_ms) = open_payments.find_payment(
+            answer.get_reservation_key()?,
+            self.gateway.bank.client.get_group().get_keyring(),
+        )?;
         (self.agent.is_answer_to(answer, &transaction, timestamp_ms)).then_some(transaction)
     }
 
@@ -270,16 +272,16 @@ impl Submission<'_> {
             payment: ReservationKey::from_transaction(&transaction).expect("a Reserve has an id"),
             rejection,
         };
+        let summary = self.agent.summarize_original(inquiry, &transaction);
+        // The other bank chooses the size of the plaintext, and `buffer_mib` does not count it.
+        drop(transaction);
         match self
             .gateway
             .sender
             .send_answer(answer, self.snapshot.get_key(payee)?)
             .await?
         {
-            true => Ok((
-                self.agent.summarize_original(inquiry, &transaction),
-                Inquiry::get_answered_status(rejection),
-            )),
+            true => Ok((summary, Inquiry::get_answered_status(rejection))),
             false => Box::pin(self.report_status(inquiry)).await,
         }
     }
@@ -306,6 +308,10 @@ impl Submission<'_> {
             original,
             self.snapshot.get_void_signer(),
         );
+        // As for an answer, the plaintext is not kept while the transaction settles.
+        if let Some(original) = &mut row.payment.details.original {
+            original.transaction = original.transaction.copy_undecoded();
+        }
         let holder = match row.signer {
             Some(_) => {
                 let decision = self.decide_row(&mut row).await?;

@@ -16,8 +16,11 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
-use crate::plaintext::{compress_bytes, copy_clear_fields, decode_fields, decompress_bytes};
-use crate::{DigestKey, Keyring, MAX_PLAINTEXT_BYTES, Payload, PayloadError, is_content_attribute};
+use crate::plaintext::{copy_clear_fields, decode_fields, decompress_bytes};
+use crate::{
+    DigestKey, Keyring, MAX_ATTRIBUTE_COUNT, MAX_PLAINTEXT_BYTES, Payload, PayloadError,
+    is_content_attribute,
+};
 
 const FORMAT_VERSION: [u8; 1] = [1];
 const HPKE_INFO: &[u8] = b"vatrena/6/session-key";
@@ -27,6 +30,12 @@ const ENCAPSULATION_BYTES: usize = 32;
 /// The start of a public key, the encapsulation, and the encrypted session key with its tag.
 const SLOT_BYTES: usize = KEY_ID_BYTES + ENCAPSULATION_BYTES + 32;
 const DIGEST_BYTES: usize = 8;
+const TAG_BYTES: usize = 16;
+/// What an envelope has besides its compressed payload.
+const ENVELOPE_OVERHEAD_BYTES: usize =
+    FORMAT_VERSION.len() + 2 * SLOT_BYTES + NONCE_LEN + 2 * DIGEST_BYTES + TAG_BYTES;
+/// The length of a compressed payload is a multiple of this.
+const PADDING_BYTES: usize = 32;
 /// Far below the 2^32 random nonces that one AES-GCM key allows.
 const MAX_SESSION_USES: u32 = 1 << 16;
 const MAX_CACHED_SESSIONS: usize = 4_096;
@@ -127,14 +136,34 @@ impl Encryptor {
         payer: AccountId,
         payload: Payload,
     ) -> Result<PaymentDetails, PayloadError> {
-        let fields = payload.encode_fields();
-        if fields.len() > MAX_PLAINTEXT_BYTES {
-            return Err(PayloadError::TooLarge(fields.len()));
-        }
-        let (nonce, mut ciphertext) = (
-            rand::random::<[u8; NONCE_LEN]>(),
-            compress_bytes(&fields, payload.details),
+        let (size_bytes, attribute_count) = (
+            payload.count_plaintext_bytes(),
+            payload.details.attributes.len(),
         );
+        if size_bytes > MAX_PLAINTEXT_BYTES {
+            return Err(PayloadError::TooLarge(size_bytes));
+        } else if attribute_count > MAX_ATTRIBUTE_COUNT {
+            return Err(PayloadError::TooManyAttributes(attribute_count));
+        }
+        let mut stream = payload.compress_fields();
+        let min_length =
+            (payload.compute_min_envelope_bytes()).saturating_sub(ENVELOPE_OVERHEAD_BYTES);
+        stream.resize(
+            stream.len().max(min_length).next_multiple_of(PADDING_BYTES),
+            0,
+        );
+        Ok(self.seal_stream(payer, payload, stream))
+    }
+
+    /// Encrypts `stream` as the compressed form of `payload`, and checks no limit. Tests act as a faulty sender with it.
+    #[doc(hidden)]
+    pub fn seal_stream(
+        self,
+        payer: AccountId,
+        payload: Payload,
+        stream: Vec<u8>,
+    ) -> PaymentDetails {
+        let (nonce, mut ciphertext) = (rand::random::<[u8; NONCE_LEN]>(), stream);
         // With the payer as associated data, no third member can have a copy decrypted as its own payment.
         let result = self.session.key.seal_in_place_append_tag(
             Nonce::assume_unique_for_key(nonce),
@@ -150,11 +179,26 @@ impl Encryptor {
             digests.as_flattened(),
             &ciphertext,
         ];
-        Ok(PaymentDetails {
+        PaymentDetails {
             sealed_payload: parts.concat(),
             ..copy_clear_fields(payload.details)
-        })
+        }
     }
+}
+
+/// Returns whether the attached plaintext of `transaction` exceeds [`crate::MAX_EXPANSION_FACTOR`].
+pub fn exceeds_expansion_limit(transaction: &Transaction) -> bool {
+    let details = transaction
+        .get_signed_details()
+        .zip(transaction.get_details());
+    details.is_some_and(|(signed, details)| {
+        let payload = Payload {
+            details,
+            remittance: transaction.get_remittance(),
+            document: transaction.get_document(),
+        };
+        (1..payload.compute_min_envelope_bytes()).contains(&signed.sealed_payload.len())
+    })
 }
 
 impl Keyring {
@@ -219,6 +263,14 @@ impl Keyring {
                 _ = self.decrypt_transaction(&original.transaction);
             }
         }
+    }
+
+    /// Like [`Self::try_decrypt`], but only the result holds the plaintext, which can be a thousand times the size
+    /// of `transaction`.
+    pub fn decrypt_copy(&self, transaction: &Transaction) -> Transaction {
+        let copy = transaction.copy_undecoded();
+        self.try_decrypt(&copy);
+        copy
     }
 
     fn decrypt_payload(&self, transaction: &Transaction) -> Result<Plaintext, PayloadError> {

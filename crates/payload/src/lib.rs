@@ -7,9 +7,11 @@ mod plaintext;
 
 use vatrena_types::{AccountId, EncryptionKey};
 
-pub use envelope::Encryptor;
+pub use envelope::{Encryptor, exceeds_expansion_limit};
 pub use keyring::{DigestKey, Keyring};
-pub use plaintext::{MAX_PLAINTEXT_BYTES, Payload, is_content_attribute};
+pub use plaintext::{
+    MAX_ATTRIBUTE_COUNT, MAX_EXPANSION_FACTOR, MAX_PLAINTEXT_BYTES, Payload, is_content_attribute,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum PayloadError {
@@ -29,6 +31,8 @@ pub enum PayloadError {
     NoDigestKey,
     #[error("the payload has {0} bytes, the maximum is {MAX_PLAINTEXT_BYTES}")]
     TooLarge(usize),
+    #[error("the payload has {0} attributes, the maximum is {MAX_ATTRIBUTE_COUNT}")]
+    TooManyAttributes(usize),
     #[error("the payload is encrypted to no key that this client has")]
     NoDecryptionKey,
     #[error("the payload cannot be decrypted or parsed")]

@@ -7,10 +7,16 @@ use vatrena_types::{PaymentDetails, Plaintext};
 
 /// Bounds what a compressed payload expands to.
 pub const MAX_PLAINTEXT_BYTES: usize = 256 << 10;
+/// No transaction has room for more attributes in clear text.
+pub const MAX_ATTRIBUTE_COUNT: usize = 16_384;
+/// A sender pads its envelope until the plaintext is at most this many times as large.
+pub const MAX_EXPANSION_FACTOR: usize = 16;
+/// What an attribute counts toward [`MAX_EXPANSION_FACTOR`], besides its texts.
+const ATTRIBUTE_OVERHEAD_BYTES: usize = 64;
+/// The end-to-end id, the two names and the document.
+const FIXED_TEXT_COUNT: usize = 4;
 /// Ends each text. UTF-8 never has this byte.
 const SEPARATOR: u8 = 0xff;
-/// The length of a compressed payload is a multiple of this.
-const PADDING_BYTES: usize = 32;
 /// A part of the format: stored payloads cannot be read with other bytes.
 const DICTIONARY: &[u8] = include_bytes!("../dictionary.bin");
 
@@ -71,12 +77,30 @@ impl<'a> Payload<'a> {
             .flat_map(|(name, text)| [&**name, text])
     }
 
+    fn iter_texts(self) -> impl Iterator<Item = &'a str> {
+        (self.iter_names().chain([self.document])).chain(self.iter_attribute_texts(|_| true))
+    }
+
     pub(crate) fn encode_fields(self) -> Vec<u8> {
-        let texts = self.iter_names().chain([self.document]);
-        encode_texts(
-            self.remittance,
-            texts.chain(self.iter_attribute_texts(|_| true)),
-        )
+        encode_texts(self.remittance, self.iter_texts())
+    }
+
+    /// Returns the length of [`Self::encode_fields`].
+    pub(crate) fn count_plaintext_bytes(self) -> usize {
+        let text_bytes: usize = self.iter_texts().map(|text| text.len() + 1).sum();
+        size_of::<u32>() + self.remittance.len() + text_bytes
+    }
+
+    /// Returns the length of the shortest envelope within [`MAX_EXPANSION_FACTOR`].
+    pub(crate) fn compute_min_envelope_bytes(self) -> usize {
+        let overhead_bytes = ATTRIBUTE_OVERHEAD_BYTES * self.details.attributes.len();
+        (self.count_plaintext_bytes() + overhead_bytes).div_ceil(MAX_EXPANSION_FACTOR)
+    }
+
+    /// Returns the plaintext as a raw DEFLATE stream without padding, for [`crate::Encryptor::seal_stream`].
+    #[doc(hidden)]
+    pub fn compress_fields(self) -> Vec<u8> {
+        compress_bytes(&self.encode_fields(), self.details)
     }
 
     /// Returns the encodings of the content, and of the other attributes.
@@ -124,6 +148,11 @@ pub(crate) fn copy_clear_fields(details: &PaymentDetails) -> PaymentDetails {
 pub(crate) fn decode_fields(bytes: &[u8], header: &PaymentDetails) -> Option<Plaintext> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (remittance, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    let text_count = rest.iter().filter(|&&byte| byte == SEPARATOR).count();
+    let attribute_count = text_count.checked_sub(FIXED_TEXT_COUNT)? / 2;
+    if attribute_count > MAX_ATTRIBUTE_COUNT {
+        return None;
+    }
     let parts = rest
         .strip_suffix(&[SEPARATOR])?
         .split(|&byte| byte == SEPARATOR);
@@ -132,6 +161,7 @@ pub(crate) fn decode_fields(bytes: &[u8], header: &PaymentDetails) -> Option<Pla
         end_to_end_id: texts.next()??,
         debtor_name: texts.next()??,
         creditor_name: texts.next()??,
+        attributes: Vec::with_capacity(attribute_count),
         ..copy_clear_fields(header)
     };
     let document = texts.next()??;
@@ -163,8 +193,7 @@ fn build_dictionary(header: &PaymentDetails) -> Vec<u8> {
     .concat()
 }
 
-/// Returns a raw DEFLATE stream, padded with zeros.
-pub(crate) fn compress_bytes(bytes: &[u8], header: &PaymentDetails) -> Vec<u8> {
+fn compress_bytes(bytes: &[u8], header: &PaymentDetails) -> Vec<u8> {
     let mut output = Vec::with_capacity(bytes.len() + bytes.len() / 4 + 128);
     COMPRESSOR.with_borrow_mut(|compressor| {
         compressor.reset();
@@ -177,7 +206,6 @@ pub(crate) fn compress_bytes(bytes: &[u8], header: &PaymentDetails) -> Vec<u8> {
             "the output has room for any input"
         );
     });
-    output.resize(output.len().next_multiple_of(PADDING_BYTES), 0);
     output
 }
 

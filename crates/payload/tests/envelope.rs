@@ -1,6 +1,9 @@
 //! Who can read or recognize an encrypted payload.
 
-use vatrena_payload::{Keyring, MAX_PLAINTEXT_BYTES, Payload, PayloadError};
+use vatrena_payload::{
+    Encryptor, Keyring, MAX_ATTRIBUTE_COUNT, MAX_PLAINTEXT_BYTES, Payload, PayloadError,
+    exceeds_expansion_limit,
+};
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
     ChangeAction, Height, MemberStatus, PaymentDetails, Transaction, ValidatorIndex,
@@ -32,15 +35,20 @@ fn sign_payment(payer: &str, details: &PaymentDetails) -> Transaction {
 
 /// Returns the details of a payment from the first of three members to the second, and their keyrings.
 fn encrypt_payment(payload: Payload) -> Result<(PaymentDetails, [Keyring; 3]), PayloadError> {
-    let (mut genesis, mut keyrings) = (TestNetwork::new(3).genesis, <[Keyring; 3]>::default());
-    for (validator, keyring) in genesis.validators.iter_mut().zip(&mut keyrings) {
-        validator.encryption_key = Some(keyring.generate_key(validator.name));
-    }
-    let encryptor = keyrings[0].create_encryptor(&genesis, [0, 1].map(ValidatorIndex))?;
+    let (encryptor, keyrings) = create_encryptor();
     Ok((
         encryptor.encrypt_payload(parse_account("alice"), payload)?,
         keyrings,
     ))
+}
+
+fn create_encryptor() -> (Encryptor, [Keyring; 3]) {
+    let (mut genesis, mut keyrings) = (TestNetwork::new(3).genesis, <[Keyring; 3]>::default());
+    for (validator, keyring) in genesis.validators.iter_mut().zip(&mut keyrings) {
+        validator.encryption_key = Some(keyring.generate_key(validator.name));
+    }
+    let encryptor = keyrings[0].create_encryptor(&genesis, [0, 1].map(ValidatorIndex));
+    (encryptor.unwrap(), keyrings)
 }
 
 fn copy_keyring(keyring: &Keyring, has_decryption_keys: bool) -> Keyring {
@@ -155,6 +163,32 @@ fn a_payload_is_refused_only_above_the_size_limit() {
     let transaction = sign_payment("alice", &sealed);
     receiver.decrypt_transaction(&transaction).unwrap();
     assert_eq!(transaction.get_document(), &text[100..]);
+    assert!(!exceeds_expansion_limit(&transaction));
+}
+
+#[test]
+fn a_payload_without_padding_is_readable_up_to_the_attribute_limit() {
+    for count in [MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_COUNT + 1, 130_000] {
+        let details = PaymentDetails {
+            attributes: vec![Default::default(); count],
+            ..create_details("Bob", "M-1")
+        };
+        let (payload, (encryptor, [_, receiver, _])) =
+            (create_payload(&details), create_encryptor());
+        let sealed =
+            encryptor.seal_stream(parse_account("alice"), payload, payload.compress_fields());
+        let transaction = sign_payment("alice", &sealed);
+        let copy = receiver.decrypt_copy(&transaction);
+        assert!(transaction.has_unreadable_payload());
+        if count == MAX_ATTRIBUTE_COUNT {
+            assert_eq!(copy.get_details(), Some(&details));
+            assert!(exceeds_expansion_limit(&copy));
+        } else {
+            assert!(copy.has_unreadable_payload());
+            let error = encrypt_payment(payload).err();
+            assert_eq!(error, Some(PayloadError::TooManyAttributes(count)));
+        }
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 """The encoding and the compression of a payload; see `docs/formats.md`."""
 
+import math
 import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
@@ -10,6 +11,13 @@ from .errors import FormatError
 from .payment import Attribute, PaymentDetails
 
 MAX_PLAINTEXT_BYTES = 256 << 10
+MAX_ATTRIBUTE_COUNT = 16_384
+_MAX_EXPANSION_FACTOR = 16
+_ATTRIBUTE_OVERHEAD_BYTES = 64
+# What an envelope has besides its compressed payload.
+_ENVELOPE_OVERHEAD_BYTES = 181
+# The end-to-end id, the two names and the document.
+_FIXED_TEXT_COUNT = 4
 NON_CONTENT_ATTRIBUTES = frozenset(
     ("source", "date", "IntrBkSttlmDt", "PmtId/UETR", "PmtId/TxId", "PmtId/InstrId")
 )
@@ -61,11 +69,20 @@ def _encode_texts(remittance: bytes, texts: list[str], attributes: Iterable[Attr
     )
 
 
+def _check_attribute_count(count: int) -> None:
+    if count > MAX_ATTRIBUTE_COUNT:
+        raise FormatError(
+            f"the payload has {count} attributes, the maximum is {MAX_ATTRIBUTE_COUNT}"
+        )
+
+
 def decode_fields(data: bytes, header: PaymentDetails) -> Payload:
     """Invert `Payload.encode_fields`, or raise `ValueError`. `header` has the clear fields."""
     reader = Reader(data)
     remittance = BYTES_CODEC.read(reader)
-    *parts, rest = reader.read_bytes(reader.get_remaining_length()).split(_SEPARATOR)
+    encoded_texts = reader.read_bytes(reader.get_remaining_length())
+    _check_attribute_count((encoded_texts.count(_SEPARATOR) - _FIXED_TEXT_COUNT) // 2)
+    *parts, rest = encoded_texts.split(_SEPARATOR)
     if rest:
         raise FormatError("the last text of the payload has no end")
     end_to_end_id, debtor_name, creditor_name, document, *texts = map(bytes.decode, parts)
@@ -85,14 +102,18 @@ def _build_dictionary(header: PaymentDetails) -> bytes:
     return _DICTIONARY + encode_text("".join(str(id_) for id_ in ids if id_ is not None))
 
 
-def compress_bytes(data: bytes, header: PaymentDetails) -> bytes:
-    """Return a raw DEFLATE stream, padded with zeros."""
+def compress_payload(payload: Payload) -> bytes:
+    """Return a raw DEFLATE stream, padded with zeros until it is within the expansion limit."""
+    data, header = payload.encode_fields(), payload.details
+    _check_attribute_count(len(header.attributes))
     if len(data) > MAX_PLAINTEXT_BYTES:
         raise FormatError(
             f"the payload has {len(data)} bytes, the maximum is {MAX_PLAINTEXT_BYTES}"
         )
     compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS, zdict=_build_dictionary(header))
-    stream = compressor.compress(data) + compressor.flush()
+    expanded_bytes = len(data) + _ATTRIBUTE_OVERHEAD_BYTES * len(header.attributes)
+    min_length = math.ceil(expanded_bytes / _MAX_EXPANSION_FACTOR) - _ENVELOPE_OVERHEAD_BYTES
+    stream = (compressor.compress(data) + compressor.flush()).ljust(min_length, b"\0")
     return stream + bytes(-len(stream) % _PADDING_BYTES)
 
 

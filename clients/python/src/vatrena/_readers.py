@@ -18,7 +18,7 @@ from .errors import (
 )
 from .feed import FeedEntry, FeedPage, create_request, verify_page
 from .genesis import Genesis
-from .log import Block, Settlements, verify_blocks, verify_settlements
+from .log import Block, BlockResults, Settlements, verify_blocks, verify_settlements
 from .recovery import check_cursor
 from .v1 import ledger_pb2
 
@@ -158,7 +158,9 @@ def follow_own_settlements(pool: ValidatorPool, from_height: int) -> Iterator[Bl
                 merged = {key: value for _, part in items for key, value in part.items()}
                 block, _ = items[0]
                 from_height = block.height + 1
-                yield replace(block, results=tuple(merged[key] for key in sorted(merged)))
+                yield replace(
+                    block, results=BlockResults(tuple(merged[key] for key in sorted(merged)))
+                )
 
 
 def _follow_stream(

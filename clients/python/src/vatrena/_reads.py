@@ -175,7 +175,7 @@ class ReadCalls:
         """
         encode_value(from_height, U64)
         return (
-            self._decrypt_block(block) for block in _readers.follow_log(self._pool, from_height)
+            self._attach_keyring(block) for block in _readers.follow_log(self._pool, from_height)
         )
 
     def follow_own_settlements(self, from_height: int = 1) -> Iterator[Block]:
@@ -185,9 +185,7 @@ class ReadCalls:
         """
         encode_value(from_height, U64)
         for block in _readers.follow_own_settlements(self._pool, from_height):
-            yield self._decrypt_block(block)
+            yield self._attach_keyring(block)
 
-    def _decrypt_block(self, block: Block) -> Block:
-        decrypt_transaction = self._pool.keyring.decrypt_transaction
-        results = ((decrypt_transaction(entry), outcome) for entry, outcome in block.results)
-        return replace(block, results=tuple(results))
+    def _attach_keyring(self, block: Block) -> Block:
+        return replace(block, results=replace(block.results, keyring=self._pool.keyring))

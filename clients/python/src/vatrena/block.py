@@ -9,7 +9,7 @@ from .certificate import BlockRef, CommitCertificate
 from .crypto import hash_message
 from .errors import VerificationError
 from .merkle import compute_root, hash_leaf
-from .transaction import Transaction
+from .transaction import hash_transaction_leaf
 
 
 @dataclass(frozen=True)
@@ -34,7 +34,7 @@ class _SignedBatchHeader:
 @dataclass(frozen=True)
 class Batch:
     header: BatchHeader
-    transactions: tuple[Transaction, ...]
+    encoded_transactions: tuple[bytes, ...]
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
@@ -44,8 +44,8 @@ class Batch:
         transactions = []
         while reader.get_remaining_length():
             length = int.from_bytes(reader.read_bytes(4), "little")
-            transactions.append(Transaction.decode_bytes(reader.read_bytes(length)))
-        actual = (compute_root(map(Transaction.hash_leaf, transactions)), len(transactions))
+            transactions.append(reader.read_bytes(length))
+        actual = (compute_root(map(hash_transaction_leaf, transactions)), len(transactions))
         expected = (header.transactions_root, header.transaction_count)
         if actual != expected or len(data) != header.size_bytes:
             raise VerificationError("batch body does not match the count, size or Merkle root")

@@ -18,7 +18,7 @@ from .certificate import ResultCertificate, verify_assertion, verify_certificate
 from .crypto import hash_message
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
-from .keyring import Keyring
+from .keyring import Keyring, decode_transaction
 from .merkle import MerklePath, hash_leaf
 from .outcome import Outcome, SettlementProof
 from .receipt import SettlementReceipt
@@ -49,10 +49,10 @@ class FeedEntry:
     _encoded_transaction: bytes = field(repr=False)
     _keyring: Keyring | None = field(default=None, repr=False, compare=False)
 
-    @functools.cached_property
+    @property
     def transaction(self) -> Transaction:
-        transaction = Transaction.decode_bytes(self._encoded_transaction)
-        return self._keyring.decrypt_transaction(transaction) if self._keyring else transaction
+        """Decoded and decrypted when it is used. The entry does not keep the result."""
+        return decode_transaction(self._encoded_transaction, self._keyring)
 
     def count_bytes(self) -> int:
         return len(self._encoded_proof) + len(self._encoded_transaction)

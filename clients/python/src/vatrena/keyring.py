@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from ._arguments import convert_file_errors
 from ._plaintext import (
     Payload,
-    compress_bytes,
+    compress_payload,
     decode_fields,
     decompress_bytes,
     list_content_attributes,
@@ -42,6 +42,8 @@ _NONCE = slice(_SLOTS.stop, _SLOTS.stop + _NONCE_BYTES)
 _DIGESTS = slice(_NONCE.stop, _NONCE.stop + 2 * _DIGEST_BYTES)
 _MAX_SESSION_USES = 1 << 16
 _MAX_CACHED_SESSIONS = 4_096
+# Each can take a few megabytes.
+_MAX_CACHED_TRANSACTIONS = 8
 
 
 class Keyring:
@@ -81,7 +83,7 @@ class Keyring:
         recipients = genesis.select_recipients(details.member, other_member)
         digest_key = self._select_digest_key(genesis.validators[details.member].name)
         slots, cipher = self._use_session(recipients)
-        stream = compress_bytes(payload.encode_fields(), details)
+        stream = compress_payload(payload)
         parts = (
             _FORMAT_VERSION,
             slots,
@@ -158,6 +160,16 @@ class Keyring:
                     details = replace(details, attributes=list_content_attributes(details))
                 return transaction.attach_payload(Payload(details, expected.remittance))
         return transaction
+
+
+@functools.lru_cache(_MAX_CACHED_TRANSACTIONS)
+def decode_transaction(encoding: bytes, keyring: Keyring | None) -> Transaction:
+    """Parse and decrypt a transaction.
+
+    The result can be a thousand times the size of `encoding`, so pages and blocks keep only that.
+    """
+    transaction = Transaction.decode_bytes(encoding)
+    return keyring.decrypt_transaction(transaction) if keyring else transaction
 
 
 def _find_envelope(transaction: Transaction) -> bytes | None:

@@ -1,18 +1,20 @@
 """Verification of a `ReadLog` stream."""
 
 import itertools
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import overload
 
 from ._borsh import decode_value
 from .block import Batch, BlockHeader, FinalizedBlock
 from .certificate import ResultCertificate, ResultHeader, verify_certificate
 from .errors import VerificationError
 from .genesis import Genesis
+from .keyring import Keyring, decode_transaction
 from .merkle import compute_root, hash_leaf
 from .outcome import Outcome, Resolution, ResolutionGroup, SettlementProof, hash_result
 from .receipt import SettlementReceipt
-from .transaction import Transaction
+from .transaction import Transaction, compute_transaction_id
 from .v1 import ledger_pb2
 
 # Bounds the memory that a validator can make a reader spend on headers that are not yet final.
@@ -22,8 +24,32 @@ _RESOLUTION_GROUP_SIZE = 1_024
 _MAX_RESOLUTION_GROUPS = 16_384
 
 _Responses = Iterator[ledger_pb2.ReadLogResponse]
-Settlements = dict[tuple[int, int], tuple[Transaction, Outcome]]
+Settlements = dict[tuple[int, int], tuple[bytes, Outcome]]
 """By the index of the batch in the block, and of the transaction in the batch."""
+
+
+@dataclass(frozen=True)
+class BlockResults(Sequence[tuple[Transaction, Outcome]]):
+    """Transactions with their outcomes. Each is decoded and decrypted when it is used."""
+
+    encoded_results: tuple[tuple[bytes, Outcome], ...] = ()
+    keyring: Keyring | None = field(default=None, repr=False, compare=False)
+
+    def __len__(self) -> int:
+        return len(self.encoded_results)
+
+    def __iter__(self) -> Iterator[tuple[Transaction, Outcome]]:
+        return (self[index] for index in range(len(self)))
+
+    @overload
+    def __getitem__(self, index: int) -> tuple[Transaction, Outcome]: ...
+    @overload
+    def __getitem__(self, index: slice) -> "BlockResults": ...
+    def __getitem__(self, index: int | slice) -> "tuple[Transaction, Outcome] | BlockResults":
+        if isinstance(index, slice):
+            return BlockResults(self.encoded_results[index], self.keyring)
+        encoding, outcome = self.encoded_results[index]
+        return decode_transaction(encoding, self.keyring), outcome
 
 
 @dataclass(frozen=True)
@@ -34,7 +60,7 @@ class Block:
     hash: bytes
     parent: bytes
     timestamp_ms: int
-    results: tuple[tuple[Transaction, Outcome], ...]
+    results: BlockResults
     resolutions: tuple[Resolution, ...] = ()
     """From `follow_log`: the instant payments that have reached their final state."""
 
@@ -54,7 +80,9 @@ def verify_settlements(
     while True:
         for header in _read_certified_headers(responses, from_height, genesis):
             block_hash = header.compute_ref().hash
-            block = Block(header.height, block_hash, header.parent, header.timestamp_ms, ())
+            block = Block(
+                header.height, block_hash, header.parent, header.timestamp_ms, BlockResults()
+            )
             yield block, _read_settlements(responses, block, genesis)
             from_height += 1
 
@@ -72,7 +100,7 @@ def _read_settlements(responses: _Responses, block: Block, genesis: Genesis) -> 
         position = proof.batch_path.index, proof.result_path.index
         if proof.header.block_hash != block.hash or position in settlements:
             raise VerificationError(f"a settlement is repeated, or not of block {block.height}")
-        settlements[position] = transaction, proof.outcome
+        settlements[position] = response.settlement.transaction, proof.outcome
     raise VerificationError(f"the settlements of block {block.height} have no end")
 
 
@@ -121,13 +149,17 @@ def _read_content(responses: _Responses, header: BlockHeader, genesis: Genesis) 
         ):
             raise VerificationError(f"block {header.height} has too many resolutions")
     item = response.outcomes
-    transactions = [transaction for batch in batches for transaction in batch.transactions]
+    transactions = [encoding for batch in batches for encoding in batch.encoded_transactions]
     if len(item.outcomes) != len(transactions):
         raise VerificationError(f"expected {len(transactions)} outcomes, got {len(item.outcomes)}")
     outcomes = {code: decode_value(Outcome, bytes([code])) for code in set(item.outcomes)}
     results = tuple(zip(transactions, map(outcomes.__getitem__, item.outcomes), strict=True))
-    leaves = (hash_result(transaction.id, outcome) for transaction, outcome in results)
-    roots = [compute_root(itertools.islice(leaves, len(batch.transactions))) for batch in batches]
+    leaves = (
+        hash_result(compute_transaction_id(encoding), outcome) for encoding, outcome in results
+    )
+    roots = [
+        compute_root(itertools.islice(leaves, batch.header.transaction_count)) for batch in batches
+    ]
     roots += (group.compute_root() for group in groups)
     results_root = compute_root(map(hash_leaf, roots))
     resolutions = tuple(item for group in groups for item in group.resolutions)
@@ -135,5 +167,10 @@ def _read_content(responses: _Responses, header: BlockHeader, genesis: Genesis) 
     expected = ResultHeader(header.height, block_hash, header.timestamp_ms, results_root)
     verify_certificate(decode_value(ResultCertificate, item.certificate), expected, genesis)
     return Block(
-        header.height, block_hash, header.parent, header.timestamp_ms, results, resolutions
+        header.height,
+        block_hash,
+        header.parent,
+        header.timestamp_ms,
+        BlockResults(results),
+        resolutions,
     )

@@ -427,7 +427,7 @@ class Transaction:
         return hash_message(_DOMAIN, self._signed_bytes)
 
     def hash_leaf(self) -> bytes:
-        return hash_leaf(self.id + self.signature)
+        return hash_transaction_leaf(self.encode_bytes())
 
     def get_original(self) -> "Transaction | None":
         """Return the payment that a return, a recall or the refusal of a recall is about."""
@@ -509,6 +509,11 @@ EmbeddedTransaction = Annotated[
 def compute_transaction_id(encoding: bytes) -> bytes:
     """Return the id of an encoded transaction, without parsing it."""
     return hash_message(_DOMAIN, encoding[:-_SIGNATURE_BYTES])
+
+
+def hash_transaction_leaf(encoding: bytes) -> bytes:
+    """Return the leaf of an encoded transaction in its batch, without parsing it."""
+    return hash_leaf(compute_transaction_id(encoding) + encoding[-_SIGNATURE_BYTES:])
 
 
 def _check_length(length: int, operation: Operation) -> None:

@@ -1,14 +1,17 @@
 //! `vatrena log`: the verified log.
 
+use std::io::{self, Write};
+
 use anyhow::Result;
-use serde_json::{Value, json};
+use serde::Serializer;
+use serde_json::json;
 use vatrena_client::{LogContent, OpenReservations, VerifiedBlock};
 use vatrena_types::{Genesis, Outcome, ReasonCode, Resolution, Transaction};
 
 use crate::describe::{
     convert_transaction_to_json, describe_claims, describe_details, describe_transaction,
 };
-use crate::output::{Exit, format_timestamp, print_diagnostic, print_stream_line};
+use crate::output::{Exit, format_timestamp, print_diagnostic, write_stream_output};
 use crate::session::{ConnectionArguments, Session};
 
 #[derive(clap::Args)]
@@ -62,27 +65,26 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             session.save_high_water_mark();
         }
         let resolutions = reservations.join_resolutions(client, &block).await?;
-        let entries = Vec::from_iter(iter_entries(&block, &resolutions));
-        for (transaction, ..) in &entries {
-            client.get_group().get_keyring().try_decrypt(transaction);
-        }
-        if arguments.json {
-            let entries = arguments.transactions.then_some(&entries[..]);
-            print_stream_line(convert_block_to_json(&session.genesis, &block, entries))?;
-        } else {
-            print_stream_line(describe_block(&session.genesis, &block, &entries))?;
-        }
+        let keyring = client.get_group().get_keyring();
+        let entries = iter_entries(&block, &resolutions).map(|(transaction, outcome, reason)| {
+            (keyring.decrypt_copy(transaction), outcome, reason)
+        });
+        let entries = arguments.transactions.then_some(entries);
+        write_stream_output(|output| match arguments.json {
+            true => write_block_as_json(output, &session.genesis, &block, entries),
+            false => write_block(output, &session.genesis, &block, entries),
+        })?;
     }
     Ok(Exit::Success)
 }
 
 /// A transaction with its outcome, and the reason of a declined payment.
-type Entry<'a> = (&'a Transaction, Outcome, Option<ReasonCode>);
+type Entry<T> = (T, Outcome, Option<ReasonCode>);
 
 fn iter_entries<'a>(
     block: &'a VerifiedBlock,
     resolutions: &'a [(Transaction, Resolution)],
-) -> impl Iterator<Item = Entry<'a>> {
+) -> impl Iterator<Item = Entry<&'a Transaction>> {
     let results = block.iter_transactions().zip(&block.outcomes);
     let results = results.map(|(transaction, &outcome)| (transaction, outcome, None));
     let resolutions = resolutions
@@ -98,52 +100,69 @@ fn iter_entries<'a>(
     results.chain(resolutions).chain(settlements)
 }
 
-fn describe_block(genesis: &Genesis, block: &VerifiedBlock, entries: &[Entry]) -> String {
+/// Holds one entry at a time, since the plaintexts of a block may not fit into memory together.
+fn write_block(
+    output: &mut dyn Write,
+    genesis: &Genesis,
+    block: &VerifiedBlock,
+    entries: Option<impl Iterator<Item = Entry<Transaction>>>,
+) -> io::Result<()> {
     let header = &block.header;
-    let mut text = format!(
+    writeln!(
+        output,
         "{} {} {} view {} batches {}",
         header.height,
         header.get_hash(),
         format_timestamp(header.timestamp_ms),
         header.view,
         header.iter_batches().count(),
-    );
-    for (transaction, outcome, reason) in entries {
+    )?;
+    for (transaction, outcome, reason) in entries.into_iter().flatten() {
         let reason = reason.map_or(String::new(), |reason| format!(" ({})", reason.as_str()));
-        let description = describe_transaction(genesis, transaction);
+        let description = describe_transaction(genesis, &transaction);
         let (claims, details) = (
-            describe_claims(transaction),
-            describe_details(transaction, "    "),
+            describe_claims(&transaction),
+            describe_details(&transaction, "    "),
         );
-        text += &format!("\n  {outcome}{reason}: {description} ({claims}){details}");
+        writeln!(
+            output,
+            "  {outcome}{reason}: {description} ({claims}){details}"
+        )?;
     }
-    text
+    Ok(())
 }
 
-fn convert_block_to_json(
+/// Like [`write_block`], as one line of JSON.
+fn write_block_as_json(
+    output: &mut dyn Write,
     genesis: &Genesis,
     block: &VerifiedBlock,
-    entries: Option<&[Entry]>,
-) -> Value {
+    entries: Option<impl Iterator<Item = Entry<Transaction>>>,
+) -> io::Result<()> {
     let header = &block.header;
-    let mut object = json!({
+    let mut text = json!({
         "height": header.height,
         "hash": header.get_hash(),
         "parent": header.parent,
         "time": format_timestamp(header.timestamp_ms),
         "view": header.view,
         "batch_count": header.iter_batches().count(),
+    })
+    .to_string();
+    let Some(entries) = entries else {
+        return writeln!(output, "{text}");
+    };
+    // The object continues with one more field.
+    text.pop();
+    write!(output, r#"{text},"transactions":"#)?;
+    let objects = entries.map(|(transaction, outcome, reason)| {
+        let mut object = convert_transaction_to_json(genesis, &transaction);
+        object["outcome"] = json!(outcome);
+        if let Some(reason) = reason {
+            object["reason_code"] = json!(reason.as_str());
+        }
+        object
     });
-    if let Some(entries) = entries {
-        let transactions = entries.iter().map(|(transaction, outcome, reason)| {
-            let mut object = convert_transaction_to_json(genesis, transaction);
-            object["outcome"] = json!(outcome);
-            if let Some(reason) = reason {
-                object["reason_code"] = json!(reason.as_str());
-            }
-            object
-        });
-        object["transactions"] = transactions.collect();
-    }
-    object
+    serde_json::Serializer::new(&mut *output).collect_seq(objects)?;
+    writeln!(output, "}}")
 }

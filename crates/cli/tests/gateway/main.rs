@@ -4,6 +4,7 @@ mod connections;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod hub;
+mod large_payloads;
 mod lookups;
 mod round_trips;
 

@@ -3,6 +3,7 @@
 //! Each entry has its settlement proof, which also fixes its position in the log. q validators sign
 //! the digest of a page's positions, so a node can neither omit nor add an entry.
 
+mod decoding;
 mod page;
 mod stream;
 
@@ -14,7 +15,7 @@ use vatrena_types::{
 };
 
 pub use self::page::FeedPage;
-use self::{page::verify_page, stream::FeedStream};
+use self::{decoding::UndecodedPage, page::verify_page, stream::FeedStream};
 use crate::{
     Client, NodeError, NodeIndex, ReadError,
     clock::get_unix_time_ms,
@@ -48,6 +49,8 @@ pub struct FeedReader {
     catch_up_duration: Duration,
     /// It continues at `cursor`.
     stream: Option<FeedStream>,
+    /// It ends at `cursor`.
+    undecoded: Option<UndecodedPage>,
 }
 
 impl Client {
@@ -65,6 +68,7 @@ impl Client {
             behind_since: None,
             catch_up_duration: MIN_CATCH_UP_DURATION,
             stream: None,
+            undecoded: None,
         }
     }
 
@@ -89,17 +93,15 @@ impl FeedReader {
 
     /// Returns the position at which the next page starts.
     pub fn get_cursor(&self) -> SavedCursor {
-        self.cursor
+        self.undecoded
+            .as_ref()
+            .map_or(self.cursor, |page| page.start)
     }
 
     /// Returns the next entries that have settled. Even a page before the head may have none. A page at
     /// the head includes every block that [`Client::get_account`] would.
     pub async fn read_page(&mut self) -> Result<FeedPage, ReadError> {
-        self.check_cursor()?;
-        self.stream = None;
-        let deadline = self.client.compute_deadline();
-        let minimum_height = self.client.find_current_height(deadline).await?;
-        self.request_page(minimum_height, false, deadline).await
+        self.decode_next_page(false).await
     }
 
     /// Like [`Self::read_page`], but waits for an entry. After about a second without one, it returns an
@@ -107,7 +109,39 @@ impl FeedReader {
     ///
     /// The reader keeps a stream open, and receives and verifies a few pages ahead of the calls.
     pub async fn wait_for_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.decode_next_page(true).await
+    }
+
+    async fn decode_next_page(&mut self, waits: bool) -> Result<FeedPage, ReadError> {
         self.check_cursor()?;
+        let undecoded = match &self.undecoded {
+            Some(undecoded) => undecoded,
+            None => {
+                let start = self.cursor;
+                let page = match waits {
+                    true => self.receive_page().await?,
+                    false => self.fetch_current_page().await?,
+                };
+                self.undecoded.insert(UndecodedPage { start, page })
+            }
+        };
+        let keyring = &self.client.get_group().context.keyring;
+        let entry_count = undecoded.decode_prefix(keyring).await;
+        let undecoded = self.undecoded.take().expect("the page was stored above");
+        let (page, remainder) =
+            undecoded.split_page(entry_count, self.client.get_group().get_genesis());
+        self.undecoded = remainder;
+        Ok(page)
+    }
+
+    async fn fetch_current_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.stream = None;
+        let deadline = self.client.compute_deadline();
+        let minimum_height = self.client.find_current_height(deadline).await?;
+        self.request_page(minimum_height, false, deadline).await
+    }
+
+    async fn receive_page(&mut self) -> Result<FeedPage, ReadError> {
         let deadline = self.client.compute_deadline();
         if let Some(page) = self.continue_stream().await {
             return Ok(page);

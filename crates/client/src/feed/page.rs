@@ -14,7 +14,7 @@ use crate::{
     proto::{FeedRange, GetFeedResponse, Settlement},
 };
 
-/// One task verifies and decrypts this many entries, so a large page uses several threads.
+/// One task verifies this many entries, so a large page uses several threads.
 const VERIFICATION_GROUP_COUNT: usize = 128;
 
 /// The bytes of a transaction and its unchecked proof, with the verified certificate of the proof's header.
@@ -47,7 +47,8 @@ impl FeedPage {
         })
     }
 
-    /// Returns the certificates that show the page to be complete, one per range of it.
+    /// Returns the certificates that show the page to be complete, one per range of it. If the reader has divided a
+    /// node's page because of large payloads, each part has the certificates of the whole.
     pub fn get_certificates(&self) -> &[AssertionCertificate] {
         &self.certificates
     }
@@ -106,12 +107,11 @@ pub(super) async fn verify_page(
         (!group.is_empty()).then_some(group)
     });
     let first_group = groups.next().unwrap_or_default();
-    let tasks = Vec::from_iter(groups.map(|group| {
-        let context = context.clone();
-        tokio::spawn(async move { verify_entries(&context, group, checks_signatures) })
-    }));
+    let tasks = Vec::from_iter(
+        groups.map(|group| tokio::spawn(async move { verify_entries(group, checks_signatures) })),
+    );
     page.entries
-        .extend(verify_entries(context, first_group, checks_signatures)?);
+        .extend(verify_entries(first_group, checks_signatures)?);
     for task in tasks {
         page.entries
             .extend(task.await.unwrap_or(Err(NodeError::NoAnswer))?);
@@ -139,7 +139,6 @@ fn verify_certificates(
 }
 
 fn verify_entries(
-    context: &GroupContext,
     entries: Vec<CertifiedEntry>,
     checks_signatures: bool,
 ) -> Result<Vec<SettlementReceipt>, NodeError> {
@@ -147,7 +146,6 @@ fn verify_entries(
     for (bytes, proof, certificate) in entries {
         let transaction = Transaction::decode(bytes)?;
         proof.check_outcome(&transaction.get_id())?;
-        context.keyring.try_decrypt(&transaction);
         receipts.push(SettlementReceipt {
             transaction,
             proof,

@@ -12,7 +12,8 @@ use crate::{
     proto::{BlockOutcomes, ReadLogRequest},
 };
 
-/// A finalized block, with as much content as its reader asked for.
+/// A finalized block, with as much content as its reader asked for. Its payloads are encrypted, since their
+/// plaintexts may not fit into memory together; see [`crate::Keyring::decrypt_copy`].
 #[derive(Debug, Clone)]
 pub struct VerifiedBlock {
     pub header: BlockHeader,

@@ -40,11 +40,8 @@ impl OpenReservations {
         for (transaction, &outcome) in block.iter_transactions().zip(&block.outcomes) {
             if outcome == Outcome::Reserved {
                 // A copy, so that the batch is released.
-                let copy = Transaction::decode(transaction.get_bytes().to_vec().into());
-                self.0.insert(
-                    transaction.get_id(),
-                    copy.expect("these bytes were decoded before"),
-                );
+                self.0
+                    .insert(transaction.get_id(), transaction.copy_undecoded());
             }
         }
     }

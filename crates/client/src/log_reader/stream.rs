@@ -218,7 +218,7 @@ impl LogStream {
                 }
             };
             let receipt = SettlementReceipt {
-                transaction: context.decode_settled_transaction(&settlement.transaction)?,
+                transaction: context.decode_signed_transaction(&settlement.transaction)?,
                 proof: decode(&settlement.proof)?,
                 certificate: certificate.clone(),
             };

@@ -5,13 +5,14 @@
 //! Neither choice depends on the directory, so a later reader of the entry makes the same one.
 
 use anyhow::{Context, Result, ensure};
+use vatrena_payload::{MAX_EXPANSION_FACTOR, exceeds_expansion_limit};
 use vatrena_payment_file::{
     Decimal, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts,
     ReasonCode, Refusal, TransferIds, format_status_report,
 };
 use vatrena_types::{
-    AccountId, CurrencyCode, Day, Digest, Genesis, IdField, Operation, Outcome, PaymentDetails,
-    PaymentId, ReservationKey, SettlementProof, SettlementReceipt, Transaction,
+    AccountId, CurrencyCode, Day, Digest, Genesis, Height, IdField, Operation, Outcome,
+    PaymentDetails, PaymentId, ReservationKey, SettlementProof, SettlementReceipt, Transaction,
 };
 
 use super::{Agent, Side};
@@ -43,6 +44,7 @@ struct Entry<'a> {
     transaction: &'a Transaction,
     kind: PaymentKind,
     transfer: Transfer,
+    height: Height,
     timestamp_ms: u64,
 }
 
@@ -53,6 +55,7 @@ impl<'a> Entry<'a> {
             transaction,
             kind,
             transfer,
+            height: proof.header.height,
             timestamp_ms: proof.header.timestamp_ms,
         })
     }
@@ -167,6 +170,12 @@ impl Agent<'_> {
         ensure!(
             !transaction.has_unreadable_payload(),
             "the payload cannot be decrypted"
+        );
+        // The work for an entry must be proportional to the bytes that its sender's quota counts.
+        ensure!(
+            !exceeds_expansion_limit(transaction)
+                || !(self.genesis.find_epoch(entry.height).get_rules()).has_version_3(),
+            "the payload is over {MAX_EXPANSION_FACTOR} times the size of its envelope"
         );
         ensure!(
             !transaction.is_instant_payment()

@@ -139,7 +139,7 @@ fn execute_payment(payment: &Payment, outcome: Outcome, is_readable: bool) -> Se
         end_to_end_id: String::new(),
         debtor_name: String::new(),
         attributes: Vec::new(),
-        sealed_payload: vec![1],
+        sealed_payload: vec![1; 8 << 10],
         ..*payment.details.clone()
     };
     let attempt = Attempt {

@@ -2,6 +2,9 @@
 
 use crate::{PaymentDetails, Transaction};
 
+/// The two strings of an attribute, and what the allocator adds to each.
+const ATTRIBUTE_OVERHEAD_BYTES: usize = size_of::<(String, String)>() + 32;
+
 /// What a sealed payload stands for.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Plaintext {
@@ -51,6 +54,35 @@ impl Transaction {
         {
             _ = extension.plaintext.set(plaintext.into());
         }
+    }
+
+    /// Returns an equal transaction that shares no buffer, no decoded details and no plaintext with this one.
+    #[must_use]
+    pub fn copy_undecoded(&self) -> Self {
+        Self::decode(self.bytes.to_vec().into()).expect("these bytes were decoded before")
+    }
+
+    /// Decodes the details of this transaction and of its original. Returns about what they and the attached
+    /// plaintexts take in memory, which the length of the transaction does not bound.
+    pub fn measure_decoded_bytes(&self) -> usize {
+        let Some(details) = self.get_details() else {
+            return 0;
+        };
+        let names = [
+            &details.end_to_end_id,
+            &details.debtor_name,
+            &details.creditor_name,
+        ];
+        let attribute_sizes = (details.attributes.iter())
+            .map(|(name, text)| ATTRIBUTE_OVERHEAD_BYTES + name.len() + text.len());
+        let plaintext_bytes = self.get_plaintext().map_or(0, |plaintext| {
+            self.bytes.len() + plaintext.remittance.len() + plaintext.document.len()
+        });
+        let original_bytes = (self.get_original())
+            .map_or(0, |original| original.transaction.measure_decoded_bytes());
+        (names.into_iter().map(String::len).chain(attribute_sizes)).sum::<usize>()
+            + plaintext_bytes
+            + original_bytes
     }
 
     #[inline]

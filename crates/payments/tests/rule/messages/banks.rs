@@ -34,6 +34,8 @@ pub struct Banks {
     pub forgery: Option<(String, String)>,
     /// Whether the next lookups, from the last element on, get a denial whatever their claim.
     pub denials: RefCell<Vec<bool>>,
+    /// The length of each sealed payload.
+    pub envelope_bytes: usize,
     key: SecretKey,
 }
 
@@ -86,6 +88,7 @@ impl Banks {
             sends_reuse_markers: true,
             forgery: None,
             denials: RefCell::default(),
+            envelope_bytes: 8 << 10,
             key: derive_key("payer"),
         };
         banks.move_bic(0);
@@ -159,7 +162,7 @@ impl Banks {
             debtor_name: String::new(),
             creditor_name: String::new(),
             attributes: Vec::new(),
-            sealed_payload: vec![1],
+            sealed_payload: vec![1; self.envelope_bytes],
             ..*payment.details.clone()
         });
         let transaction = sealed

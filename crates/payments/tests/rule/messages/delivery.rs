@@ -2,9 +2,10 @@
 
 use vatrena_payment_file::MessageType;
 use vatrena_payments::Payment;
-use vatrena_types::{Outcome, ValidatorIndex};
+use vatrena_types::testing::TestNetwork;
+use vatrena_types::{Height, Outcome, ProtocolVersion, ValidatorIndex, VersionedAction};
 
-use super::banks::{Banks, create_plain_payment, get_account};
+use super::banks::{Banks, NOW_MS, create_plain_payment, get_account};
 use super::xml::*;
 
 const AGENTS: [&str; 2] = [BICS[0], BICS[1]];
@@ -528,4 +529,37 @@ fn references_are_delivered_as_in_the_shared_vectors() {
             expected.unwrap_or_default()
         );
     }
+}
+
+#[test]
+fn a_payload_beyond_the_expansion_limit_is_forwarded_only_from_a_block_before_version_3() {
+    let mut banks = Banks::new();
+    // A network that release 0.6.0 has launched.
+    let mut genesis = banks.network.genesis;
+    genesis.version = 5;
+    banks.network = TestNetwork::from_genesis(genesis);
+    let mut payment = create_plain_payment("member-0.EUR", "T1");
+    payment.details.attributes = vec![("note".to_owned(), "x".to_owned()); 1_000];
+    let mut send_payment = |banks: &mut Banks, envelope_bytes| {
+        payment.details.reference = format!("T{}", banks.log.len()).parse().ok();
+        banks.envelope_bytes = envelope_bytes;
+        banks.submit_payment(&payment);
+    };
+    send_payment(&mut banks, 300);
+    let activation = VersionedAction::SetProtocolVersion {
+        version: ProtocolVersion::VERSION_3,
+        min_ready_count: 2,
+    };
+    (banks.network).apply_change(vec![activation.into()], Height(1), NOW_MS);
+    // 4 + 4 + 1,000 * (7 + 64) bytes are 16 times 4,438.
+    for envelope_bytes in [300, 4_437, 4_438] {
+        send_payment(&mut banks, envelope_bytes);
+    }
+    let counts = (banks.log.iter()).map(|receipt| {
+        banks.deliver_receipt(1, receipt)[0]
+            .xml
+            .matches("note")
+            .count()
+    });
+    assert_eq!(Vec::from_iter(counts), [1_000, 0, 0, 1_000]);
 }
