@@ -266,6 +266,9 @@ fn key_and_member_of_an_unreadable_payer_are_found_under_an_id_window() {
         let payment = format!("pay --from {payer} --to bob --amount 1 {options}");
         run_uninformed(&devnet, &config, &payment).assert_exit(0);
     }
+    let options = format!("--reference I-1 --business-date {}", devnet.get_today());
+    let reserve = format!("payment reserve --from dora --to bob --amount 1 --no-wait {options}");
+    run_uninformed(&devnet, &config, &reserve).assert_contains("reserved");
 }
 
 #[test]

@@ -8,11 +8,12 @@ use rand::{
     rngs::SmallRng,
     seq::{IndexedRandom, SliceRandom},
 };
+use tokio::time::Instant;
 use tonic::Code;
-use vatrena_client::{Client, ClientGroup, ClientOptions, NodeError};
+use vatrena_client::{Client, ClientGroup, ClientOptions, Credential, Grant, NodeError};
 use vatrena_types::{
     Day, Digest, FeedSubject, Height, PaymentDetails, RecoveryRecord, SavedCursor, ValidatorIndex,
-    testing::{TestNetwork, parse_account},
+    testing::{TestNetwork, derive_key, parse_account},
 };
 
 use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork, get_unix_time_ms};
@@ -134,6 +135,29 @@ async fn reads_leave_a_validator_that_has_fallen_silent() {
     }
     let unanswered_count = mock.pipeline.unanswered_read_count.load(Ordering::Relaxed);
     assert!(unanswered_count <= READ_COUNT / 4, "{unanswered_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_own_validator_does_not_delay_every_new_payee() {
+    const PAYEE_COUNT: u32 = 20;
+    let mock = MockNetwork::start(3, &[Behavior::Silent]).await;
+    let chain_id = mock.network.committee.get_chain_id();
+    let grant = Grant::create_unrestricted(chain_id, parse_account("member-0"));
+    let credential = Credential::issue_in_memory(grant, &[derive_key("member-0")]);
+    let group = mock.create_group().with_credential(credential);
+    let (client, started_at) = (
+        group.create_client(ClientOptions::default()),
+        Instant::now(),
+    );
+    for index in 0..PAYEE_COUNT {
+        let payee = parse_account(&format!("payee-{index}"));
+        client.find_account_member(payee).await.unwrap().unwrap();
+    }
+    let mean_duration = started_at.elapsed() / PAYEE_COUNT;
+    assert!(
+        mean_duration < Duration::from_millis(500),
+        "{mean_duration:?}"
+    );
 }
 
 #[tokio::test]

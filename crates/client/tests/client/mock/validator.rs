@@ -495,6 +495,7 @@ impl Ledger for MockValidator {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         let member = match self.get_behavior() {
+            Behavior::Silent => std::future::pending().await,
             Behavior::LagExecution if request.get_ref().minimum_height > 1 => {
                 return Err(Status::unavailable("the settled height is 1"));
             }
