@@ -566,9 +566,17 @@ fn a_node_without_its_store_denies_no_lookup_of_a_possible_credit() {
         cluster.stop_node(&name, Signal::TERM);
         cluster.edit_config(&name, |config| config.anonymous_access = false);
     }
-    move_stores(&cluster, ["store", "unmounted"]);
     cluster.start_validators();
     cluster.run_command("balance alice").assert_exit(0);
+    move_stores(&cluster, ["store", "unmounted"]);
+    // A restart empties the caches. Each validator's peer vouches for its disk.
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+        cluster.start_node(&name);
+        cluster
+            .run_command("pay --from alice --to bob --amount 1")
+            .assert_exit(0);
+    }
     let look_up = |options: &str| {
         cluster.run_command(&format!(
             "lookup --member member-0 --config payee.toml {options}"
