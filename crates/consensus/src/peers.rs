@@ -218,14 +218,23 @@ impl Peers {
         self.get_peer(peer).absent_at = Duration::ZERO;
     }
 
+    /// Returns the peers that were not absent at `time`.
+    pub fn list_present(&self, time: Duration) -> ValidatorSet {
+        let peers = ValidatorIndex::enumerate(&self.peers);
+        let present = peers.filter(|(_, state)| state.absent_at > time);
+        present
+            .map(|(peer, _)| peer)
+            .chain(self.connected.iter())
+            .collect()
+    }
+
     /// Returns the peers that were not absent at `interrupted_at`. Their silence counts anew from
     /// `now`, since they could not have reached this validator in between.
     pub fn renew_presence(&mut self, interrupted_at: Duration, now: Duration) -> ValidatorSet {
-        let mut present = self.connected;
-        for (peer, state) in ValidatorIndex::enumerate(&mut self.peers) {
+        let present = self.list_present(interrupted_at);
+        for state in &mut self.peers {
             if state.absent_at > interrupted_at {
                 state.absent_at = now + self.settings.get_absence_timeout();
-                present.insert(peer);
             }
         }
         present

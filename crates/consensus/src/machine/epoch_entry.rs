@@ -11,6 +11,9 @@ use crate::{Config, Event, Now};
 /// then been in the next epoch for more than another Δ.
 pub const MAX_ENTRY_DELTAS: u32 = 12;
 
+/// No Δ makes a peer close a connection after a shorter stall than twice this.
+const MIN_LONG_STALL: Duration = Duration::from_secs(1);
+
 /// What a change does to the connections of a running validator.
 #[derive(Debug, Clone, Copy)]
 pub enum Continuity {
@@ -34,6 +37,18 @@ pub(super) struct EpochHistory {
     pub lost_peers: ValidatorSet,
     /// The highest certified blocks of the last [`MAX_ENTRY_DELTAS`], each with the last time at which it was that.
     samples: VecDeque<(Duration, BlockRef)>,
+    boundary_stall: Option<BoundaryStall>,
+}
+
+/// The stalls that the peers may have seen from a later epoch. If that has a smaller Δ, they have closed their
+/// connections after a stall that is no interruption by this epoch's Δ.
+#[derive(Debug, Clone, Copy, Default)]
+struct BoundaryStall {
+    max_duration: Duration,
+    peers: ValidatorSet,
+    ended_at: Duration,
+    /// The highest certified block at a barrier after the last of them.
+    next_block: Option<BlockRef>,
 }
 
 fn precedes_round(block: BlockRef, other: BlockRef) -> bool {
@@ -64,11 +79,22 @@ impl Consensus {
         let joining_voters = next.committee.list_joining_voters_since(epoch);
         let unchanged_voters = next.committee.get_voters().subtract(&joining_voters);
         next.peers.inherit_presence(&self.peers, unchanged_voters);
+        let (interrupting_stall, shorter_stall) = match self.history.boundary_stall {
+            Some(stall) if stall.max_duration >= next.settings.long_stall => (Some(stall), None),
+            stall => (None, stall),
+        };
+        // The epoch after this one may lower Δ again.
+        next.history.boundary_stall = shorter_stall.map(|stall| BoundaryStall {
+            next_block: None,
+            ..stall
+        });
         // Otherwise an earlier process may have voted in the new epoch, or messages of that epoch are lost.
         let has_recovered_before_boundary = next.committee.get_epoch() == epoch + 1
+            && interrupting_stall.is_none()
             && (self.history.recovered_block).is_some_and(|block| precedes_round(block, boundary));
         let mut lost_peers =
             (self.recovery.as_ref()).map_or_else(ValidatorSet::default, Recovery::list_lost_peers);
+        lost_peers = lost_peers.union(&interrupting_stall.unwrap_or_default().peers);
         if !has_recovered_before_boundary {
             lost_peers = lost_peers.union(&self.history.lost_peers);
         } else if self.recovery.is_none() {
@@ -91,8 +117,29 @@ impl Consensus {
         if let Some(recovery) = &mut next.recovery {
             recovery.set_lost_peers(lost_peers.intersect(&unchanged_voters));
             recovery.overflowed_peers = overflowed_peers;
+            recovery.follows_entry = !self.is_starting()
+                || (self.recovery.as_ref()).is_some_and(|earlier| earlier.follows_entry);
         }
         next
+    }
+
+    /// Records a stall since the input at `previous_time`, or forgets those that have ended before the boundary.
+    pub(super) fn update_boundary_stall(&mut self, previous_time: Duration) {
+        let (now, tip) = (self.clock.now, &self.finality.tip);
+        let duration = now.saturating_sub(previous_time);
+        // A longer stall is an interruption at once.
+        if (MIN_LONG_STALL..self.settings.long_stall).contains(&duration) {
+            let earlier = self.history.boundary_stall.unwrap_or_default();
+            self.history.boundary_stall = Some(BoundaryStall {
+                max_duration: earlier.max_duration.max(duration),
+                peers: earlier.peers.union(&self.peers.list_present(previous_time)),
+                ended_at: now,
+                next_block: None,
+            });
+        }
+        self.history.boundary_stall.take_if(|stall| {
+            !tip.ends_epoch() && stall.next_block.is_some_and(|block| block <= tip.get_ref())
+        });
     }
 
     /// The time of the own finalization proves nothing, since Byzantine validators can delay their commit votes.
@@ -112,6 +159,11 @@ impl Consensus {
             self.get_highest_certified_block(),
             MAX_ENTRY_DELTAS * self.settings.delta,
         );
+        if let Some(stall) = &mut self.history.boundary_stall
+            && stall.ended_at <= started_at
+        {
+            stall.next_block.get_or_insert(block);
+        }
         let samples = &mut self.history.samples;
         samples.pop_back_if(|(_, last_block)| *last_block == block);
         while samples

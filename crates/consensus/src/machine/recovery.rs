@@ -18,6 +18,8 @@ pub(super) struct Recovery {
     /// Whether the validator has also lost its memory.
     is_startup: bool,
     follows_interruption: bool,
+    /// Whether this is the start-up of a validator that has entered the epoch while it was correct, and so still is.
+    pub follows_entry: bool,
     pub nonce: u64,
     started_at: Duration,
     /// By then, a connection that is still open has delivered what waited in its sender's kernel.
@@ -27,8 +29,8 @@ pub(super) struct Recovery {
     expected_peers: ValidatorSet,
     /// The peers whose connections have been open since before the interruption.
     intact_peers: ValidatorSet,
-    /// The expected peers whose messages were lost before a running validator entered the epoch. It was correct
-    /// meanwhile, so its start-up waits for them as S4 does.
+    /// The expected peers whose messages were lost before a running validator entered the epoch, or since. It was
+    /// correct meanwhile, so its start-up waits for them as S4 does.
     lost_peers: ValidatorSet,
     /// The peers of whose echoes before the entry into the epoch only the highest was kept.
     pub overflowed_peers: ValidatorSet,
@@ -47,6 +49,7 @@ impl Recovery {
         Self {
             is_startup,
             follows_interruption: false,
+            follows_entry: false,
             nonce,
             started_at: now,
             drained_at: now,
@@ -161,7 +164,11 @@ impl Consensus {
         if let Some(earlier) = &self.recovery {
             recovery.drained_at = recovery.drained_at.max(earlier.drained_at);
             recovery.intact_peers = earlier.intact_peers;
-            recovery.lost_peers = earlier.lost_peers;
+            recovery.follows_entry = earlier.follows_entry;
+            recovery.lost_peers = match earlier.follows_entry {
+                true => earlier.lost_peers.union(&expected_peers),
+                false => earlier.lost_peers,
+            };
             recovery.overflowed_peers = earlier.overflowed_peers;
             // An input backlog interrupts repeatedly. Answers would add to it, and each interruption
             // invalidates them.

@@ -1,5 +1,7 @@
 //! Rules E5, E8 and E9 of `docs/epochs.md`: when a validator may vote in an epoch that it enters.
 
+use std::time::Duration;
+
 use vatrena_consensus::{Continuity, Input, MAX_ENTRY_DELTAS, Message, Phase, StateSource};
 use vatrena_types::{
     BlockHeader, Change, ChangeAction, ParameterName, ValidatorIndex, VoteSetting,
@@ -201,8 +203,12 @@ fn validator_that_lost_messages_at_the_boundary_abstains() {
 }
 
 /// Returns after how many whole seconds start-up ends if only the first three peers, which may be Byzantine, answer.
-fn measure_startup_s(mut subject: Subject) -> Option<u64> {
-    receive_answers(&mut subject, 3, 1);
+fn measure_startup_s(subject: Subject) -> Option<u64> {
+    measure_startup_with_nonce_s(subject, 1)
+}
+
+fn measure_startup_with_nonce_s(mut subject: Subject, nonce: u64) -> Option<u64> {
+    receive_answers(&mut subject, 3, nonce);
     (0..70).find(|_| {
         subject.advance_time(1_000);
         get_phase(&subject) != Phase::Starting
@@ -218,6 +224,51 @@ fn validator_that_enters_during_a_recovery_waits_for_stalled_peers() {
         measure_startup_s(ending.enter_epoch(keep_connections())),
         Some(66)
     );
+}
+
+/// A validator that has not restarted is correct, so no peer covers for the messages that it loses.
+#[test]
+fn interruption_of_a_late_entry_waits_for_stalled_peers() {
+    let mut ending = EndingEpoch::new(set_interval());
+    ending.subject.advance_time(20 * DELTA_MS);
+    let mut subject = ending.enter_epoch(keep_connections());
+    subject.apply_input(Input::InputInterrupted);
+    assert_eq!(measure_startup_with_nonce_s(subject, 2), Some(66));
+}
+
+/// The peers close a silent connection by the Δ of their own epoch.
+#[test]
+fn stall_at_the_boundary_is_judged_by_the_delta_of_the_next_epoch() {
+    const STALL_MS: u64 = 2_000;
+    for (is_at_boundary, next_long_stall_ms, expected_s) in [
+        (true, STALL_MS, 66),
+        (true, STALL_MS + DELTA_MS, 5),
+        (false, STALL_MS, 5),
+    ] {
+        let network = TestNetwork::with_payment_ids(VALIDATOR_COUNT, None);
+        let index = network.committee.get_leader(6);
+        let mut subject = Subject::with_network(network, index);
+        subject.config.long_stall = Duration::from_millis(2 * STALL_MS);
+        subject.restart_machine();
+        subject.finish_startup(1);
+        subject.activate_view(1);
+        if !is_at_boundary {
+            subject.skip_time(STALL_MS);
+            subject.advance_time(4 * DELTA_MS);
+        }
+        let mut ending = EndingEpoch::lock_boundary(subject, set_interval(), true);
+        ending
+            .subject
+            .skip_time(if is_at_boundary { STALL_MS } else { 0 });
+        ending.subject.advance_time(20 * DELTA_MS);
+        ending.subject.config.long_stall = Duration::from_millis(next_long_stall_ms);
+        let subject = ending.enter_epoch(keep_connections());
+        assert_eq!(
+            measure_startup_s(subject),
+            Some(expected_s),
+            "{is_at_boundary}, {next_long_stall_ms}"
+        );
+    }
 }
 
 fn enter_late_after_overflow() -> Subject {

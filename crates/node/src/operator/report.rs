@@ -174,6 +174,7 @@ impl StatusReport {
             let seconds = now_s.saturating_sub(LATE_LINK_SECONDS)..=now_s;
             let delays = link.sender_delay.summarize_seconds(seconds);
             link.is_connected
+                && link.silence_ms <= 2 * self.delta_ms
                 && 2 * delays.breach_count <= delays.count
                 && member.is_bulk_connected
                 && !member.is_bulk_silent

@@ -17,7 +17,7 @@ impl ControlPlane {
             bytes_per_second,
             burst_bytes,
         } = self.receive_budget;
-        // A change can halve Δ, and so double the rate.
+        // A change can raise a peer's rate, but the gate is filled only at this epoch's budget. Twice that is a margin.
         let duration = 2 * (MAX_ENTRY_DELTAS + 1) * self.delta;
         burst_bytes + (bytes_per_second as f64 * duration.as_secs_f64()) as u64
     }

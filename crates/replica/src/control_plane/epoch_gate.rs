@@ -11,8 +11,11 @@ use vatrena_types::{Committee, MAX_VALIDATORS, ValidatorIndex, ValidatorSet, dec
 
 use super::{ControlChannel, ControlFrame, budget::get_frame_cost};
 
-/// The frames of a peer that is more epochs ahead are dropped.
+/// Of a peer that is more epochs ahead, only summaries are kept.
 const MAX_EPOCH_LEAD: u64 = 8;
+/// A link keeps the summaries of this many lowest epochs, and of as many highest ones. Any epoch between those is
+/// followed by one that has finalized a block, so its safety rests on H2 and on no message.
+const OUTER_SUMMARY_COUNT: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum EarlyEvent {
@@ -158,14 +161,17 @@ impl EpochGate {
             link.epoch = link.epoch.max(decode(&frame.payload).unwrap_or(0));
             return None;
         }
-        if link.epoch <= self.epoch || link.epoch > self.epoch + MAX_EPOCH_LEAD {
+        if link.epoch <= self.epoch {
             return (link.epoch == self.epoch).then_some(frame);
         }
         // The copy releases the buffer of the connection.
         frame.payload = frame.payload.to_vec().into();
         let (epoch, connection) = (link.epoch, link.connection);
-        link.cost_bytes += get_cost(&frame);
-        if link.cost_bytes > capacity_bytes {
+        // A summary is handled after all frames of its epoch, so none may follow it.
+        let is_summarized =
+            epoch > self.epoch + MAX_EPOCH_LEAD || link.overflows.contains_key(&epoch);
+        link.cost_bytes += if is_summarized { 0 } else { get_cost(&frame) };
+        if is_summarized || link.cost_bytes > capacity_bytes {
             let overflow = link.overflows.entry(epoch).or_insert_with(|| Overflow {
                 connection,
                 ..Overflow::default()
@@ -176,6 +182,11 @@ impl EpochGate {
                 && let Ok(message) = Message::decode_bounded(&frame.payload, MAX_VALIDATORS)
             {
                 overflow.summary.add_message(message);
+            }
+            if link.overflows.len() > 2 * OUTER_SUMMARY_COUNT
+                && let Some(&middle_epoch) = link.overflows.keys().nth(OUTER_SUMMARY_COUNT)
+            {
+                link.overflows.remove(&middle_epoch);
             }
         } else {
             link.frames.push(EarlyFrame {
@@ -370,6 +381,33 @@ mod tests {
         let (links, events) = subject.enter_epoch(SET_INTERVAL);
         assert!(links.overflowed_peers.is_empty());
         assert_eq!(events, [EarlyEvent::Frame(create_frame(3))]);
+    }
+
+    #[test]
+    fn summaries_of_the_next_and_of_the_latest_epochs_are_kept_however_far_ahead_a_peer_is() {
+        const LAST_EPOCH: u64 = 40;
+        let mut subject = Subject::new();
+        subject.capacity_bytes = 0;
+        (1..=LAST_EPOCH).for_each(|epoch| _ = subject.receive_frame(epoch, epoch));
+        let kept_epochs = (1..=LAST_EPOCH).filter(|_| {
+            let (links, _) = subject.enter_epoch(SET_INTERVAL);
+            links.overflowed_peers.contains(PEER)
+        });
+        assert_eq!(
+            Vec::from_iter(kept_epochs),
+            Vec::from_iter((1..=8).chain(33..=LAST_EPOCH))
+        );
+    }
+
+    #[test]
+    fn no_frame_overtakes_the_summary_of_its_epoch() {
+        let mut subject = Subject::new();
+        subject.capacity_bytes = get_cost(&create_frame(1));
+        subject.receive_frame(1, 1);
+        subject.receive_frame(2, 2);
+        subject.enter_epoch(SET_INTERVAL);
+        subject.receive_frame(2, 3);
+        assert_eq!(subject.enter_epoch(SET_INTERVAL).1, []);
     }
 
     #[test]

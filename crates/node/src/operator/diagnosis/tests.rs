@@ -504,3 +504,10 @@ fn stop_is_refused_beside_a_silent_bulk_link_or_a_link_that_a_peer_has_just_repo
         assert!(check_planned_stop(&report).is_err(), "fault {index}");
     }
 }
+
+#[test]
+fn control_link_that_delivers_nothing_is_reported_before_it_is_closed() {
+    let mut report = create_report(4);
+    report.control.as_mut().unwrap().links[1].silence_ms = 2 * report.delta_ms + 1;
+    assert_eq!([1, 2].map(|index| report.is_linked(index)), [false, true]);
+}
