@@ -1,14 +1,10 @@
 //! The check before `vatrena member join --first-start`.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use vatrena_client::{
-    Credential, Grant,
-    proto::{GetChangesRequest, RECOVERY_KEY, parse_stated_number},
-    transport::Endpoint,
-};
+use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
 use vatrena_node::{config::NodeDirectory, first_start::has_finalized_block, read_transport_key};
 use vatrena_types::{Genesis, ResultCertificate, Validator, decode};
 
@@ -16,7 +12,15 @@ use crate::output::{Exit, print_diagnostic};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Fails if the node's files or another validator prove that the network has finalized a block.
+/// What a validator offers to show that the network has finalized a block.
+#[derive(Clone, Copy, PartialEq)]
+enum Proof {
+    Absent,
+    Valid,
+    Unverifiable,
+}
+
+/// Fails if the node's files or another validator show that the network has finalized a block.
 pub(super) async fn check_never_finalized(
     directory: &NodeDirectory,
     genesis: &Genesis,
@@ -37,10 +41,23 @@ pub(super) async fn check_never_finalized(
     }))
     .await;
     ensure!(
-        !has_finalized_block(directory)? && answers.iter().all(|(_, answer)| *answer != Some(true)),
+        !has_finalized_block(directory)?
+            && answers
+                .iter()
+                .all(|(_, answer)| *answer != Some(Proof::Valid)),
         "the network has finalized a block, so --first-start could begin a second chain; start the \
          node without it, or if most members have lost their disks, see `vatrena recovery`"
     );
+    if let Some((name, _)) = answers
+        .iter()
+        .find(|(_, answer)| *answer == Some(Proof::Unverifiable))
+    {
+        bail!(
+            "{name} has a finalized block that this genesis file does not verify, as after a recovery, so \
+             --first-start could begin a second chain; see `vatrena recovery`, or stop that node if it is of \
+             another network"
+        );
+    }
     let silent = answers.iter().filter(|(_, answer)| answer.is_none());
     let silent_names = Vec::from_iter(silent.map(|(name, _)| name.as_str()));
     if !silent_names.is_empty() {
@@ -54,34 +71,34 @@ pub(super) async fn check_never_finalized(
     Ok(Exit::Success)
 }
 
-/// Returns true for a verified certificate or change, and false if `validator` has neither. After a recovery that
-/// `genesis` lacks, neither can be verified, so the validator's statement of that recovery counts too.
+/// Returns the kind of the certificate or change that `validator` has.
 async fn fetch_finality_proof(
     genesis: &Genesis,
     validator: &Validator,
     credential: Credential,
-) -> Result<bool> {
+) -> Result<Proof> {
     let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
     // A change may have replaced the validator's key, and its proofs are verified.
     endpoint.unpin_key();
     endpoint.set_credential(credential);
     let mut client = endpoint.connect().await?;
-    let response = (client.get_changes(GetChangesRequest { after_epoch: 0 })).await;
-    let metadata = response
-        .as_ref()
-        .map_or_else(|status| status.metadata(), |response| response.metadata());
-    if parse_stated_number(metadata.as_ref(), RECOVERY_KEY) > 0 {
-        return Ok(true);
-    }
-    let response = response?;
-    if let Some(change) = response.get_ref().changes.first() {
-        genesis.clone().apply_changes(&[decode(change)?])?;
-        return Ok(true);
-    }
-    if response.get_ref().certificate.is_empty() {
-        return Ok(false);
-    }
-    let certificate: Arc<ResultCertificate> = decode(&response.get_ref().certificate)?;
-    certificate.verify_quorum(&genesis.build_committee())?;
-    Ok(true)
+    let response = (client.get_changes(GetChangesRequest { after_epoch: 0 })).await?;
+    let is_valid = match (
+        response.get_ref().changes.first(),
+        &response.get_ref().certificate,
+    ) {
+        (Some(change), _) => {
+            decode(change).is_ok_and(|change| genesis.clone().apply_changes(&[change]).is_ok())
+        }
+        (None, certificate) if certificate.is_empty() => return Ok(Proof::Absent),
+        (None, certificate) => decode::<ResultCertificate>(certificate).is_ok_and(|certificate| {
+            certificate
+                .verify_quorum(&genesis.build_committee())
+                .is_ok()
+        }),
+    };
+    Ok(match is_valid {
+        true => Proof::Valid,
+        false => Proof::Unverifiable,
+    })
 }

@@ -156,17 +156,26 @@ fn first_start_option_is_refused_after_a_recovery_that_the_genesis_file_lacks() 
         decide += &format!(" {name}.report");
     }
     launch.run_command(&decide).assert_exit(0);
-    let _nodes = ["bank-a", "bank-c"].map(|name| {
+    let mut nodes = MEMBERS.map(|name| {
         (launch.run_command(&format!("recovery apply --dir {name} decision"))).assert_exit(0);
         launch.start_node(name)
     });
-    let open = "account open bob --currency EUR --config bank-a/client.toml --timeout 100";
-    launch.run_command(open).assert_exit(0);
-    launch.run_shell("rm -r bank-b/data");
+    // Every proof that the validators then offer is signed for the recovery.
+    let directory = launch.directory.path();
+    let members = MEMBERS.map(|name| (name, format!("{name}/client.toml")));
+    submit_change(
+        directory,
+        &prepare_change(directory, "--quota bank-a=32", &members),
+    );
+    wait_until("the node records the change", || {
+        directory.join("bank-a/known-changes").exists()
+    });
+    nodes[1].stop_with(Signal::TERM);
+    launch.run_shell("rm -rf bank-b/{data,genesis.toml,known-changes,recovery-decision}");
     (launch
         .join_network("bank-b", "--genesis genesis.toml --first-start")
         .assert_exit(1))
-    .assert_contains("the network has finalized a block");
+    .assert_contains("--first-start could begin a second chain");
 }
 
 #[test]

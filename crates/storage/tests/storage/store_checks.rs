@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
-use vatrena_storage::{StoreOwner, TierReport, inspect_store};
+use vatrena_storage::{StoreOwner, TierReport, inspect_store, write_atomically};
 use vatrena_testkit::{MemoryDisk, MemoryStore};
 use vatrena_types::{FinalizedBlock, Height, ValidatorIndex};
 
@@ -81,17 +81,15 @@ fn a_start_that_has_adopted_the_checkpoint_does_not_hide_an_old_disk_from_the_ne
 #[test]
 fn a_power_loss_after_an_upload_leaves_no_old_disk() {
     let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());
-    let disk = create_disk(&blocks);
+    let disk = create_disk(&blocks[..1]);
     disk.remove_tree("/data/blocks").unwrap();
     disk.remove_tree("/data/manifest").unwrap();
     let mut worker = Worker::start(&disk, &store, create_owner(None, "node")).unwrap();
-    for (header, _) in blocks {
-        let block = FinalizedBlock {
-            header,
-            certificate: None,
-        };
-        worker.log.get_block_store().put_block(&block).unwrap();
-    }
+    let block = FinalizedBlock {
+        header: blocks[0].0.clone(),
+        certificate: None,
+    };
+    worker.log.get_block_store().put_block(&block).unwrap();
     *store.unmounting_prefix.lock() = Some("checkpoints/");
     worker.run_rounds(20);
     store.mount_volume();
@@ -166,6 +164,12 @@ fn a_backup_has_no_object_that_was_written_to_an_empty_mount_point() {
     for prefix in ["parts/", "backups/"] {
         let (disk, store) = (create_disk(&blocks), Arc::<MemoryStore>::default());
         cover_blocks(&disk, &blocks);
+        // No later part has the content of this first one.
+        write_atomically(
+            disk.get_path(format!("/data/sequence-index/1-{BLOCK_COUNT}.run")),
+            b"ids",
+        )
+        .unwrap();
         *store.unmounting_prefix.lock() = Some(prefix);
         let mut worker = Worker::start(&disk, &store, create_owner(None, "node")).unwrap();
         while store.unmounting_prefix.lock().is_some() {
