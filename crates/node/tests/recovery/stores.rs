@@ -543,3 +543,33 @@ fn decision_completes_the_directory_of_a_node_that_was_restored_after_it() {
     );
     assert!(crate::has_lost_data(&restored.files));
 }
+
+/// A known issue: the node takes every block up to the last one that its disk lacks from its index or its store.
+#[test]
+#[should_panic(expected = "the decision ends at block 3")]
+fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
+    let (chain, mut nodes) = (create_chain(8), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=3], true);
+    nodes[0].seal_blocks(&chain[3], false);
+    let old_disk = nodes[0].files.disk.copy_disk(0);
+    for heights in [4..=4, 5..=8] {
+        nodes[0].write_blocks(&chain[heights.clone()], true);
+        nodes[0].seal_blocks(&chain[*heights.end()], false);
+    }
+    nodes[0].files.disk = old_disk;
+    nodes[0].write_blocks(&chain[4..=4], false);
+    let lost_name = format!("/{0:012}-{0:012}-", 4);
+    nodes[0]
+        .store
+        .objects
+        .lock()
+        .retain(|name, _| !name.contains(&lost_name));
+    let (decision, abandoned) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    assert_eq!(abandoned.is_empty(), decision.agreed.height == 8);
+    assert!(
+        decision.agreed.height == 8,
+        "the decision ends at block {}",
+        decision.agreed.height
+    );
+}

@@ -84,10 +84,7 @@ impl TierState {
         if self.store_id.is_none() {
             state.adopted_height = stored_height;
         }
-        // No checkpoint says whether the objects that it lists have been written again after a loss.
-        if contents.root != self.contents.root {
-            state.suspect_height = Some(Height(1));
-        }
+        let has_other_root = contents.root != self.contents.root;
         if stored_height >= evicted.height {
             state.contents = contents;
         } else {
@@ -101,6 +98,20 @@ impl TierState {
             .last()
             .map_or(Height(0), |(own, new)| own.last.height.min(new.last.height));
         state.verified_height = self.verified_height.min(common_height);
+        // No checkpoint says whether the objects that it lists have been written again after a loss.
+        if has_other_root {
+            let follows_crash = number == self.checkpoint_number + 1
+                && stored_height >= self.contents.get_sealed_height();
+            let first_height = if follows_crash {
+                common_height + 1
+            } else {
+                Height(1)
+            };
+            state.suspect_height = Some(
+                self.suspect_height
+                    .map_or(first_height, |height| height.min(first_height)),
+            );
+        }
         state
     }
 }
