@@ -76,6 +76,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [How batches reach the disk](segment-writes.md)
 - [The manifest, and the disk behind a trait](manifest.md)
 - [Moving the log to an object store](tiering.md)
+- [Object stores in a recovery, and as evidence of an old disk](stores-in-a-recovery.md)
 - [The (payer, sequence) index](sequence-index.md)
 - [The background scan, and an archive that a restart does not need](background-scan.md)
 

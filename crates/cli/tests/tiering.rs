@@ -567,6 +567,10 @@ fn a_node_without_its_store_denies_no_lookup_of_a_possible_credit() {
         cluster.edit_config(&name, |config| config.anonymous_access = false);
     }
     cluster.start_validators();
+    for name in cluster.list_validators() {
+        cluster.wait_for_report(&name, "its start", |_| true);
+        (cluster.run_command(&format!("store confirm-disk --dir {name}"))).assert_exit(0);
+    }
     cluster.run_command("balance alice").assert_exit(0);
     move_stores(&cluster, ["store", "unmounted"]);
     // A restart empties the caches. Each validator's peer vouches for its disk.
