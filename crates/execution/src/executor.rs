@@ -222,19 +222,12 @@ impl Executor {
         let executions =
             checked.execute_transactions(ledger, certified_outcomes, timestamp_ms, used_ids);
         let genesis = self.context.get_genesis();
-        let mut executed_bytes = self.shared.executed_bytes.lock();
-        executed_bytes.resize(genesis.count_volume_holders(), 0);
-        for (transaction, execution) in transactions.iter().zip(&executions) {
-            // Any validator can order further copies of a payment, so duplicates are not its member's volume.
-            if let Some(index) = execution.consumer
-                && !execution.outcome.is_duplicate()
-            {
-                let role = ledger.get_accounts()[index as usize].role;
-                executed_bytes[genesis.get_volume_holder(role)] +=
-                    transaction.get_bytes().len() as u64;
-            }
-        }
-        drop(executed_bytes);
+        (self.shared.volume.lock()).add_batch(
+            (ledger, &genesis),
+            block.height,
+            transactions,
+            &executions,
+        );
         self.transaction_count += transactions.len() as u32;
         let outcomes: Vec<_> = executions
             .iter()

@@ -38,6 +38,7 @@ mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod volume;
 
 use std::{
     fs::File,
@@ -93,8 +94,7 @@ struct Shared {
     is_snapshot_requested: AtomicBool,
     /// See [`Settlements::needs_result_records`].
     needs_result_records: AtomicBool,
-    /// Per member and then for all issuers, for the API's quotas.
-    executed_bytes: Mutex<Vec<u64>>,
+    volume: Mutex<volume::VolumeMeter>,
     workers: Workers,
     unhashed_checkpoint_count: AtomicUsize,
     snapshot_versions: Mutex<SnapshotVersions>,
@@ -184,7 +184,7 @@ pub fn start_threads(
         backlog: Backlog::default(),
         is_snapshot_requested: AtomicBool::new(false),
         needs_result_records: AtomicBool::new(false),
-        executed_bytes: Mutex::new(vec![0; membership.genesis.count_volume_holders()]),
+        volume: Mutex::default(),
         workers,
         unhashed_checkpoint_count: AtomicUsize::new(0),
         snapshot_versions: Mutex::default(),

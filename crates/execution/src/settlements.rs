@@ -14,7 +14,9 @@ use vatrena_storage::{
     FinalizedLog, LanePosition, LogError, ResultStore,
     sequence_index::{Key, Position, SequenceIndex},
 };
-use vatrena_types::{AccountProof, Batch, Claim, Day, Height, SettlementReceipt, Transaction};
+use vatrena_types::{
+    AccountProof, Batch, Claim, Day, Height, Outcome, SettlementReceipt, Transaction,
+};
 
 use super::{ExecutionContext, Shared, claims::BlockClaims};
 
@@ -190,7 +192,18 @@ impl Settlements {
     /// Returns the size of the authorized transactions executed since the process started, by
     /// [`vatrena_types::Genesis::get_volume_holder`].
     pub fn list_executed_bytes(&self) -> Vec<u64> {
-        self.shared.executed_bytes.lock().clone()
+        self.shared.volume.lock().total_bytes.clone()
+    }
+
+    /// Returns whether [`Self::list_executed_bytes`] may omit `transaction`, of the recent block at `height`, since
+    /// its signer was frozen.
+    pub fn has_frozen_signer(
+        &self,
+        transaction: &Transaction,
+        outcome: Outcome,
+        height: Height,
+    ) -> bool {
+        (self.shared.volume.lock()).has_frozen_signer(transaction, outcome, height)
     }
 
     /// Returns `None` if the stored batch does not match the block's results.

@@ -9,7 +9,7 @@ use vatrena_payment_file::MessageType;
 use vatrena_payments::OutgoingMessage;
 use vatrena_types::{FeedCursor, FeedPartition, Genesis, PartitionKey, SettlementReceipt};
 
-const MAX_CACHED_BYTES: usize = 64 << 20;
+const MAX_CACHED_BYTES: usize = 48 << 20;
 const MAX_PAGE_ENTRIES: usize = 2_000;
 const MAX_PAGE_BYTES: usize = 4 << 20;
 
@@ -194,7 +194,7 @@ mod tests {
     #[test]
     fn pages_continue_without_a_gap_and_an_evicted_cursor_is_not_served() {
         let create_cursor = |height| FeedCursor::from_height(Height(height));
-        let json = Bytes::from(vec![b'0'; 1 << 20]);
+        let json = Bytes::from(vec![b'0'; MAX_CACHED_BYTES / 64]);
         let create_entry = |height| Entry {
             position: create_cursor(height),
             partition_key: PartitionKey(height as u16),

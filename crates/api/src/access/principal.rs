@@ -16,6 +16,7 @@ use vatrena_types::{
 };
 
 use crate::access::{
+    exemptions::Exemptions,
     permits::AssertionPermits,
     quota::{Charge, Exhaustion, SubmitterQuota},
 };
@@ -31,6 +32,7 @@ pub(crate) struct Member {
     pub feed_permits: AssertionPermits,
     pub head_permits: AssertionPermits,
     pub(super) quota: SubmitterQuota,
+    pub(super) window_exemptions: Mutex<Exemptions>,
 }
 
 /// One certificate of a credential, or one anonymous connection.
@@ -216,6 +218,22 @@ impl Principal {
     /// Returns the member whose quotas apply to the principal's submissions, unless it is anonymous.
     pub fn get_charged_member(&self) -> Option<ValidatorIndex> {
         self.credential.as_ref().map(|_| self.member.index)
+    }
+
+    /// Returns whether `transaction` may exceed the admission windows. It needs the administrative key of the
+    /// credential's own member.
+    pub fn admit_window_exemption(&self, now: Duration, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
+        self.credential.as_ref().is_some_and(|credential| {
+            body.payer == credential.certificate.get_grant().member
+                && body.key == *credential.verified_key.lock()
+                && body.expires_at_ms >= get_unix_time_ms()
+                && (self.member.window_exemptions.lock()).admit_transaction(
+                    now,
+                    transaction,
+                    || self.verify_exemption(now, transaction),
+                )
+        })
     }
 
     /// Verifies a transaction that is exempt from a quota. Returns false without a verification if the

@@ -26,6 +26,7 @@ use vatrena_types::{
 
 use crate::{
     access::{
+        exemptions::Exemptions,
         permits::AssertionPermits,
         principal::{CredentialState, CredentialUsage, Member, Principal, check_expiry},
         quota::SubmitterQuota,
@@ -139,6 +140,7 @@ impl Principals {
                 feed_permits: AssertionPermits::default(),
                 head_permits: AssertionPermits::default(),
                 quota: SubmitterQuota::create_for_member(member_count),
+                window_exemptions: Exemptions::create_for_windows().into(),
             })
         };
         self.members

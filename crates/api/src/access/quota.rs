@@ -2,11 +2,11 @@
 //!
 //! | Quota | Counts | Held by |
 //! |---|---|---|
-//! | Volume | Executed transactions, through whichever validator they entered | The payer's member |
+//! | Volume | Executed transactions, through whichever validator they entered, and one answer to each reservation | The payer's member |
 //! | Disk share | The same over about a day and not evicted, against the free space of this node's disk | The payer's member |
-//! | | Also the stored transactions that consumed no claim, as if every validator had as many as this one | The submitting member |
+//! | | Also the stored transactions that consumed no claim or have a frozen signer, as if every validator had as many as this one | The submitting member |
 //! | Copies | Duplicates stored by this validator, and transactions whose sequence another one consumed after their screening | The submitting member |
-//! | Failures | Transactions stored by this validator that did not settle, unless they count as copies | The submitting credential and its member |
+//! | Failures | Transactions stored by this validator that were expected to fail, or count neither as volume nor as copies | The submitting credential and its member |
 //! | Invalid signatures | Those that this validator found | The submitting credential and its member |
 
 use std::{sync::Arc, time::Duration};
@@ -250,8 +250,8 @@ impl VolumeQuotas {
         }
     }
 
-    /// Charges a stored transaction that consumed no claim to the disk share of `submitter`. Anyone can
-    /// name any payer in such a transaction, and only the validator that admitted it knows who sent it.
+    /// Charges a stored transaction that consumed no claim, or whose signer was frozen, to the disk share of
+    /// `submitter`. The payer's member cannot prevent such a transaction, and only the validator that admitted it knows who sent it.
     pub fn record_unconsumed(&self, submitter: ValidatorIndex, size_bytes: usize) {
         self.quotas.lock()[submitter].unconsumed_bytes += size_bytes as f64;
     }

@@ -7,15 +7,23 @@ use vatrena_proto::{self as proto, MAX_ACCOUNT_MEMBER_NAMES, Scope};
 use vatrena_types::{AccountId, Digest, Height, NameError, Role};
 
 use crate::reads::call::Read;
+use crate::transport::buffers::{Charge, ConnectionBuffers};
 
 const ABSENT: i32 = -1;
 /// Bounds how long one call keeps the executor from the ledger.
 const NAMES_PER_LOCK: usize = 64;
 
+/// A name takes up to twelve times its encoding. A queued read holds the charge even after its call is cancelled.
+struct ChargedNames {
+    names: Vec<AccountId>,
+    _charge: Charge,
+}
+
 impl Read<'_> {
     pub async fn read_account_members(
         &self,
-        request: &proto::GetAccountMembersRequest,
+        request: proto::GetAccountMembersRequest,
+        buffers: &Arc<ConnectionBuffers>,
     ) -> Result<proto::GetAccountMembersResponse, Status> {
         if !self.principal.has_scope(Scope::Submit) && !self.principal.has_scope(Scope::ReadAll) {
             return Err(self.principal.deny_read("the members of accounts"));
@@ -26,9 +34,17 @@ impl Read<'_> {
                 "names has {name_count} entries, expected at most {MAX_ACCOUNT_MEMBER_NAMES}"
             )));
         }
-        let names: Result<Arc<[AccountId]>, NameError> =
-            request.names.iter().map(|name| name.parse()).collect();
-        let names = names.map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let mut names = Vec::with_capacity(name_count);
+        for name in request.names {
+            names.push(
+                name.parse()
+                    .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?,
+            );
+        }
+        let names = Arc::new(ChargedNames {
+            names,
+            _charge: Charge::new(buffers, name_count * size_of::<(AccountId, i32)>()),
+        });
         let mut members = self.look_up_members(names.clone()).await?;
         if members.contains(&ABSENT) {
             self.wait_for_certification(Height(request.minimum_height))
@@ -72,8 +88,9 @@ impl Read<'_> {
         })
     }
 
-    async fn look_up_members(&self, names: Arc<[AccountId]>) -> Result<Vec<i32>, Status> {
+    async fn look_up_members(&self, charged: Arc<ChargedNames>) -> Result<Vec<i32>, Status> {
         let read = self.api.read_pool.run_read(self.principal, move |api, _| {
+            let names = &charged.names;
             let mut members = Vec::with_capacity(names.len());
             for chunk in names.chunks(NAMES_PER_LOCK) {
                 api.settlements.read_ledger(|ledger| {

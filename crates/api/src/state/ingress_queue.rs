@@ -95,7 +95,7 @@ impl IngressQueue {
         let (count, size_bytes) = (state.entries.len(), state.size_bytes);
         let fill = (count as f32 / MAX_QUEUED_TRANSACTIONS as f32)
             .max(size_bytes as f32 / MAX_QUEUED_BYTES as f32);
-        if fill >= 1.0 {
+        if fill >= 1.0 && !ticket.is_exempt {
             return Err(refuse_as_overloaded(format!(
                 "{count} transactions of {size_bytes} bytes wait for signature verification"
             )));

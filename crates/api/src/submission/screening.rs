@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
 use vatrena_proto::{Refusal, RefusalCause};
 use vatrena_runtime::get_unix_time_ms;
@@ -16,6 +15,7 @@ use vatrena_types::{DEFAULT_MAX_ACCOUNTS, Operation, Outcome, Role, Transaction}
 
 use crate::{
     access::{
+        exemptions::Exemptions,
         principal::Principal,
         quota::{Charge, VolumeExhaustion},
     },
@@ -25,17 +25,12 @@ use crate::{
 
 /// The executor waits for the ledger's lock during the forecasts of this many transactions.
 const LOCKED_GROUP_SIZE: usize = 256;
-/// Revocations that a member may send beyond its quotas, which a stolen credential can exhaust.
-const REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
-/// Bytes of approvals of changes, freezes and key replacements that a member may send beyond its quotas.
-/// A customer can exhaust those through a Byzantine lane, and the member must be able to stop both.
-/// The member can use this at every validator, also on a full disk, so the sustained rate is low.
-const ADMINISTRATION_LIMIT: RateLimit = RateLimit::per_second(16, 128 << 10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Forecast {
     /// An executed transaction has consumed its sequence or one of its ids.
     Replay,
+    /// It would consume no claim, or its signer is frozen. Only the submitter is charged for it.
     Unauthorized,
     /// The network has no directory, so the ledger would let the member's state grow without bound.
     OverDefaultLimit,
@@ -44,13 +39,9 @@ enum Forecast {
     /// Its UUID is used in another encoding or field, and protocol version 2 would pay it again.
     UnprotectedUuid,
     /// It has a used id and no own receipt. It counts as a copy, or as a failure if those are scarce.
-    Duplicate {
-        payer: Role,
-    },
+    Duplicate { payer: Role },
     /// A duplicate that makes its ids last longer, which only its execution can do. It counts as a copy.
-    Renewal {
-        payer: Role,
-    },
+    Renewal { payer: Role },
     Authorized {
         payer: Role,
         is_failure_expected: bool,
@@ -84,15 +75,14 @@ pub(crate) enum Signatures {
 }
 
 pub(crate) struct Screener {
-    revocation_limiters: Vec<RateLimiter>,
-    administration_limiters: Vec<RateLimiter>,
+    /// By the payer's member.
+    exemptions: Vec<Exemptions>,
 }
 
 impl Screener {
     pub fn new(member_count: usize) -> Self {
         Self {
-            revocation_limiters: vec![RateLimiter::new(REVOCATION_LIMIT); member_count],
-            administration_limiters: vec![RateLimiter::new(ADMINISTRATION_LIMIT); member_count],
+            exemptions: Vec::from_iter((0..member_count).map(|_| Exemptions::create_for_quotas())),
         }
     }
 
@@ -172,7 +162,6 @@ impl Screener {
     }
 
     /// Returns whether a member's transaction is admitted although a quota or the disk refuses it.
-    /// A forgery must not use the allowance, so this verifies the signature itself.
     fn admit_exemption(
         &mut self,
         principal: &Principal,
@@ -187,23 +176,8 @@ impl Screener {
         else {
             return false;
         };
-        let (limiter, token_count) = match transaction.get_body().operation {
-            Operation::RevokeCredential { .. } if transaction.get_remittance().is_empty() => {
-                (&mut self.revocation_limiters[member], 1)
-            }
-            Operation::ApproveChange
-            | Operation::ApproveExtendedChange
-            | Operation::ApproveVersionedChange
-            | Operation::SetFrozen { .. }
-            | Operation::RotateKey { .. } => (
-                &mut self.administration_limiters[member],
-                transaction.get_bytes().len() as u64,
-            ),
-            _ => return false,
-        };
-        limiter.get_available_tokens(now) >= token_count
-            && principal.verify_exemption(now, transaction)
-            && limiter.try_consume_tokens(now, token_count)
+        let verify_signature = || principal.verify_exemption(now, transaction);
+        self.exemptions[member].admit_transaction(now, transaction, verify_signature)
     }
 }
 
@@ -328,6 +302,9 @@ fn forecast_outcome(
             Forecast::OverDefaultLimit
         }
         Ok(_) if ledger.is_unprotected_credit(transaction) => Forecast::UnprotectedCredit,
+        Ok(index) if ledger.get_accounts()[index as usize].status.is_frozen() => {
+            Forecast::Unauthorized
+        }
         Ok(index) => {
             let payer = &ledger.get_accounts()[index as usize];
             Forecast::Authorized {
@@ -339,16 +316,14 @@ fn forecast_outcome(
     }
 }
 
-/// Recognizes the usual rejections. Any other is charged once it has happened.
+/// Recognizes the usual rejections that no other member can cause.
 fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Transaction) -> bool {
     match transaction.get_body().operation {
         Operation::Pay { payee, amount, .. }
         | Operation::Reserve { payee, amount, .. }
         | Operation::Return { payee, amount, .. } => {
             let funds = payer.get_available_balance() + i128::from(payer.credit_limit);
-            (1..=funds).contains(&amount.into())
-                && !payer.status.is_frozen()
-                && ledger.find_account(&payee).is_some()
+            (1..=funds).contains(&amount.into()) && ledger.find_account(&payee).is_some()
         }
         Operation::RevokeCredential { serial } => {
             matches!(payer.role, Role::Member { member } if ledger.can_add_revocation(member, serial))
@@ -412,20 +387,6 @@ mod tests {
             let forecast = forecast_outcome(&ledger, &ticket, &payment, 2, &used_ids);
             assert_eq!(forecast, expected);
         }
-    }
-
-    #[test]
-    fn exempt_administration_stores_less_than_2_mib_a_day() {
-        const FREEZE_BYTES: u64 = 170;
-        let mut screener = Screener::new(1);
-        let limiter = &mut screener.administration_limiters[ValidatorIndex(0)];
-        let mut stored_bytes = 0;
-        for now in (0..24 * 3_600).map(Duration::from_secs) {
-            while limiter.try_consume_tokens(now, FREEZE_BYTES) {
-                stored_bytes += FREEZE_BYTES;
-            }
-        }
-        assert!(stored_bytes < 2 << 20, "{stored_bytes} bytes are exempt");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::time::Instant;
 use vatrena_proto::{CertificateKind, Settlement, submit_response::Event};
-use vatrena_types::{Outcome, SettlementReceipt, Transaction, encode};
+use vatrena_types::{Height, Outcome, SettlementReceipt, Transaction, encode};
 
 use crate::{
     access::{principal::Principal, quota::Charge},
@@ -73,7 +73,7 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
         let now = api.principals.get_time();
         let outcomes = batch.get_transactions().iter().zip(prover.get_outcomes());
         for (ticket, (transaction, &outcome)) in tickets.iter().zip(outcomes) {
-            charge_outcome(api, ticket, now, transaction.get_bytes().len(), outcome);
+            charge_outcome(api, ticket, now, transaction, (outcome, height));
         }
         for (index, ticket) in tickets
             .into_iter()
@@ -157,34 +157,44 @@ async fn answer_lookups(api: Arc<ApiState>, group: Vec<(Lookup, Ticket)>) {
         .for_each(|(ticket, answer)| ticket.push_response(answer));
 }
 
-/// Charges a transaction that did not settle to its submitter, unless screening has done so.
+/// Charges a transaction that is no member's volume to its submitter, unless screening has done so.
+///
+/// Any other rejection is no failure unless screening expected it. Another bank can cause it at will, with a freeze
+/// or a short deadline, and the volume quota bounds it like a payment that settles.
 fn charge_outcome(
     api: &ApiState,
     ticket: &Ticket,
     now: Duration,
-    size_bytes: usize,
-    outcome: Outcome,
+    transaction: &Transaction,
+    (outcome, height): (Outcome, Height),
 ) {
-    if (!outcome.consumes_sequence() || outcome.is_duplicate())
-        && let Some(member) = ticket.session.principal.get_charged_member()
-    {
+    let principal = &ticket.session.principal;
+    let Some(member) = principal.get_charged_member() else {
+        return;
+    };
+    let size_bytes = transaction.get_bytes().len();
+    let is_volume = outcome.consumes_sequence()
+        && !outcome.is_duplicate()
+        && !api
+            .settlements
+            .has_frozen_signer(transaction, outcome, height);
+    if !is_volume {
         api.volume_quotas.record_unconsumed(member, size_bytes);
-        if matches!(
-            outcome,
-            Outcome::SequenceUsed | Outcome::IdUsed | Outcome::Duplicate(_)
-        ) && !ticket.is_failure_charged
-            && api.volume_quotas.try_charge_copy(now, member, size_bytes)
+    }
+    let charge = match (outcome, ticket.is_failure_charged) {
+        (Outcome::Settled | Outcome::Reserved | Outcome::Voided, true) if is_volume => {
+            Charge::FailureRefund(size_bytes)
+        }
+        (_, true) => return,
+        (Outcome::SequenceUsed | Outcome::IdUsed | Outcome::Duplicate(_), false)
+            if api.volume_quotas.try_charge_copy(now, member, size_bytes) =>
         {
             return;
         }
-    }
-    let charge = match (outcome, ticket.is_failure_charged) {
-        (Outcome::Settled | Outcome::Reserved | Outcome::Voided, true) => {
-            Charge::FailureRefund(size_bytes)
-        }
+        // Without its approval, an issuer's transaction is not authorized.
+        _ if !is_volume || outcome == Outcome::NotApproved => Charge::Failure(size_bytes),
         (Outcome::Settled | Outcome::Reserved, false) => Charge::SettledCredit(size_bytes),
-        (_, true) | (Outcome::Voided, _) => return,
-        (_, false) => Charge::Failure(size_bytes),
+        _ => return,
     };
-    ticket.session.principal.apply_charge(now, charge);
+    principal.apply_charge(now, charge);
 }

@@ -249,11 +249,8 @@ impl FeedReader {
         // A node could hold a reader back with short or old pages, so it keeps one only for a bounded time.
         let age_ms = get_unix_time_ms().saturating_sub(page.get_last_assertion().timestamp_ms);
         let is_current = page.is_at_node_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY;
-        let entry_sizes = page
-            .entries
-            .iter()
-            .map(|entry| entry.transaction.get_bytes().len());
-        let is_large = !page.is_at_node_head() && entry_sizes.sum::<usize>() >= LARGE_PAGE_BYTES;
+        let is_large =
+            !page.is_at_node_head() && page.count_transaction_bytes() >= LARGE_PAGE_BYTES;
         let behind_since = self.behind_since.unwrap_or(started_at);
         let is_overdue = behind_since.elapsed() >= self.catch_up_duration;
         let is_catching_up = !is_current && (is_large || was_buffered) && !is_overdue;

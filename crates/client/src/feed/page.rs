@@ -71,6 +71,13 @@ impl FeedPage {
         self.next_cursor.height > self.get_last_assertion().height
     }
 
+    pub(super) fn count_transaction_bytes(&self) -> usize {
+        let transactions = self.entries.iter().map(|entry| &entry.transaction);
+        transactions
+            .map(|transaction| transaction.get_bytes().len())
+            .sum()
+    }
+
     /// Appends the page that follows this one.
     pub(super) fn append_page(&mut self, page: Self) {
         self.entries.extend(page.entries);

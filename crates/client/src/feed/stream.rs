@@ -20,6 +20,8 @@ use crate::{
 /// The pages that are received but not yet read are bounded by count and by their encoded size.
 const MAX_BUFFERED_PAGE_COUNT: usize = 64;
 const MAX_BUFFERED_BYTES: usize = 2 * MAX_FEED_PAGE_BYTES;
+/// A page that the reader has taken no longer counts as buffered, so none is appended beyond this size.
+const MAX_JOINED_BYTES: usize = 2 << 20;
 
 struct BufferedPage {
     entry_count: usize,
@@ -73,6 +75,9 @@ impl FeedStream {
         };
         // The count is bounded, since a node can send pages as fast as this loop takes them.
         for _ in 0..MAX_BUFFERED_PAGE_COUNT {
+            if page.count_transaction_bytes() >= MAX_JOINED_BYTES {
+                break;
+            }
             let max_entry_count = MAX_FEED_PAGE_ENTRIES - page.entries.len();
             match self.receive_single_page(max_entry_count).now_or_never() {
                 Some(Ok(Some(next_page))) => page.append_page(next_page),

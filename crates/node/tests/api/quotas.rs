@@ -9,8 +9,9 @@ use vatrena_client::{
 };
 use vatrena_node::config::NodeConfig;
 use vatrena_types::{
-    CommitReceipt, Operation, Outcome, PaymentDetails, Transaction, TransactionBody, decode,
-    testing::derive_key,
+    CommitReceipt, Operation, Outcome, PaymentDetails, ReasonCode, ReservationKey, Transaction,
+    TransactionBody, ValidatorIndex, decode,
+    testing::{derive_key, parse_account},
 };
 
 use crate::cluster::{Cluster, OPENING_BALANCE, VALIDATOR_COUNT, submit_directly, wait_for_value};
@@ -358,4 +359,129 @@ async fn payments_that_wait_behind_a_refusal_report_its_cause() {
         error = submit_payment(1, 600_000) => panic!("{error}"),
         () = find_unsent_payment => {}
     }
+}
+
+/// Signs an `operation` of 60 kB, whose id is in the namespace of `member`.
+fn sign_large_operation(
+    cluster: &Cluster,
+    (member, signer): (u16, &str),
+    index: u64,
+    operation: Operation,
+) -> Transaction {
+    let body = TransactionBody {
+        operation,
+        ..*cluster.network.sign_payment(signer, 0, "bob", 1).get_body()
+    };
+    let details = PaymentDetails {
+        member: ValidatorIndex(member),
+        namespace: operation.get_namespace().unwrap_or_default(),
+        reference: format!("ID-{index}").parse().ok(),
+        ..PaymentDetails::default()
+    };
+    Transaction::sign_with_details(body, Some(&details), &[7; 60_000], &derive_key(signer)).unwrap()
+}
+
+fn create_freeze(account: &str, is_frozen: bool) -> Operation {
+    let account = parse_account(account);
+    Operation::SetFrozen { account, is_frozen }
+}
+
+/// Returns the number of settlements, and the messages of the refusals.
+async fn count_settlements(
+    rpc_client: &mut RpcClient,
+    transactions: &[Transaction],
+) -> (usize, String) {
+    let (mut count, mut messages) = (0, String::new());
+    for event in submit_directly(rpc_client, transactions).await.concat() {
+        match event {
+            Event::Settlement(_) => count += 1,
+            Event::Refusal(refusal) => messages += &refusal.message,
+            _ => {}
+        }
+    }
+    (count, messages)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failures_that_another_bank_can_cause_use_no_quota_of_failures() {
+    let cluster = Cluster::start().await;
+    cluster.open_account("member-1", 1, "carol").await;
+    (cluster.settle_operation("member-1", 2, create_freeze("carol", true))).await;
+    let late_answer = Operation::Accept {
+        payment: ReservationKey([1; 16]),
+    };
+    let payment_to_frozen_payee = cluster.network.sign_payment("alice", 0, "carol", 1);
+    let mut indexes = 0..;
+    for operation in [late_answer, payment_to_frozen_payee.get_body().operation] {
+        let (mut rpc_client, mut total_count) = (cluster.connect_directly(0).await, 0);
+        // The credential's burst is 280 of these.
+        wait_for_value("450 transactions have failed", async || {
+            let sign_next = |index| sign_large_operation(&cluster, (0, "alice"), index, operation);
+            let transactions = Vec::from_iter(indexes.by_ref().take(50).map(sign_next));
+            let (count, messages) = count_settlements(&mut rpc_client, &transactions).await;
+            assert!(!messages.contains("do not settle"), "{operation:?}");
+            total_count += count;
+            (total_count >= 450).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_account_uses_the_quota_of_its_submitter_and_not_of_its_member() {
+    let cluster = Cluster::start_with_config(NodeConfig {
+        member_quota_mib_s: 1,
+        ..NodeConfig::default()
+    })
+    .await;
+    (cluster.settle_operation("member-0", 3, create_freeze("alice", true))).await;
+    let void = Operation::Void {
+        reason: ReasonCode::NARRATIVE,
+    };
+    let (mut indexes, mut sequences) = (0.., 1..);
+    let mut own_client = cluster.connect_directly(0).await;
+    // Each credential stores 8 MiB, and the burst of the volume quota is 10 MiB.
+    for member in ["member-1", "member-2", "member-1", "member-2"] {
+        let credential = cluster.issue_credential(member, &[Scope::Submit]);
+        let mut rpc_client = cluster.connect_with(0, &credential).await;
+        wait_for_value("the submitter's quota is exhausted", async || {
+            let sign_void = |index| sign_large_operation(&cluster, (0, "alice"), index, void);
+            let voids = Vec::from_iter(indexes.by_ref().take(50).map(sign_void));
+            let (_, messages) = count_settlements(&mut rpc_client, &voids).await;
+            let payment = (cluster.network).sign_payment("bob", sequences.next()?, "bob", 1);
+            let (_, own_messages) = count_settlements(&mut own_client, &[payment]).await;
+            assert!(!own_messages.contains("member_quota"), "{own_messages}");
+            messages.contains("do not settle").then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_an_exempt_transaction_leave_the_allowance_to_its_member() {
+    let mut cluster = Cluster::start().await;
+    cluster.edit_config(0, |config| config.min_free_disk_mib = Some(1 << 40));
+    cluster.restart_nodes();
+    wait_for_value("the node reports its disk", async || {
+        let status = cluster.client.get_status(0).await.ok()?;
+        (status.refusal?.message.contains("nearly full") && status.is_current).then_some(())
+    })
+    .await;
+    let connect_as = async |member| {
+        let credential = cluster.issue_credential(member, &Scope::ALL);
+        let endpoint = cluster.create_endpoint(0, Some(&credential));
+        endpoint.connect().await.unwrap()
+    };
+    // The allowance has room for 13 of these.
+    let sign_approval = |sequence| {
+        let approval =
+            (cluster.network).sign_operation("member-0", sequence, Operation::ApproveChange);
+        Transaction::sign_body(*approval.get_body(), &[7; 9_800], &derive_key("member-0")).unwrap()
+    };
+    submit_directly(
+        &mut connect_as("member-1").await,
+        &vec![sign_approval(3); 20],
+    )
+    .await;
+    wait_for_settlement(&mut connect_as("member-0").await, sign_approval(4)).await;
 }
