@@ -17,6 +17,10 @@ expected failures, which would have ended a rerun with `not_sent`.
 
 A network without a window orders no renewal, so the default network stores no rerun.
 
+Below `min_free_disk_mib`, a renewal is refused, so a rerun on a later day is unknown where 0.6.0 reported it as settled. Answering from the log would report a
+sending that has renewed nothing, which is the first bug again, and would keep the client from a validator with space. Storing it would let reruns fill the reserve.
+Lookups and dry runs still give the status.
+
 **What remains.** The client gets the first receipt either way, so it cannot tell whether a node has ordered the renewal. A Byzantine validator, or one of
 0.6.0, can omit it. The id then lasts W days after the previous sending. To close that, an answer would need the renewal's receipt, which clients of 0.6.0
 reject as a false holder. Asking f + 1 validators instead would multiply the load of each later rerun by 32 on 64 validators. The expected failure

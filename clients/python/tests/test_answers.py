@@ -80,6 +80,35 @@ def test_a_holder_that_one_node_omits_comes_from_another(
         assert send_payment(client, devnet, "1", PaymentDetails(0, uuid.uuid4(), "A")).is_settled
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it claims nothing after its expiry")
+def test_expired_transaction_renews_its_ids(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
+    genesis_path, get_time = tmp_path / "genesis.toml", time.time
+
+    def advance_to_day(day: int) -> None:
+        shift_child_clocks(monkeypatch, day * 86_400)
+        monkeypatch.setattr(time, "time", lambda: get_time() + day * 86_400)
+        confirmation = [binary, "member", "confirm-clock", "--dir=validator-0"]
+        subprocess.run(confirmation, cwd=tmp_path, check=True)
+
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        signed = send_payment(client, tmp_path, "1", details, first_date).receipt.transaction
+    advance_to_day(2)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        client.submit_transactions([signed])
+    advance_to_day(3)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        with contextlib.suppress(WithheldError):
+            send_payment(client, tmp_path, "1", details, first_date + timedelta(days=3))
+        balance = client.get_balance("bob")
+    assert balance == 1_000_001
+
+
 def test_a_rejection_before_the_horizon_does_not_hide_a_later_payment(
     binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -23,6 +23,17 @@ def test_rules_follow_from_the_changes(vector: dict[str, Any]) -> None:
     assert list(map(str, horizons)) == vector["claim_horizons"]
 
 
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("from version 1 to 3", date(2024, 10, 6)), ("activated", date(2024, 10, 4))],
+)
+def test_follow_up_is_dated_later_only_if_version_3_has_ended_version_1(
+    name: str, expected: date
+) -> None:
+    (vector,) = (vector for vector in VECTORS["histories"] if vector["name"] == name)
+    assert Genesis.parse_toml(vector["toml"]).select_follow_up_date(date(2024, 10, 4)) == expected
+
+
 def test_outdated_client_names_the_version_that_it_lacks() -> None:
     with pytest.raises(UnsupportedProtocolError, match="epoch 1 requires protocol 7"):
         Genesis.parse_toml(VECTORS["unsupported"])

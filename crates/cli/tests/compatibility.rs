@@ -207,6 +207,39 @@ fn ids_and_encrypted_payloads_of_0_6_0_stay_in_force() {
 }
 
 #[test]
+fn used_uuid_that_version_2_refuses_stops_no_other_row() {
+    const UUID: &str = "018f6b2e-7c3a-7d4e-9a1b-2c3d4e5f6a7b";
+    // With these payloads, few rows are in flight at a time.
+    const ROW_COUNT: usize = 400;
+    let directory = extract_network("0.6.0");
+    // Without a majority of these keys, the network stays in protocol version 2.
+    for name in ["member-1.key", "member-2.key"] {
+        fs::remove_file(directory.path().join("keys").join(name)).unwrap();
+    }
+    let devnet = Devnet::start_in(directory, VALIDATOR_COUNT);
+    let payment = "pay --from alice --to bob --amount 1 --reference";
+    (devnet.run_command(&format!("{payment} {{{UUID}}}"))).assert_exit(0);
+    (devnet
+        .run_command(&format!("{payment} {UUID}"))
+        .assert_exit(0))
+    .assert_contains("first attempt");
+
+    let remittance = "x".repeat(32 << 10);
+    let rows = (0..ROW_COUNT).map(|index| format!("alice,carol,0.01,ROW-{index},{remittance}\n"));
+    let header = "payer,payee,amount,payment_id,remittance";
+    devnet.write_file(
+        "rows.csv",
+        format!(
+            "{header}\nalice,carol,5,{UUID},\n{}",
+            String::from_iter(rows)
+        ),
+    );
+    (devnet.run_command("pay-file rows.csv").assert_exit(4))
+        .assert_contains("already used in another encoding");
+    assert_eq!(devnet.read_balance("carol"), "74.00");
+}
+
+#[test]
 fn recall_that_is_dated_before_the_first_horizon_is_sent_once() {
     let devnet = Devnet::start_in(extract_network("0.5.0"), VALIDATOR_COUNT);
     (devnet.run_command(&format!("{ID_PAYMENT} --reference NEW-1"))).assert_exit(0);

@@ -281,6 +281,23 @@ fn an_unchanged_resending_renews_its_ids_once_a_day() {
 }
 
 #[test]
+fn a_resending_after_its_deadline_renews_its_ids() {
+    let mut devnet = Devnet::start_with_retention(1, 2);
+    let payment = format!("pay --from alice --to bob --amount 10 --uetr {UETR} --business-date");
+    let today = devnet.get_today();
+    let unchanged = format!(
+        "{payment} {today} --deadline {}T00:00:00Z",
+        today.add_days(1)
+    );
+    devnet.run_command(&unchanged).assert_exit(0);
+    devnet.advance_days(2);
+    (devnet.run_command(&unchanged).assert_exit(0)).assert_contains("first attempt");
+    devnet.advance_days(1);
+    (devnet.run_command(&format!("{payment} {}", devnet.get_today()))).assert_exit(4);
+    assert_eq!(devnet.read_balance("bob"), "1000010.00");
+}
+
+#[test]
 fn lookup_states_an_absence_only_for_the_days_that_the_network_remembers() {
     let mut devnet = Devnet::start_with_retention(1, 1);
     let first_day = devnet.get_today();
@@ -312,4 +329,50 @@ fn a_uuid_of_another_version_is_one_id_in_each_common_encoding() {
         assert!(matches!(exit_code, Some(0 | 4)), "exit code {exit_code:?}");
     }
     assert_eq!(devnet.read_balance("bob"), "1000010.00");
+}
+
+#[test]
+fn a_uuid_of_another_version_is_one_id_whichever_encoding_comes_first() {
+    let mut devnet = Devnet::start(1);
+    // Both encodings, and whether a lookup of the second finds the first.
+    let cases = [
+        (
+            "{018F6B2E-7C3A-7D4E-9A1B-2C3D4E5F6A70}",
+            "{018f6b2e-7c3a-7d4e-9a1b-2c3d4e5f6a70}",
+            true,
+        ),
+        (
+            "urn:uuid:018f6b2e-7c3a-7d4e-9a1b-2c3d4e5f6a71",
+            "018f6b2e7c3a7d4e9a1b2c3d4e5f6a71",
+            true,
+        ),
+        (
+            "018F6b2e-7c3a-7d4e-9a1b-2c3d4e5f6a72",
+            "018f6b2e-7c3a-7d4e-9a1b-2c3d4e5f6a72",
+            false,
+        ),
+        (
+            "{018f6b2e7c3a7d4e9a1b2c3d4e5f6a73}",
+            "urn:uuid:018F6b2e7c3a7d4e9a1b2c3d4e5f6a73",
+            false,
+        ),
+    ];
+    let payment = "pay --from alice --to bob --amount 10 --reference";
+    for (first, _, _) in cases {
+        (devnet.run_command(&format!("{payment} {first}"))).assert_exit(0);
+    }
+    devnet.restart_network();
+    for (_, second, is_found) in cases {
+        if is_found {
+            (devnet.run_command(&format!("lookup --payer alice --reference {second}")))
+                .assert_exit(0);
+        }
+        (devnet
+            .run_command(&format!("{payment} {second}"))
+            .assert_exit(0))
+        .assert_contains("first attempt");
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000040.00");
+    devnet.process.stop_with(Signal::TERM);
+    (devnet.run_command("audit --genesis genesis.toml validator-0")).assert_exit(0);
 }

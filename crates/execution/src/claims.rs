@@ -95,7 +95,12 @@ impl BlockClaims {
             .get_followed_payment()
             .filter(|_| outcome == Outcome::Settled)
             .map(|(kind, original_id)| Key::from_id(kind.compute_digest(original_id)));
+        let aliases = match self.rules.has_version_3() {
+            true => transaction.list_alias_digests(),
+            false => Vec::new(),
+        };
         Key::iter_consumed(transaction, payer)
+            .chain(aliases.into_iter().map(Key::from_id))
             .chain(identity_key.or(follow_up_key))
             .map(move |key| Entry {
                 key,

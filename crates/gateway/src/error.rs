@@ -11,6 +11,8 @@ use vatrena_types::TransactionError;
 pub struct HttpError {
     pub status: StatusCode,
     pub message: String,
+    /// The outcome of one transaction is unknown, and no resending would decide it. A report has it as `PDNG`.
+    pub is_pending: bool,
 }
 
 impl HttpError {
@@ -18,6 +20,7 @@ impl HttpError {
         Self {
             status,
             message: format!("{message:#}"),
+            is_pending: false,
         }
     }
 
@@ -59,6 +62,10 @@ impl From<SendError> for HttpError {
             | SendError::Deferred(_)
             | SendError::Encryption(EncryptionError::Payload(_)) => Self::create_invalid(error),
             SendError::Submit(SubmitError::QuotaExceeded(_)) => Self::create_overloaded(error),
+            SendError::UsedUuid => Self {
+                is_pending: true,
+                ..Self::create_unavailable(error)
+            },
             _ => Self::create_unavailable(error),
         }
     }

@@ -359,7 +359,15 @@ impl Submission<'_> {
 fn merge_results(
     results: impl IntoIterator<Item = (PaymentSummary, Result<TransferStatus, HttpError>)>,
 ) -> Result<Vec<Report>, HttpError> {
-    let results = Vec::from_iter(results);
+    let convert_pending = |error: HttpError| match error.is_pending {
+        true => Ok(TransferStatus::Pending(Some(
+            ReasonCode::Narrative.with_message(error.message),
+        ))),
+        false => Err(error),
+    };
+    let results = Vec::from_iter(
+        (results.into_iter()).map(|(summary, result)| (summary, result.or_else(convert_pending))),
+    );
     let is_transient = results
         .iter()
         .any(|(_, result)| result.as_ref().is_err_and(HttpError::is_transient));
@@ -374,4 +382,27 @@ fn merge_results(
         }
     };
     results.into_iter().map(convert_result).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_sender::SendError;
+
+    use super::*;
+
+    #[test]
+    fn used_uuid_that_version_2_refuses_is_pending_in_the_report() {
+        let results = [
+            Err(SendError::UsedUuid.into()),
+            Ok(TransferStatus::Forwarded),
+        ];
+        let reports = merge_results(results.map(|result| (PaymentSummary::default(), result)));
+        assert!(matches!(
+            reports.unwrap()[..],
+            [
+                (_, TransferStatus::Pending(Some(_))),
+                (_, TransferStatus::Forwarded)
+            ]
+        ));
+    }
 }

@@ -329,6 +329,11 @@ impl Ledger {
         for &digest in transaction.get_id_digests() {
             used_ids.add_claim(digest, claim);
         }
+        if self.rules.has_version_3() {
+            for digest in transaction.list_alias_digests() {
+                used_ids.add_claim(digest, claim);
+            }
+        }
     }
 
     pub fn copy_accounts(&self, indexes: &[AccountIndex]) -> Vec<(AccountIndex, AccountState)> {

@@ -6,8 +6,8 @@ use vatrena_payment_file::{
 };
 use vatrena_types::{
     AccountId, Claim, CurrencyCode, Day, Digest, Genesis, IdNamespace, MessageSigner, Operation,
-    PaymentDetails, PaymentId, ReasonCode, Transaction, TransactionBody, TransactionError, Uetr,
-    ValidatorIndex,
+    PaymentDetails, PaymentId, ReasonCode, Rules, Transaction, TransactionBody, TransactionError,
+    Uetr, ValidatorIndex,
 };
 
 use crate::PaymentKind;
@@ -223,6 +223,22 @@ impl Payment {
         let ids = self.details.iter_ids();
         ids.map(move |id| Claim::from_id(namespace, member, id))
             .chain(sequence)
+    }
+
+    /// Lists the claims under which another transaction may have one of the payment's UUIDs as text.
+    pub fn list_encoding_claims(&self, rules: Rules) -> Vec<Claim> {
+        let (namespace, member) = (self.details.namespace, self.details.member);
+        let uuids = self
+            .details
+            .iter_ids()
+            .filter_map(|id| match normalize_id(&id) {
+                PaymentId::Uetr(uuid) => rules.may_have_text_claim(&uuid).then_some(uuid),
+                PaymentId::Reference(_) => None,
+            });
+        let texts = uuids.flat_map(|uuid| uuid.list_references());
+        Vec::from_iter(
+            texts.map(|text| Claim::from_id(namespace, member, PaymentId::Reference(text))),
+        )
     }
 
     /// Signs the transaction that pays, with the payload as it is. `key` is the payer's.

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use tokio::task::JoinSet;
+use vatrena_client::SubmitError;
 use vatrena_payments::{Decision, Payment, PlannedRow, RowStatus};
 use vatrena_types::{AccountId, MessageSigner, ReasonCode};
 
@@ -15,8 +16,8 @@ impl Sender {
     /// Sends one transaction for each undecided row that can be signed, records its status in `file`, and
     /// calls `count_row`.
     ///
-    /// After a row without a status no more are started, as each would wait for its own timeout, and the
-    /// error names that row. The call is cancel-safe: the rows in flight stay [`RowStatus::Unknown`].
+    /// After a row without a status no more are started, as each would wait for its own timeout, unless the cause
+    /// is in that row. The error names the row. The call is cancel-safe: the rows in flight stay [`RowStatus::Unknown`].
     pub async fn send_rows(
         &self,
         file: &mut PreparedFile,
@@ -30,6 +31,7 @@ impl Sender {
         queue.sort_by_key(|&(index, _)| rows[index].payment.sequence);
         let mut queue = queue.into_iter();
         let (mut tasks, mut bytes_in_flight, mut first_error) = (JoinSet::new(), 0, None);
+        let mut first_refusal = None;
         loop {
             while first_error.is_none()
                 && tasks.len() < MAX_PAYMENTS_IN_FLIGHT
@@ -50,7 +52,7 @@ impl Sender {
                 tasks.spawn(async move { (index, payload_bytes, result.await) });
             }
             let Some(joined) = tasks.join_next().await else {
-                return first_error.map_or(Ok(()), Err);
+                return first_error.or(first_refusal).map_or(Ok(()), Err);
             };
             let (index, payload_bytes, result) = joined?;
             let row = &mut rows[index];
@@ -61,7 +63,13 @@ impl Sender {
                     if !error.may_be_sent() {
                         row.status = RowStatus::NotSent;
                     }
-                    first_error.get_or_insert_with(|| anyhow!("line {}: {error}", row.line));
+                    let first = match error {
+                        SendError::UsedUuid | SendError::Submit(SubmitError::QuotaExceeded(_)) => {
+                            &mut first_refusal
+                        }
+                        _ => &mut first_error,
+                    };
+                    first.get_or_insert_with(|| anyhow!("line {}: {error}", row.line));
                 }
             }
             count_row();

@@ -51,6 +51,11 @@ pub enum SendError {
          if the payer's statement lacks it, pass --unpaid-before-upgrade; nothing was sent"
     )]
     MaybeUnrecorded,
+    #[error(
+        "its UUID is already used in another encoding or field, so validators refuse it until protocol version 3 is active; \
+         `vatrena lookup` shows the holder"
+    )]
+    UsedUuid,
     #[error("a node has answered with the receipt of another payment")]
     ForeignReceipt,
     #[error(
@@ -222,6 +227,10 @@ impl Sender {
             let transaction = encrypted.sign_payment(self.create_attempt(deadline_ms), key)?;
             let mut submission = self.client.submit(transaction.clone());
             match submission.wait_for_final_outcome().await.cloned() {
+                // A transaction that has expired renews no id, and a cancellation has the same status.
+                Ok(settled) if self.needs_renewal(&settled, &transaction) => {
+                    return self.cancel_payment(payment, key).await;
+                }
                 Ok(mut settled) => {
                     self.wait_for_resolutions(payment, &mut settled, None)
                         .await?;
@@ -237,12 +246,49 @@ impl Sender {
                 // The expiry ends only this signed copy, and other clients may have signed others.
                 Err(SubmitError::NoEffect { .. } | SubmitError::Unknown { .. })
                     if self.client.get_ledger_time_ms() >= deadline_ms => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return self.resolve_failure(payment, key, error.into()).await,
             }
         }
         self.cancel_payment(payment, key)
             .await
             .map_err(|error| SendError::Uncancelled(error.into()))
+    }
+
+    /// Returns whether `settled` is of an attempt before `submitted`, whose claims would last longer if made today.
+    fn needs_renewal(&self, settled: &Settled, submitted: &Transaction) -> bool {
+        let (transaction, header) = (&settled.receipt.transaction, &settled.receipt.proof.header);
+        self.get_genesis().get_rules().id_window_days.is_some()
+            && transaction.get_id() != submitted.get_id()
+            && transaction.compute_claim_date(header.timestamp_ms)
+                < transaction.compute_claim_date(self.client.get_ledger_time_ms())
+    }
+
+    /// Returns `error`, unless validators have refused `payment` because protocol version 2 would pay its UUID
+    /// again. Then the holder can only prove a settlement, since a validator may still order the payment.
+    async fn resolve_failure(
+        &self,
+        payment: &Payment,
+        key: &impl MessageSigner,
+        error: SendError,
+    ) -> Result<Decision, SendError> {
+        let rules = self.get_genesis().get_rules();
+        let claims = payment.list_encoding_claims(rules);
+        let is_refusal = matches!(error, SendError::Submit(SubmitError::QuotaExceeded(_)));
+        if !is_refusal || rules.has_version_3() || claims.is_empty() {
+            return Err(error);
+        }
+        let lookup = async {
+            self.client.get_head_height().await?;
+            let claims = payment.iter_claims().chain(claims).collect();
+            self.look_up_claims(payment, claims, Some(key)).await
+        };
+        match Box::pin(lookup).await {
+            Ok(Some(decision)) if decision.status == Status::Settled && !decision.is_predicted => {
+                Ok(decision)
+            }
+            Ok(Some(_)) => Err(SendError::UsedUuid),
+            Ok(None) | Err(_) => Err(error),
+        }
     }
 
     /// Returns the status that `payment` has or would get, and sends nothing. Returns `None` if it can still be
@@ -262,6 +308,16 @@ impl Sender {
         payment: &Payment,
         key: Option<&impl MessageSigner>,
     ) -> Result<Option<Decision>, SendError> {
+        (self.look_up_claims(payment, payment.iter_claims().collect(), key)).await
+    }
+
+    /// Returns the status of `payment` by the receipts of `claims`.
+    async fn look_up_claims(
+        &self,
+        payment: &Payment,
+        claims: Vec<Claim>,
+        key: Option<&impl MessageSigner>,
+    ) -> Result<Option<Decision>, SendError> {
         let is_before_horizon = self.is_before_horizon(payment);
         let date = payment.details.business_date.filter(|_| is_before_horizon);
         if let Some(date) = date {
@@ -278,7 +334,7 @@ impl Sender {
         let key_proof =
             key.and_then(|key| sign_cancellation(payment, self.create_attempt(0), key).ok());
         let mut receipts = Vec::new();
-        for claim in Vec::from_iter(payment.iter_claims()) {
+        for claim in claims {
             let Some(mut settled) = self.look_up_claim(claim, date, key_proof.as_ref()).await?
             else {
                 continue;
@@ -340,7 +396,7 @@ impl Sender {
                     return result.map_err(|error| SendError::Unconfirmed(error.into()));
                 }
                 Err(_) if self.is_before_horizon(payment) => {}
-                Err(error) => return Err(error),
+                Err(error) => return Box::pin(self.resolve_failure(payment, key, error)).await,
             }
         }
         self.look_up_past_payment(payment, key).await

@@ -177,9 +177,14 @@ impl Rules {
 impl Genesis {
     /// Returns the business date under which a return, a recall or a refusal of `date` is sent. The first horizon
     /// after protocol version 1 guards against earlier releases' payments, and those releases had no follow-ups.
+    /// If version 2 has ended version 1, `date` stays: release 0.6.0 may have withheld the follow-up, which is final.
     pub fn select_follow_up_date(&self, date: Day) -> Day {
         let first_height = self.get_rules().activation_height.unwrap_or_default();
-        date.max(self.find_epoch(first_height).get_rules().min_id_horizon)
+        let first_rules = self.find_epoch(first_height).get_rules();
+        match first_rules.has_version_3() {
+            true => date.max(first_rules.min_id_horizon),
+            false => date,
+        }
     }
 
     /// Returns whether a block of this epoch with `timestamp_ms` has every return, recall and refusal of a payment

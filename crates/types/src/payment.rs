@@ -52,14 +52,47 @@ impl Uetr {
         ]
     }
 
+    /// Like [`Self::map_encodings`], and also with hyphens in braces in each case, and as a URN in lower case.
+    fn map_common_encodings<T>(&self, convert: impl Fn(&str) -> T) -> [T; 7] {
+        let (uuid, buffer) = (
+            uuid::Uuid::from_bytes(self.0),
+            &mut uuid::Uuid::encode_buffer(),
+        );
+        let [lower, upper, simple_lower, simple_upper] = self.map_encodings(&convert);
+        [
+            lower,
+            upper,
+            simple_lower,
+            simple_upper,
+            convert(uuid.braced().encode_lower(buffer)),
+            convert(uuid.braced().encode_upper(buffer)),
+            convert(uuid.urn().encode_lower(buffer)),
+        ]
+    }
+
     /// Lists the common references under which a transaction may have claimed the UUID as text.
-    pub fn list_references(&self) -> [Reference; 4] {
-        self.map_encodings(|text| Reference(text.to_owned()))
+    pub fn list_references(&self) -> [Reference; 7] {
+        self.map_common_encodings(|text| Reference(text.to_owned()))
+    }
+
+    /// Returns whether `text` is one of [`Self::list_references`].
+    pub(crate) fn has_common_encoding(&self, text: &Reference) -> bool {
+        (self.map_common_encodings(|encoding| encoding == text.as_str())).contains(&true)
     }
 
     /// Lists the digests of [`Self::list_references`].
+    pub(crate) fn list_reference_digests(&self, member: ValidatorIndex) -> [IdDigest; 7] {
+        self.map_common_encodings(|text| IdDigest::hash_text(member, text))
+    }
+
+    /// Lists the digests of the UUID as a text with and without hyphens, in lower and in upper case.
     pub(crate) fn list_text_digests(&self, member: ValidatorIndex) -> [IdDigest; 4] {
         self.map_encodings(|text| IdDigest::hash_text(member, text))
+    }
+
+    /// Returns the digest that stands for every encoding outside [`Self::list_references`]. No [`PaymentId`] has it.
+    pub(crate) fn compute_alias_digest(&self, member: ValidatorIndex) -> IdDigest {
+        IdDigest::hash_id(member, &[2], &self.0)
     }
 
     pub(crate) fn compute_digest(&self, member: ValidatorIndex) -> IdDigest {

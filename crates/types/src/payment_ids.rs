@@ -120,10 +120,24 @@ fn list_encoding_digests(header: &PaymentHeader) -> Vec<(IdField, IdDigest)> {
     let uuids = (header.uetr.map(|uetr| (IdField::Uetr, uetr)).into_iter()).chain(texts);
     let mut digests = Vec::new();
     for (field, uuid) in uuids.filter(|(_, uuid)| !uuid.is_standard()) {
-        let encodings = uuid.list_text_digests(header.member).into_iter();
-        let encodings = encodings.chain([uuid.compute_digest(header.member)]);
+        let encodings = uuid.list_reference_digests(header.member).into_iter();
+        let encodings = encodings.chain([
+            uuid.compute_digest(header.member),
+            uuid.compute_alias_digest(header.member),
+        ]);
         digests.extend(encodings.map(|digest| (field, header.namespace.derive_digest(digest))));
     }
+    digests
+}
+
+fn list_alias_digests(header: &PaymentHeader) -> Vec<IdDigest> {
+    let compute_alias = |(_, text): (_, &Reference)| {
+        let uuid = text.parse_uuid()?;
+        (!uuid.is_standard() && !uuid.has_common_encoding(text))
+            .then(|| (header.namespace).derive_digest(uuid.compute_alias_digest(header.member)))
+    };
+    let mut digests = Vec::from_iter(iter_text_ids(header).filter_map(compute_alias));
+    digests.dedup();
     digests
 }
 
@@ -179,14 +193,26 @@ impl Transaction {
         digests
     }
 
-    /// Lists the fields with a UUID of another version than 4, each with the digests of that as a UETR and in its
-    /// common encodings. Its claim depends on its encoding, so protocol version 3 probes all of these.
+    /// Lists the fields with a UUID of another version than 4, each with the digests of that as a UETR, in its
+    /// common encodings and as an alias. Its claim depends on its encoding, so protocol version 3 probes all of these.
     #[inline]
     pub fn list_encoding_digests(&self) -> Vec<(IdField, IdDigest)> {
-        let has_uuid = (self.get_claimed_ids()).is_some_and(|ids| ids.has_nonstandard_uuid);
-        match has_uuid && self.is_version_6() {
-            true => (self.get_payment_header()).map_or_else(Vec::new, list_encoding_digests),
-            false => Vec::new(),
+        (self.find_nonstandard_header()).map_or_else(Vec::new, list_encoding_digests)
+    }
+
+    /// Lists the digests that protocol version 3 claims besides [`Self::get_id_digests`]: an alias for each UUID of
+    /// another version than 4 whose encoding [`Self::list_encoding_digests`] lacks, such as one in mixed case.
+    #[inline]
+    pub fn list_alias_digests(&self) -> Vec<IdDigest> {
+        (self.find_nonstandard_header()).map_or_else(Vec::new, list_alias_digests)
+    }
+
+    /// Returns the header of a transaction of version 6 that has a UUID of another version than 4.
+    #[inline]
+    fn find_nonstandard_header(&self) -> Option<&PaymentHeader> {
+        match self.get_claimed_ids()?.has_nonstandard_uuid && self.is_version_6() {
+            true => self.get_payment_header(),
+            false => None,
         }
     }
 
@@ -208,8 +234,10 @@ impl Transaction {
 
     /// Returns whether `other`, of any version, claims the id in this transaction's `field`.
     pub fn shares_id(&self, field: IdField, other: &Self) -> bool {
+        let aliases = other.list_alias_digests();
         self.iter_probed_digests(true).any(|(own_field, digest)| {
-            own_field == field && other.get_id_digests().contains(&digest)
+            own_field == field
+                && (other.get_id_digests().contains(&digest) || aliases.contains(&digest))
         })
     }
 

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockHeader, Change, ChangeError, Day, Genesis, Height, Operation, Transaction, VersionedAction,
+    BlockHeader, Change, ChangeError, Day, Genesis, Height, Operation, Transaction, Uetr,
+    VersionedAction,
 };
 
 /// Under version 1, a payment could have tomorrow's business date, and need not record all its ids.
@@ -145,6 +146,12 @@ impl Rules {
             (self.protocol_version, self.test_base_version) = (ProtocolVersion::VERSION_3, None);
         }
         self
+    }
+
+    /// Returns whether a transaction may have claimed `uuid` as text. One of version 4 was claimed so only under
+    /// protocol version 1.
+    pub fn may_have_text_claim(&self, uuid: &Uetr) -> bool {
+        self.activation_height.is_some() || !uuid.is_standard()
     }
 
     /// Returns the earliest business date that a block of this epoch on `day` accepts. It never

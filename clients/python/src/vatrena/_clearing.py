@@ -171,10 +171,8 @@ class ClearingCalls(SettlementCalls):
             reference=reference,
             original=original.encode_original(),
         )
-        # No release with protocol version 1 had follow-ups, so the first horizon excludes none.
-        first_date = self.genesis.compute_first_follow_up_date(0, EPOCH)
-        if type(business_date) is date and EPOCH <= business_date < first_date:
-            business_date = first_date
+        if type(business_date) is date and business_date >= EPOCH:
+            business_date = self.genesis.select_follow_up_date(business_date)
         return self._send_operation(key, signer, operation, details, business_date)
 
     def find_follow_up(

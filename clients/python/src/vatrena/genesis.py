@@ -238,6 +238,20 @@ class Genesis(_LeadingFields):
 
     def compute_first_follow_up_date(self, height: int, day: date) -> date:
         """Return the earliest claim date of a return or recall of a payment in this block."""
+        return max(day, self._find_follow_up_epoch(height).compute_id_horizon(day))
+
+    def select_follow_up_date(self, business_date: date) -> date:
+        """Return the business date under which a return, a recall or a refusal is sent.
+
+        Protocol version 1 had none of these, so the first horizon after it excludes none. But if
+        version 2 has ended version 1, release 0.6.0 may have withheld one, which is final.
+        """
+        epoch = self._find_follow_up_epoch(0)
+        # Only version 3 renews the claims when it ends version 1.
+        return max(business_date, epoch.min_id_horizon) if epoch.claim_renewal else business_date
+
+    def _find_follow_up_epoch(self, height: int) -> "Genesis":
+        """Return the first epoch from block `height` on that has returns and recalls."""
         epoch = self
         while (
             epoch.previous
@@ -245,7 +259,7 @@ class Genesis(_LeadingFields):
             and height < epoch.first_height
         ):
             epoch = epoch.previous
-        return max(day, epoch.compute_id_horizon(day))
+        return epoch
 
     def get_transport_key(self, index: int) -> bytes:
         """Return the key that authenticates connections to validator `index`."""

@@ -200,10 +200,8 @@ async fn search_claims(
     if receipt.is_none() {
         receipt = find_receipt(session, &claims, &mut is_partial).await?;
     }
-    // A UUID in a reference is claimed as text unless it has version 4, and before 0.6.0 even then.
-    let has_legacy_claims = session.genesis.get_rules().activation_height.is_some();
     let uuid = (arguments.uetr.or_else(|| normal?.parse_uuid()))
-        .filter(|uuid| has_legacy_claims || !uuid.is_standard());
+        .filter(|uuid| session.genesis.get_rules().may_have_text_claim(uuid));
     for text in uuid.iter().flat_map(Uetr::list_references) {
         if receipt.is_none() {
             let claims = list_claims(session, arguments, Some(&text)).await?;

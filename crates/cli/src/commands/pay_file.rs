@@ -218,7 +218,7 @@ async fn send_rows(session: &Session, file: &mut PreparedFile) -> Result<()> {
     };
     drop(progress_bar);
     if let Err(error) = result {
-        print_diagnostic(format_args!("stopped: {error}"));
+        print_diagnostic(format_args!("incomplete: {error}"));
     }
     Ok(())
 }

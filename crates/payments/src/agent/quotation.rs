@@ -154,8 +154,10 @@ impl Agent<'_> {
         // A resending may change the date only if it has a UUID.
         let has_uuid =
             (inquiry.ids.iter()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)));
+        let is_follow_up_date = inquiry.namespace != IdNamespace::Payment
+            && own == Some(self.genesis.select_follow_up_date(stated));
         match own {
-            _ if own == Some(stated) || is_delivered_date => Ok(()),
+            _ if own == Some(stated) || is_delivered_date || is_follow_up_date => Ok(()),
             None if has_uuid || Transfer::from_transaction(transaction).is_none() => Ok(()),
             None => Err(Mismatch::create_unproven(format_args!(
                 "the payment with these ids has no date, and is not shown to be that of {stated}"

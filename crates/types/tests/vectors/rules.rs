@@ -150,6 +150,16 @@ fn follow_up_is_never_dated_before_the_first_horizon() {
 }
 
 #[test]
+fn follow_up_keeps_its_date_if_version_2_has_ended_version_1() {
+    let changes = vec![
+        (DAY, vec![create_activation(2)]),
+        (DAY + 1, vec![create_activation(3)]),
+    ];
+    let genesis = create_history(4, None, changes).genesis;
+    assert_eq!(genesis.select_follow_up_date(Day(DAY)), Day(DAY));
+}
+
+#[test]
 fn outdated_release_decodes_all_changes_and_names_the_version_that_it_lacks() {
     let network = create_history(5, None, vec![(DAY, vec![create_activation(7)])]);
     let mut changes = network.genesis.list_changes(0);

@@ -394,10 +394,8 @@ fn a_return_that_is_not_due_is_deferred() {
     assert_eq!(banks.post_message(1, &in_other_zone), "ACSC");
 }
 
-#[test]
-fn a_recall_on_the_day_of_the_activation_is_dated_on_the_first_horizon() {
-    let payment = Fields::create_payment("T1");
-    let mut banks = settle_payment(&payment);
+fn settle_payment_before_activation(payment: &Fields) -> Banks {
+    let mut banks = settle_payment(payment);
     banks.network.genesis.version = 4;
     banks.network = TestNetwork::from_genesis(banks.network.genesis);
     let activation = VersionedAction::SetProtocolVersion {
@@ -405,10 +403,35 @@ fn a_recall_on_the_day_of_the_activation_is_dated_on_the_first_horizon() {
         min_ready_count: 3,
     };
     (banks.network).apply_change(vec![activation.into()], Height(9), NOW_MS);
+    banks
+}
+
+#[test]
+fn a_recall_on_the_day_of_the_activation_is_dated_on_the_first_horizon() {
+    let payment = Fields::create_payment("T1");
+    let mut banks = settle_payment_before_activation(&payment);
     let recall = payment.format_recall("C1", [BICS[0], BICS[1]]);
     assert_eq!(banks.post_message(0, &recall), "ACTC");
     let horizon = banks.network.genesis.get_rules().min_id_horizon;
     assert_eq!(banks.log[1].transaction.get_business_date(), Some(horizon));
+}
+
+#[test]
+fn a_status_request_finds_a_return_by_the_date_of_its_message() {
+    let mut banks = settle_payment_before_activation(&Fields::create_payment("T1"));
+    let xml = Fields::create_quotation("T1").format_return("R1", "");
+    assert_eq!(banks.post_message(1, &xml), "ACSC");
+    let group = "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+    for (date, expected) in [(TODAY, "ACSC"), ("2027-01-18", "PDNG NARR")] {
+        let quotation = Fields {
+            date: date.into(),
+            ..Fields::create_quotation("R1")
+        };
+        let request = quotation
+            .format_status_request("")
+            .replace("<TxInf>", group);
+        assert_eq!(banks.post_message(1, &request), expected, "{date}");
+    }
 }
 
 #[test]
