@@ -519,6 +519,14 @@ fn seeds_with_corrected_clocks_and_split_elections_pass() {
     }
 }
 
+/// In each, a leader has blamed an earlier view of its term.
+#[test]
+fn seeds_with_a_second_view_of_a_term_pass() {
+    for seed in [680, 1_817, 2_896, 3_153] {
+        run_passing_scenario(&Scenario::generate(seed));
+    }
+}
+
 /// The last host is in a stall of 60 s when all lose power.
 #[test]
 fn all_hosts_return_in_time_from_a_power_loss_during_a_stall() {

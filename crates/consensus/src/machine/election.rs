@@ -132,6 +132,8 @@ impl Consensus {
         if self.committee.get_term(view) != term {
             return;
         }
+        self.view.has_leader_blamed |=
+            self.view.has_leader_entered && sender == self.view.leader && sender != self.index;
         let election = self.elections.entry(term).or_default();
         election.blamers.insert(sender);
         if election.blamers.len() >= self.settings.quorum && election.blamers.contains(self.index) {
@@ -148,7 +150,23 @@ impl Consensus {
         }
     }
 
+    /// Call it on entering a view. The blames of an earlier view of this term still count, but the own ones are
+    /// sent again only for a new reason, since peers take a leader's for its resignation.
+    pub(super) fn prune_elections(&mut self) {
+        let term = self.get_next_term();
+        self.elections = self.elections.split_off(&term);
+        if let Some(election) = self.elections.get_mut(&term)
+            && self.committee.has_version_3()
+        {
+            election.own_messages.clear();
+        }
+    }
+
+    /// Before version 3, that includes a blame which the leader has sent in an earlier view of this term.
     pub(super) fn has_leader_resigned(&self) -> bool {
+        if self.committee.has_version_3() {
+            return self.view.has_leader_blamed;
+        }
         self.elections
             .get(&self.get_next_term())
             .is_some_and(|election| election.blamers.contains(self.view.leader))

@@ -224,3 +224,63 @@ fn a_view_without_a_leader_has_no_block_and_is_blamed_once_the_tickets_are_in() 
     subject.advance_time(120);
     assert!(!subject.has_echoed(&block));
 }
+
+fn receive_blame(subject: &mut Subject, peer: ValidatorIndex, successor: ValidatorIndex) {
+    let view = subject.network.committee.find_led_view(TERM, successor) - 1;
+    let signature = subject.sign_statement(peer, &Blame { view });
+    let message = Message::Blame { view, signature };
+    subject.apply_input(Input::Message { peer, message });
+}
+
+#[test]
+fn a_blame_from_before_the_leader_entered_its_view_is_no_resignation() {
+    for earlier_view in [LEADERLESS_VIEW, VIEW] {
+        for is_received_in_earlier_view in [true, false] {
+            let mut subject = Subject::start_in_view_one();
+            subject.advance_time(60);
+            subject.enter_view(earlier_view);
+            let (view, ranking) = (VIEW + 1, rank_candidates(&subject));
+            let leader = subject.network.committee.get_leader(view);
+            let peer = subject.network.committee.get_leader(VIEW);
+            assert!(![leader, peer].contains(&subject.index));
+            let certificate = subject.network.certify_statement(Blame { view: view - 1 });
+            let entry = Message::BlameCertificate(certificate.into());
+            if is_received_in_earlier_view {
+                receive_blame(&mut subject, leader, ranking[0]);
+            }
+            let message = entry.clone();
+            subject.apply_input(Input::Message { peer, message });
+            if !is_received_in_earlier_view {
+                receive_blame(&mut subject, leader, ranking[0]);
+            }
+            let (peer, message) = (leader, entry);
+            subject.apply_input(Input::Message { peer, message });
+            receive_tickets(&mut subject, None);
+            assert!(list_votes(&subject).is_empty(), "the leader is blamed");
+            receive_blame(&mut subject, leader, ranking[0]);
+            assert_eq!(list_votes(&subject).len(), 1, "the resignation is ignored");
+        }
+    }
+}
+
+#[test]
+fn a_blame_is_sent_again_only_for_a_reason_of_the_present_view() {
+    let (mut subject, _) = enter_view();
+    receive_tickets(&mut subject, None);
+    disconnect_leader(&mut subject);
+    let committee = subject.network.committee.clone();
+    let (votes, view) = (
+        list_votes(&subject),
+        committee.find_led_view(TERM - 1, subject.index),
+    );
+    assert!(votes.len() == 1 && view > VIEW);
+    subject.enter_view(view);
+    subject.actions.clear();
+    subject.apply_input(Input::Connected(committee.get_leader(VIEW)));
+    assert!(
+        list_votes(&subject).is_empty(),
+        "the state has a resignation"
+    );
+    subject.apply_input(Input::Resign);
+    assert_eq!(list_votes(&subject), votes);
+}

@@ -495,7 +495,8 @@ impl World {
         }
     }
 
-    fn inject_blame_certificate(&mut self, host: HostIndex, view: u64) {
+    /// Signs with the keys of the first q hosts, whatever they have sent.
+    pub(super) fn create_blame_certificate(&self, view: u64) -> Message {
         let statement = Blame { view };
         let signatures = (self.hosts[..self.committee.get_quorum()].iter())
             .map(|signer| {
@@ -505,10 +506,14 @@ impl World {
                 )
             })
             .collect();
-        let message = Message::BlameCertificate(Arc::new(Certificate {
+        Message::BlameCertificate(Arc::new(Certificate {
             statement,
             signatures,
-        }));
+        }))
+    }
+
+    fn inject_blame_certificate(&mut self, host: HostIndex, view: u64) {
+        let message = self.create_blame_certificate(view);
         let sender = ValidatorIndex::from_usize((host + 1) % self.scenario.validator_count);
         let target = ValidatorSet::from_iter([ValidatorIndex::from_usize(host)]);
         self.inject_message(sender, target, Duration::ZERO, &message);

@@ -319,21 +319,24 @@ impl World {
                 .any(|block| block.view == view)
     }
 
+    /// Returns whether `view` began so long after another led view of its term that a timely validator may have
+    /// entered it over 2Δ later. C6 ends such a view, whoever leads it.
+    fn has_late_second_leader(&self, view: u64) -> bool {
+        let first_view = (self.committee).get_term_start_view(self.committee.get_term(view));
+        let entered_views = &self.checker.entered_views;
+        let entered_at = entered_views.get(&view).copied().unwrap_or(self.now);
+        (entered_views.range(first_view..view))
+            .any(|(&other, &time)| other > first_view && time + self.delta < entered_at)
+    }
+
     /// P4 and C6: neither Byzantine validators nor slow bulk data make a timely validator blame a
     /// timely leader.
     pub fn check_blame(&mut self, host: HostIndex, view: u64, reason: BlameReason) {
         self.coverage.add_blame(reason);
         let leader = self.committee.get_leader(view);
-        let term = self.committee.get_term(view);
-        let first_view = self.committee.get_term_start_view(term);
-        let is_second_view = self
-            .checker
-            .entered_views
-            .range(first_view..view)
-            .next()
-            .is_some();
-        // Its leader may have blamed the term's first view, which its peers take for a resignation.
-        if is_second_view && matches!(reason, BlameReason::SecondLeader | BlameReason::Resignation)
+        // Such a leader applies that rule too, and so resigns.
+        if matches!(reason, BlameReason::SecondLeader | BlameReason::Resignation)
+            && self.has_late_second_leader(view)
         {
             return;
         }
