@@ -10,4 +10,4 @@ drops such a record and fetches it from peers, and until then the node counts as
 
 **Fix.** The scan verifies and overwrites the framing, and [the manifest has each marker](../manifest.md#a-bad-first-page).
 
-**Test.** `scan_repairs_the_framing_of_a_record` in `crates/node-simulator/tests/seeds.rs`. Random runs still allow one restart after such damage (`has_corrupt_framing`), since framing on a bad sector cannot be overwritten.
+**Test.** `scan_repairs_the_framing_of_a_record` in `crates/node-simulator/tests/seeds.rs`. Framing on a bad sector was [a separate bug](bug-bad-sector-under-framing.md).

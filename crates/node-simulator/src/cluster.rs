@@ -30,8 +30,6 @@ pub struct Node {
     pub process: Option<ProcessId>,
     /// Whether a fault has ever corrupted one of its files.
     pub has_corrupt_files: bool,
-    /// Whether such a fault has hit the header of a segment or of a record, which the scan does not read.
-    pub has_corrupt_framing: bool,
     /// Whether a fault has ever been able to damage its write-ahead log. No crash is such a fault.
     pub may_have_damaged_wal: bool,
     /// Whether a fault has ever corrupted a copy of the manifest. Only then may a start need its removal.

@@ -25,10 +25,8 @@ use crate::{
 
 /// With this free space, a node accepts payments, but pauses its backfill and its repairs.
 pub const LOW_FREE_BYTES: u64 = MIN_FREE_DISK_BYTES * 3 / 2;
-const PAGE_BYTES: u64 = 4_096;
 /// In the header of a segment. Each record begins with the same bytes.
 const MARKER_RANGE: Range<usize> = 8..16;
-const RECORD_HEADER_BYTES: u64 = 16;
 /// The directories that the manual lets every operator delete at once.
 const DERIVED_DIRECTORIES: [&str; 4] = ["results", "snapshots", "sequence-index", "feed-index"];
 /// The files before whose mutations a crash is triggered, each with the numbers of mutations that it may skip.
@@ -164,7 +162,7 @@ impl Fault {
                 for path in choose_files(&disk, 5) {
                     node.has_corrupt_manifest
                         .fetch_or(path.iter().any(|name| name == "manifest"), Relaxed);
-                    corrupt_file(node, &disk, &path);
+                    corrupt_file(&disk, &path);
                 }
             }
             Self::DamagedWal => {
@@ -275,7 +273,7 @@ pub fn delete_path(disk: &MemoryDisk, path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn corrupt_file(node: &mut Node, disk: &MemoryDisk, path: &Path) {
+fn corrupt_file(disk: &MemoryDisk, path: &Path) {
     let Some(written_range) = disk
         .list_written_ranges(path)
         .choose(&mut rand::rng())
@@ -286,30 +284,10 @@ fn corrupt_file(node: &mut Node, disk: &MemoryDisk, path: &Path) {
     let (start, is_unreadable) = (random_range(written_range), random_bool(0.4));
     let range = start..start + choose_value(&[1, 512, 8_192]);
     info!(?path, ?range, is_unreadable, "corrupting a file");
-    let unit_bytes = if is_unreadable { PAGE_BYTES } else { 1 };
-    let affected_range = start / unit_bytes * unit_bytes..range.end.next_multiple_of(unit_bytes);
-    node.has_corrupt_framing |= overlaps_framing(disk, path, affected_range);
     match is_unreadable {
         true => disk.fail_reads(path, range),
         false => disk.corrupt_range(path, range),
     }
-}
-
-/// Returns whether `range` overlaps the header of a segment or of one of its records.
-fn overlaps_framing(disk: &MemoryDisk, path: &Path, range: Range<u64>) -> bool {
-    if path
-        .extension()
-        .is_none_or(|extension| extension != "segment")
-    {
-        return false;
-    }
-    let content = disk.get_path(path).read_file(u64::MAX).unwrap_or_default();
-    let offsets = list_record_offsets(&content);
-    offsets.is_empty()
-        || offsets.into_iter().any(|offset| {
-            offset < range.end.max(MARKER_RANGE.end as u64)
-                && range.start < offset + RECORD_HEADER_BYTES
-        })
 }
 
 /// Returns where the marker of the segment `content` occurs: in its header, and at the start of each record.

@@ -8,7 +8,6 @@ use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
     net::TcpStream,
 };
-use tracing::info;
 use vatrena_bench::identity::format_account_id;
 use vatrena_client::{Client, ClientGroup, ClientOptions, LogContent};
 use vatrena_execution::audit::audit_log;
@@ -35,8 +34,6 @@ const CONCURRENT_LOOKUP_COUNT: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node makes its indexes durable about once a second, and an audit reads only those.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
-/// For a restart, and for fetching the few records that it finds damaged.
-const REPAIR_DELAY: Duration = Duration::from_secs(5);
 
 async fn fetch_status(member: usize) -> Result<StatusReport> {
     let mut stream =
@@ -245,28 +242,13 @@ pub fn audit_nodes(cluster: &mut Cluster, height: Height) -> Result<()> {
     damaged_members
         .iter()
         .try_for_each(|&member| wait_for_scan(cluster, member))?;
-    stop_nodes_after(cluster, CHECKPOINT_DELAY);
+    cluster.run_for(CHECKPOINT_DELAY);
+    (0..cluster.nodes.len()).for_each(|member| cluster.stop_node(member));
     for member in cluster.list_honest_members() {
-        let mut result = audit_node(cluster, member, height);
-        // The scan cannot overwrite framing on a bad sector, so only a start repairs such damage.
-        if cluster.nodes[member].has_corrupt_framing
-            && result
-                .as_ref()
-                .is_err_and(|error| format!("{error:#}").contains("run the node"))
-        {
-            info!(member, "the audit needs a restart of the node");
-            (0..cluster.nodes.len()).for_each(|member| cluster.start_node(member));
-            stop_nodes_after(cluster, REPAIR_DELAY);
-            result = audit_node(cluster, member, height);
-        }
-        result.with_context(|| format!("the audit of node {member} has failed"))?;
+        audit_node(cluster, member, height)
+            .with_context(|| format!("the audit of node {member} has failed"))?;
     }
     Ok(())
-}
-
-fn stop_nodes_after(cluster: &mut Cluster, delay: Duration) {
-    cluster.run_for(delay);
-    (0..cluster.nodes.len()).for_each(|member| cluster.stop_node(member));
 }
 
 fn audit_node(cluster: &Cluster, member: usize, height: Height) -> Result<()> {

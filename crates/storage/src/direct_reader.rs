@@ -62,6 +62,10 @@ impl DirectReader {
         std::mem::take(&mut self.framing.damage_count)
     }
 
+    pub(crate) fn get_framing_damage_count(&self) -> u64 {
+        self.framing.damage_count
+    }
+
     /// Makes the following reads see the present content of the files.
     pub fn clear_windows(&mut self) {
         self.windows.clear();

@@ -5,6 +5,7 @@ mod reindex;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -66,6 +67,8 @@ pub struct HeightStore {
     required_heights: Mutex<BTreeSet<Height>>,
     /// The regions that the opening of a read-only store skipped, in the order of the log.
     damage: Vec<Damage>,
+    /// See [`Self::checkpoint_after_damage`].
+    has_new_damage: AtomicBool,
     checkpoint_mutex: Mutex<()>,
     _lock: Option<DirectoryLock>,
 }
@@ -343,6 +346,15 @@ impl HeightStore {
         self.sync_log(CHECKPOINT_INTERVAL_COUNT)
     }
 
+    /// Writes a checkpoint if a direct read has met damage since the last call. A start and an audit find the records
+    /// after the last checkpoint by their headers, which the scan can neither verify nor overwrite on a bad sector.
+    pub fn checkpoint_after_damage(&self) -> Result<()> {
+        match self.has_new_damage.swap(false, Relaxed) {
+            true => self.sync_log(1),
+            false => Ok(()),
+        }
+    }
+
     /// Returns whether the disk has the value at `height` and its index entry intact, or no value is
     /// stored. A corrupt one is listed by [`Self::get_corrupt_heights`].
     pub fn verify_record(&self, reader: &mut DirectReader, height: Height) -> bool {
@@ -354,8 +366,12 @@ impl HeightStore {
 
     pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {
         self.contains_height(height).then_some(())?;
-        let record = reader.read_indexed(&self.index, &self.reader, (0, u64::from(height)))?;
-        Some(Bytes::from(record).slice(HEIGHT_BYTES..))
+        let framing_count = reader.get_framing_damage_count();
+        let record = reader.read_indexed(&self.index, &self.reader, (0, u64::from(height)));
+        if record.is_none() || reader.get_framing_damage_count() > framing_count {
+            self.has_new_damage.store(true, Relaxed);
+        }
+        Some(Bytes::from(record?).slice(HEIGHT_BYTES..))
     }
 
     /// Writes the checkpoint again if it is corrupt, and returns whether it was.
@@ -476,6 +492,7 @@ impl HeightStore {
             required_heights: Mutex::default(),
             indexed_height: Mutex::default(),
             damage: Vec::new(),
+            has_new_damage: AtomicBool::new(false),
             checkpoint_mutex: Mutex::default(),
             _lock: lock,
         };

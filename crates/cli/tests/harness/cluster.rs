@@ -256,9 +256,20 @@ impl Drop for LastReport {
     }
 }
 
+/// Changes every byte of the range.
 pub fn overwrite_range(path: &Path, offset: u64, length: usize) {
-    let file = fs::File::options().write(true).open(path).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&file, &vec![0x5a; length], offset).unwrap();
+    use std::os::unix::fs::FileExt as _;
+    let file = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(path)
+        .unwrap();
+    let mut bytes = vec![0; length];
+    _ = file.read_at(&mut bytes, offset).unwrap();
+    for byte in &mut bytes {
+        *byte = if *byte == 0x5a { 0xa5 } else { 0x5a };
+    }
+    file.write_all_at(&bytes, offset).unwrap();
 }
 
 impl Drop for Cluster {

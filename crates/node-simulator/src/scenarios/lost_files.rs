@@ -13,7 +13,7 @@ use super::epochs::apply_change;
 use crate::{
     changes::ChangeKind,
     cluster::Cluster,
-    faults::{LOW_FREE_BYTES, delete_path, set_free_bytes},
+    faults::{LOW_FREE_BYTES, delete_path, list_record_offsets, set_free_bytes},
     inspection::{check_served_data, read_status, wait_for_recovery, wait_until},
     network::{DATA_DIRECTORY, DISK_BYTES, choose_value, get_disk},
     wal_damage::{damage_wal_record, list_wal_records},
@@ -96,8 +96,19 @@ pub fn lose_all_indexes(cluster: &mut Cluster) -> Result<()> {
 
 pub fn corrupt_framing(cluster: &mut Cluster) -> Result<()> {
     const FIRST_SIZE_OFFSET: u64 = 28;
+    const PAGE_BYTES: u64 = 4_096;
+    const RECORD_HEADER_BYTES: u64 = 16;
     let path = Path::new(DATA_DIRECTORY).join("blocks/segments/0000000000.segment");
     get_disk(VICTIM).corrupt_range(path, FIRST_SIZE_OFFSET..FIRST_SIZE_OFFSET + 1);
+    // The payload of this record is intact, so no peer is asked for it.
+    let path = Path::new(DATA_DIRECTORY).join("results/segments/0000000000.segment");
+    let offset = wait_until(cluster, "a record header ends a page", |_| {
+        let content = get_disk(VICTIM).get_path(&path).read_file(u64::MAX)?;
+        let mut offsets = list_record_offsets(&content).into_iter();
+        let offset = offsets.find(|offset| offset % PAGE_BYTES + RECORD_HEADER_BYTES >= PAGE_BYTES);
+        offset.context("no such record")
+    })?;
+    get_disk(VICTIM).fail_reads(path, offset..offset + 1);
     cluster.nodes[VICTIM].has_corrupt_files = true;
     wait_for_recovery(cluster)
 }

@@ -53,7 +53,7 @@ pub enum Scenario {
     LostFilesDuringBackfill,
     /// Every validator loses its index of batches, before and after the replacement of a key.
     LostIndexes,
-    /// The size field of a stored block header is corrupted. It fails, because of a known issue.
+    /// The size field of a stored block header is corrupted, and the sector under the header of a result record fails.
     CorruptFraming,
     /// A majority loses its data, twice, and the members recover the network.
     Recovery,

@@ -97,7 +97,9 @@ pub(super) fn run_scan(
             let mut report = context.status.scan.lock();
             (report.height, report.end_height) = (height.min(end_height), end_height);
             if height >= end_height {
-                report.pass_count += 1;
+                drop(report);
+                scan.checkpoint_damaged_stores()?;
+                context.status.scan.lock().pass_count += 1;
                 height = Height(0);
                 break;
             }
@@ -150,6 +152,12 @@ impl LogScan<'_> {
     fn get_resume_height(&self, height: Height) -> Height {
         let lowest_height = self.unrepaired.values().flatten().min();
         lowest_height.map_or(height, |lowest| height.min(*lowest - 1))
+    }
+
+    fn checkpoint_damaged_stores(&self) -> Result<()> {
+        let (results, _) = self.context.settlements.get_stores();
+        (self.context.log.get_block_store().get_height_store()).checkpoint_after_damage()?;
+        Ok(results.get_height_store().checkpoint_after_damage()?)
     }
 
     /// The repairs become durable before their records leave the manifest. The next call retries a failure.
