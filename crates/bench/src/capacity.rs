@@ -100,11 +100,15 @@ pub fn measure_capacity(
 
     // A process or a thread inherits the affinity of the thread that starts it.
     sched_setaffinity(None, &measured_cores)?;
-    let (mut measured, start_s) = start_measured_node(directory, options)?;
-    let start_rss_bytes = read_rss_bytes(measured.get_id());
+    let spawned_at = Instant::now();
+    let mut measured = start_measured_node(directory, options)?;
     sched_setaffinity(None, &source_cores)?;
     let source_directory = directory.get_node_directory(SOURCE_INDEX);
     let source = Node::start_threads(&source_directory.0, Hooks::default())?;
+    // A node without data loads the accounts once its peer has answered that it has no snapshot.
+    wait_for_log_line(&mut measured, directory, "execution resumes")?;
+    let start_s = spawned_at.elapsed().as_secs_f64();
+    let start_rss_bytes = read_rss_bytes(measured.get_id());
     let measured_directory = directory.get_node_directory(MEASURED_INDEX);
     let status = StatusClient::new(&measured_directory)?;
     wait_until(&mut measured, || {
@@ -172,11 +176,11 @@ fn split_cores(measured_count: Option<usize>) -> Result<(CpuSet, CpuSet)> {
     ))
 }
 
-/// Returns the process once it has loaded the accounts, and the seconds that this took.
+/// Returns the process once it listens.
 fn start_measured_node(
     directory: &RunDirectory,
     options: &CapacityOptions,
-) -> Result<(ChildProcess, f64)> {
+) -> Result<ChildProcess> {
     let default_program = std::env::current_exe()?.with_file_name("vatrena");
     let program =
         (options.node_program.clone()).or(default_program.exists().then_some(default_program));
@@ -192,16 +196,25 @@ fn start_measured_node(
             .args(["validator", "--index", &MEASURED_INDEX.to_string(), "--dir"])
             .arg(&directory.0);
     }
-    let (log_path, started_at) = (directory.get_log_path(MEASURED_INDEX), Instant::now());
+    let log_path = directory.get_log_path(MEASURED_INDEX);
     let mut process = ChildProcess::spawn_with_log(command, &log_path)?;
     if program.is_none() {
         process.send_message(&Vec::<ScheduledFault>::new())?;
     }
-    wait_until(&mut process, || {
-        std::fs::read_to_string(&log_path).is_ok_and(|log| log.contains("execution resumes"))
+    wait_for_log_line(&mut process, directory, "the node has started")?;
+    Ok(process)
+}
+
+fn wait_for_log_line(
+    measured: &mut ChildProcess,
+    directory: &RunDirectory,
+    text: &str,
+) -> Result<()> {
+    let log_path = directory.get_log_path(MEASURED_INDEX);
+    wait_until(measured, || {
+        std::fs::read_to_string(&log_path).is_ok_and(|log| log.contains(text))
     })
-    .with_context(|| format!("see {}", log_path.display()))?;
-    Ok((process, started_at.elapsed().as_secs_f64()))
+    .with_context(|| format!("see {}", log_path.display()))
 }
 
 fn wait_until(measured: &mut ChildProcess, condition: impl Fn() -> bool) -> Result<()> {

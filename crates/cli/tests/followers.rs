@@ -224,6 +224,45 @@ fn followers_follow_changes_of_their_upstream_by_proof() {
     cluster.assert_serves_payments("single");
 }
 
+#[test]
+fn new_followers_start_from_a_snapshot_after_a_change_while_an_upstream_is_down() {
+    let mut cluster = Cluster::create_stopped(3);
+    let base_port = reserve_ports(2 * PORTS_PER_NODE);
+    add_follower(
+        &cluster,
+        "parent",
+        base_port,
+        &["validator-0", "validator-1"],
+    );
+    add_follower(&cluster, "child", base_port + PORTS_PER_NODE, &["parent"]);
+    cluster.start_validators();
+    cluster.send_payments(1);
+    let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
+    let directory = cluster.get_path("");
+    submit_change(
+        &directory,
+        &prepare_change(&directory, "--set delta_ms=60", &members),
+    );
+    cluster.wait_for_report("validator-0", "a snapshot", |report| {
+        report.snapshot_height > 0
+    });
+    cluster.stop_node("validator-1", Signal::KILL);
+    // The parent waits 10 s for its other upstream, and the child asks it meanwhile.
+    for name in ["parent", "child"] {
+        cluster.start_node(name);
+    }
+    for name in ["child", "parent"] {
+        cluster.wait_for_report(name, "a certified block", |report| {
+            report.certified_height > 0
+        });
+        let log = cluster.stop_node(name, Signal::KILL);
+        assert!(
+            log.contains("stored the transferred snapshot"),
+            "{name}: {log}"
+        );
+    }
+}
+
 /// Each of four validators feeds one follower, and each follower up to eight more.
 #[test]
 #[ignore = "runs 204 processes; journal/earlier-figures.md has the command and the figures"]

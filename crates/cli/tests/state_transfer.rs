@@ -8,7 +8,7 @@ use harness::cluster::Cluster;
 use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
 use vatrena_node::control::Phase;
 use vatrena_node::operator::{FindingCode, StatusReport};
-use vatrena_storage::{BlockStore, LogCursor, LogGap, write_checksummed};
+use vatrena_storage::{BlockStore, LogCursor, LogGap, NodeDirectory, write_checksummed};
 use vatrena_types::Height;
 
 const WIPED: &str = "validator-0";
@@ -219,6 +219,17 @@ fn empty_directories_do_not_prevent_a_transfer() {
         fs::create_dir_all(data_directory.join(name)).unwrap();
     }
     (cluster.run_command(&format!("member confirm-clock --dir {WIPED}"))).assert_exit(0);
+    set_backfill_paused(&cluster, WIPED, true);
+    cluster.start_node(WIPED);
+    let report = wait_for_execution(&cluster, WIPED);
+    assert!(report.missing_heights.is_some(), "the node replays the log");
+}
+
+#[test]
+fn founder_whose_first_start_is_late_starts_from_a_snapshot() {
+    let mut cluster = create_wiped_cluster();
+    let directory = NodeDirectory(cluster.get_path(WIPED));
+    vatrena_node::setup::confirm_first_start(&directory).unwrap();
     set_backfill_paused(&cluster, WIPED, true);
     cluster.start_node(WIPED);
     let report = wait_for_execution(&cluster, WIPED);

@@ -107,7 +107,16 @@ impl SnapshotScheduler {
         // All nodes start an interval at the same checkpoint, and count transactions from there. So their
         // snapshots have the same heights, and a state transfer can draw on all of them.
         let get_interval = |height: Height| height.0 / context.snapshot_interval_blocks;
-        let is_due = transaction_count - self.last_transaction_count >= interval_transactions
+        // A state transfer accepts no snapshot from before a recovery, and one from before a change only from a majority.
+        let start_height = context
+            .membership
+            .get_value()
+            .committee
+            .get_start_block()
+            .height;
+        let is_outdated = start_height > 0 && (self.last_height..height).contains(&start_height);
+        let is_due = is_outdated
+            || transaction_count - self.last_transaction_count >= interval_transactions
             || get_interval(height) > get_interval(self.last_height)
             || self.shared.is_snapshot_requested.load(Ordering::Relaxed);
         if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {

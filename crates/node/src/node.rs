@@ -12,8 +12,8 @@ use vatrena_execution::Settlements;
 use vatrena_replica::Membership;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
 use vatrena_storage::{
-    BatchStore, BlockStore, DiskBudget, FinalizedLog, StorageError, disk::PinnedDirectories,
-    read_checksummed, set_archive_timeout, write_checksummed,
+    BatchStore, BlockStore, DiskBudget, FinalizedLog, LogGap, StorageError,
+    disk::PinnedDirectories, read_checksummed, set_archive_timeout, write_checksummed,
 };
 use vatrena_types::{Digest, Genesis, MAX_VALIDATORS};
 
@@ -32,7 +32,6 @@ use crate::{
     lost_disk::mark_lost_stores,
     signals::StopSignals,
     status::Status,
-    transfer::mark_empty_log,
     upstream_poller::fetch_upstream_epoch,
     wiring::{Stores, Subsystems, start_subsystems},
 };
@@ -172,7 +171,7 @@ fn open_stores(
 ) -> Result<Stores> {
     let committee = &membership.committee;
     mark_lost_stores(directory)?;
-    mark_empty_log(directory, committee.get_epoch())?;
+    LogGap::mark_if_empty(directory)?;
     let blocks = BlockStore::open_with_segment_bytes(
         &directory.get_blocks_directory(),
         config.segment_mib << 20,

@@ -91,3 +91,23 @@ pub struct Peer {
     /// that hand the previous epoch over, and a follower its upstreams.
     pub is_source: bool,
 }
+
+#[cfg(test)]
+impl Membership {
+    /// Returns the membership of a follower of `network`.
+    pub(crate) fn create_follower(
+        network: &vatrena_types::testing::TestNetwork,
+        peers: &[Peer],
+    ) -> Self {
+        Self {
+            genesis: Arc::new(network.genesis.clone()),
+            committee: network.committee.clone(),
+            timing: network.genesis.parameters,
+            member: None,
+            role: Role::Follower,
+            lacks_key: false,
+            transport_key: vatrena_types::testing::derive_key("follower"),
+            peers: peers.into(),
+        }
+    }
+}

@@ -79,14 +79,6 @@ struct TransferThread {
     origin: Instant,
 }
 
-/// Makes a node without a log start by state transfer, except at the first start of a network.
-pub(crate) fn mark_empty_log(directory: &NodeDirectory, epoch: u64) -> Result<()> {
-    if epoch == 0 && is_first_start(directory)? {
-        return Ok(());
-    }
-    Ok(LogGap::mark_if_empty(directory)?)
-}
-
 /// Returns whether the write-ahead log has the mark of a first start, and no record of consensus.
 pub(crate) fn is_first_start(directory: &NodeDirectory) -> Result<bool> {
     let mut is_marked = false;
@@ -172,9 +164,12 @@ impl TransferThread {
         let context = self.context.clone();
         let mut updates = context.membership.clone();
         let Membership {
-            committee, peers, ..
+            committee,
+            role,
+            peers,
+            ..
         } = &*updates.take_value();
-        let mut download = Download::new(committee.clone(), peers, rand::random());
+        let mut download = Download::new(committee.clone(), role, peers, rand::random());
         let mut height = Height(0);
         let report_progress = |height, (verified_account_count, account_count)| {
             *context.status.transfer.lock() = Some(TransferReport {

@@ -10,7 +10,7 @@ use vatrena_replica::state_transfer::{
     message::{Message, Offer, RecordAnswer, Request},
 };
 use vatrena_runtime::{QueueReceiver, STOP_CHECK_INTERVAL};
-use vatrena_storage::SnapshotSource;
+use vatrena_storage::{LogGap, SnapshotSource};
 use vatrena_types::{PeerIndex, encode};
 
 use super::TransferContext;
@@ -41,9 +41,14 @@ pub(super) fn run_server(
             continue;
         };
         let answer = match request {
-            Request::Offers => {
-                Message::Offers(encode(&list_offers(context, &mut snapshots)).into())
-            }
+            Request::Offers => match list_offers(context, &mut snapshots) {
+                Some(offers) => Message::Offers(encode(&offers).into()),
+                // Validators without data would otherwise wait for each other.
+                None if context.membership.get_value().peers[peer].is_source => {
+                    Message::Offers(encode(&Vec::<Offer>::new()).into())
+                }
+                None => continue,
+            },
             Request::Chunk { height, index } => Message::Chunk {
                 height,
                 index,
@@ -65,19 +70,22 @@ pub(super) fn run_server(
     Ok(())
 }
 
-fn list_offers(context: &TransferContext, snapshots: &mut SnapshotSource) -> Vec<Offer> {
-    let offers = snapshots
-        .list_certificates()
-        .into_iter()
-        .filter_map(|certificate| {
-            let header = context
-                .log
-                .get_header(certificate.statement.height)
-                .ok()??;
-            Some(Offer {
-                certificate,
-                header,
-            })
-        });
-    offers.collect()
+/// Returns `None` while the node may yet download a snapshot, or cannot read the header of any of its own.
+/// An empty list would make the peer replay the whole log.
+fn list_offers(context: &TransferContext, snapshots: &mut SnapshotSource) -> Option<Vec<Offer>> {
+    // A downloaded snapshot is stored before the gap is decided.
+    let is_decided = context.log.get_gap() != LogGap::Undecided;
+    let certificates = snapshots.list_certificates();
+    let is_denial = is_decided && certificates.is_empty();
+    let offers = Vec::from_iter(certificates.into_iter().filter_map(|certificate| {
+        let header = context
+            .log
+            .get_header(certificate.statement.height)
+            .ok()??;
+        Some(Offer {
+            certificate,
+            header,
+        })
+    }));
+    (is_denial || !offers.is_empty()).then_some(offers)
 }

@@ -329,8 +329,8 @@ impl Certifier {
                 "no peer has the certificates of an earlier epoch, so this committee signs them again"
             );
         }
-        (self.result_rounds).sign_uncertified_headers(first_height, &state.signer);
-        (self.state_rounds).sign_uncertified_headers(first_height, &state.signer);
+        (self.result_rounds).sign_earlier_headers(first_height, &state.signer);
+        (self.state_rounds).sign_earlier_headers(first_height, &state.signer);
     }
 
     fn queue_signature(&mut self, subject: Subject, height: Height, signature: Option<Signature>) {

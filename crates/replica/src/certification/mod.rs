@@ -10,6 +10,8 @@ pub mod messages;
 mod rounds;
 mod server;
 mod subscription;
+#[cfg(test)]
+mod tests;
 
 use std::{sync::Arc, time::Duration};
 

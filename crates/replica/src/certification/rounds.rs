@@ -140,11 +140,11 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
         Ok(round.own_signature.filter(|_| !was_certified))
     }
 
-    /// Signs every own header below `end_height` that has neither a certificate nor an own signature.
-    pub fn sign_uncertified_headers(&mut self, end_height: Height, signer: &Signer) {
+    /// Signs every own header below `end_height` that has no own signature. That includes the certified ones,
+    /// since a peer gets a block's certificates only once this node has both.
+    pub fn sign_earlier_headers(&mut self, end_height: Height, signer: &Signer) {
         for (_, round) in self.rounds.range_mut(..end_height) {
             if let Some(collector) = &round.collector
-                && round.certificate.is_none()
                 && round.own_signature.is_none()
             {
                 let signature = signer.sign_statement(collector.get_statement());

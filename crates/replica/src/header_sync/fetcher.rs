@@ -22,7 +22,7 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 const EXPIRY_MARGINS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
 /// The pause before the next request to a peer that lacked blocks. It doubles on each repeat.
 const BACKOFFS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
-/// The pause before the next request to a peer that sent invalid blocks.
+/// The longest pause before the next request to a peer whose response was rejected.
 const INVALID_RESPONSE_BACKOFF: Duration = Duration::from_secs(30);
 /// A validator asks a peer for the tail after this long without a new block.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,10 +80,14 @@ impl Fetcher {
         }
     }
 
-    /// Replaces those arguments of [`Self::new`].
+    /// Replaces those arguments of [`Self::new`] in a new epoch. That ends every back-off, since a rejected
+    /// response may only have been of this epoch.
     pub fn set_sources(&mut self, sources: &[bool], chunk_length: u64, is_follower: bool) {
         self.table.set_sources(sources);
         self.sources.resize(sources.len(), Source::default());
+        for source in &mut self.sources {
+            (source.range_allowed_at, source.tail_allowed_at) = (Duration::ZERO, Duration::ZERO);
+        }
         self.expected_ranges.set_peer_count(sources.len());
         (self.chunk_length, self.is_follower) = (chunk_length, is_follower);
     }
@@ -120,6 +124,16 @@ impl Fetcher {
         self.sources[peer].backoff = Duration::ZERO;
     }
 
+    /// Asks `peer` nothing for [`INVALID_RESPONSE_BACKOFF`] or until the next epoch, and ranks it by `outcome`.
+    pub fn reject_response(&mut self, now: Duration, peer: PeerIndex, outcome: Outcome) {
+        let source = &mut self.sources[peer];
+        source.range_allowed_at = now + INVALID_RESPONSE_BACKOFF;
+        source.tail_allowed_at = source.range_allowed_at;
+        (source.range, source.tail) = (None, None);
+        self.expected_ranges.remove_peer(peer);
+        self.table.record_outcome(now, peer, outcome);
+    }
+
     /// Ranks `peer` by how it answered a request from [`Self::take_request`]. An answer is complete if
     /// it proves every block of a range, or at least one block of the tail.
     pub fn record_outcome(
@@ -134,12 +148,6 @@ impl Fetcher {
             source.expiry_margin = 2 * (now - answered.sent_at);
         }
         match (outcome, answered.request.query) {
-            (Outcome::Invalid, _) => {
-                source.range_allowed_at = now + INVALID_RESPONSE_BACKOFF;
-                source.tail_allowed_at = source.range_allowed_at;
-                (source.range, source.tail) = (None, None);
-                self.expected_ranges.remove_peer(peer);
-            }
             (Outcome::Answered, Query::Range { .. }) => source.backoff = Duration::ZERO,
             (_, Query::Range { .. }) => {
                 source.backoff = (2 * source.backoff).clamp(*BACKOFFS.start(), *BACKOFFS.end());

@@ -18,7 +18,7 @@ const PROTOCOL_VERSION: u8 = 1;
 pub const MAX_RESPONSE_BYTES: usize = 512 << 10;
 
 /// Bounds the certificates that one response makes the chain thread verify.
-const MAX_RESPONSE_BLOCKS: usize = 256;
+pub(super) const MAX_RESPONSE_BLOCKS: usize = 256;
 
 /// An upper bound on a block's encoding without its lane entries and signatures.
 const BLOCK_OVERHEAD_BYTES: usize = 256;
@@ -100,8 +100,10 @@ impl Message {
 
 /// Returns the maximum number of blocks in one response, for which [`MAX_RESPONSE_BYTES`] suffices.
 pub fn get_chunk_length(committee: &Committee) -> u64 {
+    // The blocks may be of an earlier epoch, in which every member voted.
+    let max_quorum = committee.get_size() / 2 + 1;
     let block_bytes = BLOCK_OVERHEAD_BYTES
         + committee.get_size() * encode(&LaneEntry::default()).len()
-        + committee.get_quorum() * size_of::<(ValidatorIndex, Signature)>();
+        + max_quorum * size_of::<(ValidatorIndex, Signature)>();
     (MAX_RESPONSE_BYTES / block_bytes).min(MAX_RESPONSE_BLOCKS) as u64
 }

@@ -403,10 +403,14 @@ impl HeaderSync {
                 self.halt_with(evidence);
                 return Ok(());
             }
+            Err(error) if error.may_be_of_later_epoch(&self.committee) => {
+                tracing::warn!(peer = peer.0, %error, "cannot verify a peer's blocks, which may be of a later epoch");
+                self.fetcher.reject_response(now, peer, Outcome::Incomplete);
+                return Ok(());
+            }
             Err(error) => {
                 tracing::warn!(peer = peer.0, %error, "a peer sent invalid blocks");
-                self.fetcher
-                    .record_outcome(now, peer, answered, Outcome::Invalid);
+                self.fetcher.reject_response(now, peer, Outcome::Invalid);
                 return Ok(());
             }
         };

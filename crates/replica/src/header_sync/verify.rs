@@ -6,7 +6,7 @@ use vatrena_types::{CertificateError, Committee, DecodeError, FinalizedBlock, He
 
 use super::{
     conflict::{create_evidence, find_conflict, find_finalized_hash},
-    message::{MAX_RESPONSE_BYTES, get_chunk_length},
+    message::{MAX_RESPONSE_BLOCKS, MAX_RESPONSE_BYTES},
 };
 use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
@@ -14,7 +14,7 @@ use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 /// certificates ranks as incomplete. It is no limit on the stored log, since an honest run can be longer.
 pub const MAX_UNCERTIFIED_RUN: usize = 32;
 
-/// A response that no honest peer sends.
+/// A response that no honest peer sends, unless it knows a later epoch.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ResponseError {
     #[error("response of {0} bytes exceeds the size or the block count limit")]
@@ -36,6 +36,13 @@ pub enum ResponseError {
     },
 }
 
+impl ResponseError {
+    /// Returns whether a change that `committee` lacks may make the response valid.
+    pub fn may_be_of_later_epoch(&self, committee: &Committee) -> bool {
+        matches!(self, Self::InvalidCertificate { height, .. } if *height > committee.get_first_height())
+    }
+}
+
 /// Returns the proven blocks of a response in descending height, so that storing any prefix of them
 /// leaves no block without its proof.
 ///
@@ -49,7 +56,7 @@ pub fn verify_response(
 ) -> Result<Vec<FinalizedBlock>, ResponseError> {
     let mut proven = Vec::<FinalizedBlock>::new();
     let mut uncertified_run = 0;
-    let blocks = decode_blocks(committee, requested, encoded_blocks)?;
+    let blocks = decode_blocks(requested, encoded_blocks)?;
     check_conflicts(committee, &blocks, &get_stored)?;
     for block in blocks.into_iter().rev() {
         let (height, hash) = (block.header.height, block.header.get_hash());
@@ -128,16 +135,14 @@ fn check_conflicts(
 }
 
 fn decode_blocks(
-    committee: &Committee,
     requested: RangeInclusive<Height>,
     encoded_blocks: &[u8],
 ) -> Result<Vec<FinalizedBlock>, ResponseError> {
     let block_count = encoded_blocks
         .first_chunk()
         .map_or(0, |count| u32::from_le_bytes(*count));
-    if encoded_blocks.len() > MAX_RESPONSE_BYTES
-        || u64::from(block_count) > get_chunk_length(committee)
-    {
+    // The sender may be in another epoch, which has another chunk length.
+    if encoded_blocks.len() > MAX_RESPONSE_BYTES || block_count as usize > MAX_RESPONSE_BLOCKS {
         return Err(ResponseError::TooLarge(encoded_blocks.len()));
     }
     let blocks: Vec<FinalizedBlock> = decode(encoded_blocks)?;

@@ -10,14 +10,14 @@ use std::{
 
 use vatrena_flow::Outcome;
 use vatrena_ledger::{AccountIndex, MAX_CHUNK_ACCOUNTS, StateChunk, create_state_header};
-use vatrena_types::{Committee, Height, PeerIndex, StatementScope, decode};
+use vatrena_types::{BlockHeader, Committee, Height, PeerIndex, StatementScope, decode};
 
 use super::{
     message::{MAX_OFFER_COUNT, Message, Offer, Request},
     requests::Requests,
 };
 use crate::{
-    Membership, Peer,
+    Membership, Peer, Role,
     routing::{BulkInput, PeerEvent},
 };
 
@@ -38,19 +38,21 @@ pub enum DownloadAction {
     Started(Offer),
     /// The verified chunks of all accounts, in order. The machine emits nothing after this.
     Completed(Offer, Vec<StateChunk>),
-    /// The sources have no snapshot, so execution starts at height 1. The machine emits nothing after this.
+    /// The sources have answered that they have no usable snapshot, so execution starts at height 1. The machine emits nothing after this.
     Declined,
 }
 
 /// The answers to one round of requests for offers.
 #[derive(Default)]
 struct Survey {
-    /// Set once a source is connected.
+    /// Set once [`Download::get_min_answer_count`] trusted sources are connected.
     deadline: Option<Duration>,
     next_request_times: BTreeMap<PeerIndex, Duration>,
     /// The sources whose next answer is examined.
     asked_sources: BTreeSet<PeerIndex>,
     heights: BTreeMap<PeerIndex, Vec<Height>>,
+    /// The sources that offer only snapshots which this node can never use.
+    obsolete_sources: BTreeSet<PeerIndex>,
     offers: BTreeMap<Height, Offer>,
 }
 
@@ -68,7 +70,10 @@ struct Attempt {
 
 pub struct Download {
     committee: Arc<Committee>,
-    source_count: usize,
+    is_validator: bool,
+    /// The sources of which most are correct: a follower's upstreams, or the other validators. The nodes that the
+    /// last change has retired only supply data.
+    trusted_sources: BTreeSet<PeerIndex>,
     requests: Requests,
     survey: Survey,
     attempt: Option<Attempt>,
@@ -83,10 +88,18 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(committee: Arc<Committee>, peers: &[Peer], seed: u64) -> Self {
+    pub fn new(committee: Arc<Committee>, role: &Role, peers: &[Peer], seed: u64) -> Self {
+        let is_trusted = |&peer: &PeerIndex| {
+            let member = peer.to_validator(committee.get_size());
+            let is_voter = member.is_some_and(|member| committee.get_key(member).is_some());
+            peers[peer].is_source && (is_voter || !role.is_validator())
+        };
         Self {
+            is_validator: role.is_validator(),
+            trusted_sources: PeerIndex::iter_below(peers.len())
+                .filter(is_trusted)
+                .collect(),
             committee,
-            source_count: peers.iter().filter(|peer| peer.is_source).count(),
             requests: Requests::new(peers, seed),
             survey: Survey::default(),
             attempt: None,
@@ -100,7 +113,12 @@ impl Download {
 
     /// Starts again with the present connections, since the snapshots of the new epoch outrank all earlier ones.
     pub fn enter_epoch(&mut self, membership: &Membership) {
-        let next = Self::new(membership.committee.clone(), &membership.peers, 0);
+        let next = Self::new(
+            membership.committee.clone(),
+            &membership.role,
+            &membership.peers,
+            0,
+        );
         self.requests = std::mem::replace(self, next).requests;
         self.requests.set_sources(&membership.list_sources());
     }
@@ -193,8 +211,11 @@ impl Download {
     /// Goes on during an attempt, so that sources that connect late serve chunks too. Before the choice it
     /// renews every answer, since a source may replace its snapshots during the wait for a majority.
     fn request_offers(&mut self, now: Duration) {
-        for peer in Vec::from_iter(self.requests.get_scores().iter_sources()) {
+        let sources = Vec::from_iter(self.requests.get_scores().iter_sources());
+        if self.count_trusted_sources(sources.iter().copied()) >= self.get_min_answer_count() {
             self.survey.deadline.get_or_insert(now + STALL_TIMEOUT);
+        }
+        for peer in sources {
             let due_at = self.survey.next_request_times.entry(peer).or_insert(now);
             let is_final = self.attempt.is_some() && self.survey.heights.contains_key(&peer);
             if *due_at <= now && !is_final {
@@ -212,23 +233,58 @@ impl Download {
         if !survey.asked_sources.remove(&peer) || is_final {
             return;
         }
-        let offers: Vec<Offer> = decode(encoding).unwrap_or_default();
-        let (has_offers, mut heights) = (!offers.is_empty(), Vec::new());
-        for offer in offers.into_iter().take(MAX_OFFER_COUNT) {
+        let Ok(mut offers) = decode::<Vec<Offer>>(encoding) else {
+            return;
+        };
+        let (is_denial, mut heights) = (offers.is_empty(), Vec::new());
+        offers.truncate(MAX_OFFER_COUNT);
+        offers.retain(|Offer { header, .. }| {
+            !self.unusable_heights.contains(&header.height)
+                && !may_be_abandoned(header, &self.committee)
+        });
+        survey.heights.remove(&peer);
+        survey.obsolete_sources.remove(&peer);
+        if offers.is_empty() && !is_denial {
+            survey.obsolete_sources.insert(peer);
+        }
+        for offer in offers {
             let height = offer.header.height;
             // Only one state has a certificate at a height.
-            if !survey.offers.contains_key(&height)
-                && !self.unusable_heights.contains(&height)
-                && is_valid_offer(&offer, &self.committee)
-            {
+            if !survey.offers.contains_key(&height) && is_valid_offer(&offer, &self.committee) {
                 survey.offers.insert(height, offer);
             }
             heights.extend(survey.offers.contains_key(&height).then_some(height));
         }
-        // Such offers may be of an epoch that this node is about to learn of, so they are no denial.
-        if !(has_offers && heights.is_empty()) {
+        // Offers that do not verify may be of an epoch that this node is about to learn of, so they are no answer.
+        if is_denial || !heights.is_empty() {
             survey.heights.insert(peer, heights);
         }
+    }
+
+    fn count_trusted_sources(&self, peers: impl Iterator<Item = PeerIndex>) -> usize {
+        peers
+            .filter(|peer| self.trusted_sources.contains(peer))
+            .count()
+    }
+
+    /// Returns the number of sources without which the node could not execute anyway.
+    fn get_min_answer_count(&self) -> usize {
+        match self.is_validator {
+            true => self.committee.get_quorum() - 1,
+            false => 1,
+        }
+    }
+
+    /// Returns whether a replay is better than a further wait for an eligible snapshot. Silence decides nothing.
+    /// A follower needs a source without a usable snapshot. A validator needs the answers of the rest of a quorum,
+    /// which may take no snapshot without its signatures.
+    fn can_decline(&self) -> bool {
+        let answers = (self.survey.heights.iter())
+            .filter(|(_, heights)| self.is_validator || heights.is_empty());
+        let sources = answers
+            .map(|(peer, _)| peer)
+            .chain(&self.survey.obsolete_sources);
+        self.count_trusted_sources(sources.copied()) >= self.get_min_answer_count()
     }
 
     /// Any peer can offer any past state, since certificates are public. So the choice is a snapshot that
@@ -236,7 +292,9 @@ impl Download {
     /// of those that have failed least.
     fn choose_snapshot(&mut self, now: Duration) {
         let survey = &self.survey;
-        let is_majority = |count| 2 * count > self.source_count;
+        let source_count = self.trusted_sources.len();
+        let is_majority = |count| 2 * count > source_count;
+        let is_overdue = survey.deadline.is_some_and(|deadline| deadline <= now);
         let heights = (survey.offers.keys().copied())
             .filter(|&height| survey.iter_holders(height).next().is_some());
         let count_failures = |height| {
@@ -246,19 +304,17 @@ impl Download {
                 .min()
                 .unwrap_or(0)
         };
-        let mut choice =
-            (heights.clone()).rfind(|&height| is_majority(survey.iter_holders(height).count()));
+        let mut choice = (heights.clone())
+            .rfind(|&height| is_majority(self.count_trusted_sources(survey.iter_holders(height))));
         if choice.is_none() {
-            let empty_count = survey
-                .heights
-                .values()
-                .filter(|heights| heights.is_empty())
-                .count();
-            if is_majority(empty_count) {
+            let denials = (survey.heights.iter()).filter(|(_, heights)| heights.is_empty());
+            let empty_count = self.count_trusted_sources(denials.map(|(&peer, _)| peer));
+            if is_majority(empty_count) || source_count == 0 {
                 return self.finish_with(DownloadAction::Declined);
             }
-            let is_overdue = survey.deadline.is_some_and(|deadline| deadline <= now);
-            if !is_overdue && survey.heights.len() < self.source_count {
+            if !is_overdue
+                && self.count_trusted_sources(survey.heights.keys().copied()) < source_count
+            {
                 return;
             }
             // Retired keys can forge a state of an earlier epoch.
@@ -273,7 +329,10 @@ impl Download {
                 });
         }
         let Some(height) = choice else {
-            return self.finish_with(DownloadAction::Declined);
+            if is_overdue && self.can_decline() {
+                self.finish_with(DownloadAction::Declined);
+            }
+            return;
         };
         let offer = survey.offers[&height].clone();
         self.actions
@@ -306,6 +365,13 @@ impl Download {
     }
 }
 
+/// A snapshot from before a recovery may be of an abandoned chain, also below the agreed block.
+fn may_be_abandoned(header: &BlockHeader, committee: &Committee) -> bool {
+    // The first block of every epoch has view 0.
+    committee.precedes_recovery(&header.get_ref())
+        && *header != BlockHeader::create_genesis(committee)
+}
+
 fn is_valid_offer(
     Offer {
         certificate,
@@ -315,9 +381,6 @@ fn is_valid_offer(
 ) -> bool {
     // The height of the statement selects the committee, so it must be that of the header.
     certificate.statement == create_state_header(header, certificate.statement.accounts_root)
-        // A snapshot from before a recovery may be of an abandoned chain, also below the agreed block.
-        // The first block of every epoch has view 0.
-        && (!committee.precedes_recovery(&header.get_ref()) || *header == vatrena_types::BlockHeader::create_genesis(committee))
         && certificate.verify_quorum(committee).is_ok()
 }
 

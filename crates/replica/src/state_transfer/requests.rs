@@ -51,9 +51,13 @@ impl Requests {
         }
     }
 
+    /// Begins a new epoch. That ends every back-off, since an invalid answer may only have been of this epoch.
     pub fn set_sources(&mut self, sources: &[bool]) {
         self.table.set_sources(sources);
         self.sources.resize(sources.len(), Source::default());
+        for source in &mut self.sources {
+            source.allowed_at = Duration::ZERO;
+        }
         self.outstanding.set_peer_count(sources.len());
         self.expected.set_peer_count(sources.len());
     }

@@ -5,11 +5,14 @@ use std::{
 };
 
 use vatrena_types::{
-    Digest, FinalizedBlock, Height, HeightSet, PeerIndex, decode, encode, testing::TestNetwork,
+    BlockHeader, ChangeAction, CommitVote, Digest, FinalizedBlock, Height, HeightSet, PeerIndex,
+    decode, encode,
+    testing::{TestNetwork, extend_block},
 };
 
 use super::{MemoryStore, create_chain, find_block, forge_block};
 use crate::{
+    Membership,
     fork_evidence::ForkEvidence,
     header_sync::{
         Action, HeaderStore, HeaderSync, Server,
@@ -18,6 +21,7 @@ use crate::{
         verify::MAX_UNCERTIFIED_RUN,
     },
     routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
+    state_transfer::tests::list_sources,
 };
 
 const BLOCK_COUNT: u64 = 2000;
@@ -244,6 +248,46 @@ fn follower_ignores_a_false_tip_and_resumes_after_a_restart() {
     let mut simulation = Simulation::new(simulation.store, &CHAIN, &behaviors, true);
     simulation.run_until_height(Height(BLOCK_COUNT));
     assert!((simulation.request_count as u64) < BLOCK_COUNT / CHUNK_LENGTH * 2 / 3);
+}
+
+#[test]
+fn follower_fetches_at_once_from_an_upstream_whose_epoch_it_has_just_learned() {
+    let mut network = TestNetwork::new(3);
+    let action = ChangeAction::ProtectNames {
+        substituted_names: Vec::new(),
+    };
+    network.apply_change(vec![action], Height(1), 1_000);
+    let boundary = network
+        .committee
+        .get_last_change()
+        .unwrap()
+        .boundary
+        .clone();
+    let first = BlockHeader::create_genesis(&network.committee);
+    let last = extend_block(&first, &[]);
+    let certificate = network.certify_statement(CommitVote(last.get_ref()));
+    let chain = [
+        (boundary, None),
+        (first, None),
+        (last, Some(certificate.into())),
+    ]
+    .map(|(header, certificate)| FinalizedBlock {
+        header,
+        certificate,
+    });
+    let mut simulation = Simulation::new(MemoryStore::default(), &chain, &[Behavior::Honest], true);
+    (0..100).for_each(|_| simulation.run_tick());
+    assert_eq!(simulation.store.get_heights().get_highest_height(), 0);
+    assert_eq!(simulation.request_count, 1, "the back-off is missing");
+    let scores = simulation.machine.fetcher.table.get_scores();
+    let [cost, final_cost] =
+        [simulation.now, Duration::MAX].map(|time| scores.get_cost(time, PeerIndex(0)));
+
+    let membership = Membership::create_follower(&network, &list_sources(1));
+    simulation.machine.enter_epoch(&membership);
+    (0..10).for_each(|_| simulation.run_tick());
+    assert_eq!(simulation.store.get_heights().get_highest_height(), 3);
+    assert!(cost <= 2.0 * final_cost, "the upstream ranks as a liar");
 }
 
 #[test]

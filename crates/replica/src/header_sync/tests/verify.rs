@@ -2,15 +2,18 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use vatrena_types::{
-    BlockFields, BlockHeader, CertificateError, CommitVote, Digest, FinalizedBlock, Height,
-    RecoveryPoint, encode,
-    testing::{TestNetwork, extend_block},
+    BlockFields, BlockHeader, CertificateError, CommitVote, Committee, Digest, FinalizedBlock,
+    Height, PublicKey, RecoveryPoint, encode,
+    testing::{TestNetwork, derive_key, extend_block},
 };
 
 use super::{create_chain, forge_block};
-use crate::header_sync::{
-    message::{MAX_RESPONSE_BYTES, Message, get_chunk_length},
-    verify::{MAX_UNCERTIFIED_RUN, ResponseError, verify_response},
+use crate::{
+    header_sync::{
+        message::{MAX_RESPONSE_BYTES, Message, get_chunk_length},
+        verify::{MAX_UNCERTIFIED_RUN, ResponseError, verify_response},
+    },
+    state_transfer::tests::certify_empty_change,
 };
 
 fn list_proven(
@@ -152,6 +155,44 @@ fn full_chunk_fits_a_response_for_every_committee_size() {
         ];
         assert!((16..).contains(&chunk.len()) && encode(&chunk).len() <= MAX_RESPONSE_BYTES);
     }
+}
+
+/// Returns the committee that follows that of `network`, and has `keys`.
+fn create_successor(
+    network: &TestNetwork,
+    boundary: &FinalizedBlock,
+    keys: Vec<Option<PublicKey>>,
+) -> Committee {
+    let change = certify_empty_change(network, boundary.header.clone());
+    network.committee.create_successor(change.into(), keys)
+}
+
+#[test]
+fn full_chunk_from_before_an_admission_is_valid_after_it() {
+    let network = TestNetwork::new(64);
+    let chunk_length = get_chunk_length(&network.committee) as usize;
+    let chain = create_chain(&network, chunk_length, |height| {
+        height % 16 == 0 || height == chunk_length as u64
+    });
+    let keys =
+        (0..70).map(|index| Some(derive_key(&format!("validator-{index}")).get_public_key()));
+    let committee = create_successor(&network, &chain[chunk_length - 1], keys.collect());
+    assert!(get_chunk_length(&committee) < chunk_length as u64);
+    let proven = verify_response(&committee, Height(1)..=Height::MAX, &encode(&chain), |_| {
+        None
+    });
+    assert_eq!(proven.map(|blocks| blocks.len()), Ok(chunk_length));
+}
+
+#[test]
+fn full_chunk_of_an_earlier_epoch_fits_a_response_after_suspensions() {
+    let network = TestNetwork::new(64);
+    let block = create_chain(&network, 1, |_| true).remove(0);
+    let keys = (network.genesis.validators.iter().enumerate())
+        .map(|(index, validator)| (index < 48).then_some(validator.key));
+    let committee = create_successor(&network, &block, keys.collect());
+    let size_bytes = encode(&vec![block; get_chunk_length(&committee) as usize]).len();
+    assert!(size_bytes <= MAX_RESPONSE_BYTES, "{size_bytes} bytes");
 }
 
 proptest! {

@@ -1,6 +1,6 @@
 //! The download against sources that lie.
 
-mod records;
+pub(crate) mod records;
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use vatrena_ledger::{
 };
 use vatrena_types::{
     AccountStatus, BlockHeader, CertifiedChange, Change, Committee, Digest, MemberRecord,
-    PeerIndex, PublicKey, Role, StateHeader, ValidatorIndex, encode,
+    PeerIndex, PublicKey, Role, Signer, StateHeader, ValidatorIndex, encode,
     testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
@@ -18,9 +18,10 @@ use super::{
     Download, DownloadAction,
     download::STALL_TIMEOUT,
     message::{Message, Offer, Request},
+    requests::Requests,
 };
 use crate::{
-    Peer,
+    Peer, Role as NodeRole,
     routing::{BulkInput, PeerEvent},
 };
 
@@ -50,12 +51,18 @@ enum Behavior {
     ServingLater,
     /// Replaces its snapshot with the later one during the wait for a majority.
     Replacing,
+    /// Is silent for three times `STALL_TIMEOUT`, like a source that downloads a snapshot itself.
+    Late,
+    /// Is honest, and connects only after that time.
+    Unreachable,
 }
 
 struct State {
     network: TestNetwork,
     /// What the downloading node knows.
     committee: Arc<Committee>,
+    /// A validator has index 0, and the behavior at that index is ignored.
+    role: NodeRole,
     accounts: Vec<AccountState>,
     tree: StateTree,
     /// At heights 1 and 2. Honest sources have the first.
@@ -112,6 +119,7 @@ impl State {
         });
         Self {
             committee: network.committee.clone(),
+            role: NodeRole::Follower,
             network,
             accounts,
             tree,
@@ -124,6 +132,17 @@ impl State {
         let change = certify_empty_change(&self.network, boundary);
         let keys = ["a", "b", "c"].map(|label| Some(derive_key(label).get_public_key()));
         self.committee = Arc::new(self.committee.create_successor(change.into(), keys.into()));
+    }
+
+    /// Makes the downloading node a validator of a later epoch with `member_count` active members.
+    fn promote_to_validator(&mut self, member_count: usize) {
+        let change = certify_empty_change(&self.network, self.offers[1].header.clone());
+        let keys =
+            Vec::from_iter((0..member_count).map(|index| derive_key(&format!("new-{index}"))));
+        let public_keys = keys.iter().map(|key| Some(key.get_public_key())).collect();
+        self.committee = Arc::new(self.committee.create_successor(change.into(), public_keys));
+        let signer = Signer::new(self.committee.clone(), keys[0].clone()).unwrap();
+        self.role = NodeRole::Validator(signer.into());
     }
 
     fn create_chunk(&self, indexes: Range<u32>, is_forged: bool) -> StateChunk {
@@ -176,14 +195,30 @@ impl State {
         })
     }
 
-    /// Returns the last action and its time. An answer takes one step, and the first sources answer first.
+    #[track_caller]
     fn run_download(&self, behaviors: &[Behavior], seed: u64) -> (DownloadAction, Duration) {
-        let mut download =
-            Download::new(self.committee.clone(), &list_sources(behaviors.len()), seed);
-        let mut events: VecDeque<_> = PeerIndex::iter_below(behaviors.len())
-            .map(PeerEvent::Connected)
-            .collect();
+        let Some(result) = self.try_download(behaviors, seed) else {
+            panic!("the download from {behaviors:?} with seed {seed} does not end");
+        };
+        result
+    }
+
+    /// Returns the last action and its time. An answer takes one step, and the first sources answer first.
+    fn try_download(
+        &self,
+        behaviors: &[Behavior],
+        seed: u64,
+    ) -> Option<(DownloadAction, Duration)> {
+        let mut peers = list_sources(behaviors.len());
+        peers[0].is_source = !self.role.is_validator();
+        let mut download = Download::new(self.committee.clone(), &self.role, &peers, seed);
+        let mut events = VecDeque::new();
         for now in (0..10_000).map(|step| step * STEP) {
+            let connects_now = |peer: &PeerIndex| {
+                now == 3 * STALL_TIMEOUT * u32::from(behaviors[peer.0] == Behavior::Unreachable)
+            };
+            let peers = PeerIndex::iter_below(behaviors.len()).filter(connects_now);
+            events.extend(peers.map(PeerEvent::Connected));
             for _ in 0..events.len().max(1) {
                 if let Some(event) = events.pop_front() {
                     download.handle_input(now, &event);
@@ -196,6 +231,8 @@ impl State {
                             let behavior = match behaviors[peer.0] {
                                 Behavior::Replacing if now < STALL_TIMEOUT / 2 => Behavior::Honest,
                                 Behavior::Replacing => Behavior::ServingLater,
+                                Behavior::Late if now < 3 * STALL_TIMEOUT => Behavior::Silent,
+                                Behavior::Late | Behavior::Unreachable => Behavior::Honest,
                                 behavior => behavior,
                             };
                             let answer = self.answer_request(behavior, request);
@@ -204,12 +241,12 @@ impl State {
                             );
                         }
                         DownloadAction::Started(_) => {}
-                        action => return (action, now),
+                        action => return Some((action, now)),
                     }
                 }
             }
         }
-        panic!("the download from {behaviors:?} with seed {seed} does not end");
+        None
     }
 
     #[track_caller]
@@ -230,7 +267,7 @@ impl State {
     }
 }
 
-fn list_sources(count: usize) -> Vec<Peer> {
+pub(crate) fn list_sources(count: usize) -> Vec<Peer> {
     let peer = Peer {
         key: PublicKey([1; 32]),
         bulk_address: None,
@@ -301,12 +338,58 @@ fn execution_starts_at_genesis_if_no_source_has_a_snapshot() {
     }
 }
 
-/// That leaves the node time to learn of the committee that has certified them.
+/// A committee that the node does not know yet may have certified them.
 #[test]
-fn offers_that_do_not_verify_are_declined_only_after_the_timeout() {
-    let (action, time) = State::new().run_download(&[Behavior::OfferingUncertified; 3], 0);
+fn offers_that_do_not_verify_are_neither_downloaded_nor_a_denial() {
+    let result = State::new().try_download(&[Behavior::OfferingUncertified; 3], 0);
+    assert!(result.is_none(), "{result:?}");
+}
+
+#[test]
+fn silence_of_the_only_upstream_is_no_denial() {
+    State::new().assert_completes(&[Behavior::Late], 0, 4 * STALL_TIMEOUT);
+}
+
+/// The other new host has no snapshot, and the last two sources are the stopped hosts.
+#[test]
+fn replaced_nodes_do_not_count_toward_the_majority_of_sources() {
+    use Behavior::*;
+    let mut state = State::new();
+    state.promote_to_validator(5);
+    let sources = [
+        Silent,
+        WithoutSnapshot,
+        Honest,
+        Honest,
+        Honest,
+        Silent,
+        Silent,
+    ];
+    state.assert_completes(&sources, 0, STALL_TIMEOUT / 2);
+    let sources = [Silent, Honest, Honest, Silent, Silent, Honest, Honest];
+    let (action, _) = state.run_download(&sources, 0);
     assert!(matches!(action, DownloadAction::Declined));
-    assert_eq!(time, STALL_TIMEOUT);
+}
+
+#[test]
+fn validator_declines_only_once_it_could_complete_a_quorum() {
+    use Behavior::*;
+    let mut state = State::new();
+    state.promote_to_validator(5);
+    let sources = [
+        Silent,
+        WithoutSnapshot,
+        Unreachable,
+        Unreachable,
+        Unreachable,
+    ];
+    state.assert_completes(&sources, 0, 5 * STALL_TIMEOUT);
+    // No source can take a snapshot of this epoch without the validator's signature.
+    for behavior in [WithoutSnapshot, Honest] {
+        let (action, time) = state.run_download(&[Silent, behavior, behavior, Silent, Silent], 0);
+        assert!(matches!(action, DownloadAction::Declined), "{behavior:?}");
+        assert_eq!(time, STALL_TIMEOUT);
+    }
 }
 
 #[test]
@@ -346,8 +429,7 @@ fn retired_keys_cannot_offer_the_state_of_a_later_block() {
         header: later,
     };
     state.retire_keys(boundary);
-    let (action, _) = state.run_download(&[Behavior::Honest], 0);
-    assert!(matches!(action, DownloadAction::Declined));
+    assert!(state.try_download(&[Behavior::Honest], 0).is_none());
 }
 
 /// Retired keys can forge such a state, and a certified one can lack the approved change.
@@ -357,8 +439,8 @@ fn a_state_of_an_earlier_epoch_needs_a_majority_of_sources() {
     let mut state = State::new();
     state.retire_keys(state.offers[1].header.clone());
     state.assert_completes(&[Silent, Honest, Honest], 0, STALL_TIMEOUT / 2);
-    let (action, _) = state.run_download(&[Silent, Honest], 0);
-    assert!(matches!(action, DownloadAction::Declined));
+    assert!(state.try_download(&[Silent, Honest], 0).is_none());
+    state.assert_completes(&[Late, Honest], 0, 4 * STALL_TIMEOUT);
 }
 
 #[test]
@@ -385,7 +467,12 @@ fn abandoned_snapshot_is_not_downloaded_after_a_recovery() {
         }),
     });
     let peers = list_sources(3);
-    let mut download = Download::new(state.network.genesis.build_committee().into(), &peers, 1);
+    let mut download = Download::new(
+        state.network.genesis.build_committee().into(),
+        &NodeRole::Follower,
+        &peers,
+        1,
+    );
     (0..peers.len()).for_each(|index| {
         download.handle_input(Duration::ZERO, &PeerEvent::Connected(PeerIndex(index)))
     });
@@ -394,10 +481,11 @@ fn abandoned_snapshot_is_not_downloaded_after_a_recovery() {
     let payload = Message::Offers(encode(&vec![abandoned]).into()).encode();
     download.handle_input(STEP, &PeerEvent::Message(PeerIndex(0), payload));
     download.handle_timers(STALL_TIMEOUT);
+    let decision = std::iter::from_fn(|| download.poll_action())
+        .find(|action| !matches!(action, DownloadAction::Bulk(_)));
     assert!(
-        !std::iter::from_fn(|| download.poll_action())
-            .any(|action| matches!(action, DownloadAction::Started(_))),
-        "the node downloads an abandoned snapshot"
+        matches!(decision, Some(DownloadAction::Declined)),
+        "{decision:?}"
     );
 }
 
@@ -427,6 +515,7 @@ fn snapshot_of_the_first_block_of_an_epoch_is_downloaded_after_a_recovery() {
     };
     let mut download = Download::new(
         network.genesis.build_committee().into(),
+        &NodeRole::Follower,
         &list_sources(1),
         1,
     );
@@ -437,4 +526,15 @@ fn snapshot_of_the_first_block_of_an_epoch_is_downloaded_after_a_recovery() {
     download.handle_timers(STALL_TIMEOUT);
     let mut actions = std::iter::from_fn(|| download.poll_action());
     assert!(actions.any(|action| matches!(action, DownloadAction::Started(_))));
+}
+
+/// The answer may have had a certificate that only the new committee verifies.
+#[test]
+fn new_epoch_ends_the_back_off_after_an_invalid_answer() {
+    let (mut requests, peer) = (Requests::new(&list_sources(1), 0), PeerIndex(0));
+    requests.handle_event(Duration::ZERO, &PeerEvent::Connected(peer));
+    requests.record_outcome(Duration::ZERO, peer, vatrena_flow::Outcome::Invalid);
+    assert_eq!(requests.assign_keys(STEP, 0..1, |_| true), []);
+    requests.set_sources(&[true]);
+    assert_eq!(requests.assign_keys(STEP, 0..1, |_| true), [(peer, 0)]);
 }

@@ -22,7 +22,7 @@ use crate::{
 };
 
 #[derive(Default)]
-struct Records(BTreeMap<Height, ResultRecord>);
+pub(crate) struct Records(BTreeMap<Height, ResultRecord>);
 
 impl RecordStore for Records {
     type Error = Infallible;
