@@ -53,9 +53,9 @@ pub(super) async fn check_never_finalized(
         .find(|(_, answer)| *answer == Some(Proof::Unverifiable))
     {
         bail!(
-            "{name} has a finalized block that this genesis file does not verify, as after a recovery, so \
-             --first-start could begin a second chain; see `vatrena recovery`, or stop that node if it is of \
-             another network"
+            "{name} states that the network has finalized a block, so --first-start could begin a second chain; its \
+             proof does not verify against this genesis file, as after a recovery. See `vatrena recovery`, or stop \
+             that node if it is of another network"
         );
     }
     let silent = answers.iter().filter(|(_, answer)| answer.is_none());
