@@ -79,8 +79,12 @@ impl Consensus {
         let joining_voters = next.committee.list_joining_voters_since(epoch);
         let unchanged_voters = next.committee.get_voters().subtract(&joining_voters);
         next.peers.inherit_presence(&self.peers, unchanged_voters);
+        // A skipped epoch may have had any Δ.
+        let skips_epoch = next.committee.get_epoch() > epoch + 1;
         let (interrupting_stall, shorter_stall) = match self.history.boundary_stall {
-            Some(stall) if stall.max_duration >= next.settings.long_stall => (Some(stall), None),
+            Some(stall) if skips_epoch || stall.max_duration >= next.settings.long_stall => {
+                (Some(stall), None)
+            }
             stall => (None, stall),
         };
         // The epoch after this one may lower Δ again.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatrena_consensus::{Continuity, Input, MAX_ENTRY_DELTAS, Message, Phase, StateSource};
 use vatrena_types::{
-    BlockHeader, Change, ChangeAction, ParameterName, ValidatorIndex, VoteSetting,
+    BlockHeader, Change, ChangeAction, Height, ParameterName, ValidatorIndex, VoteSetting,
     testing::{TestNetwork, derive_key, parse_account},
 };
 
@@ -269,6 +269,25 @@ fn stall_at_the_boundary_is_judged_by_the_delta_of_the_next_epoch() {
             "{is_at_boundary}, {next_long_stall_ms}"
         );
     }
+}
+
+/// A skipped epoch may have had any Δ.
+#[test]
+fn stall_at_the_boundary_is_an_interruption_if_an_epoch_is_skipped() {
+    let mut subject = start_subject();
+    subject.config.long_stall = Duration::from_secs(4);
+    subject.restart_machine();
+    subject.finish_startup(1);
+    subject.activate_view(2);
+    subject.skip_time(2_000);
+    subject.apply_input(Input::Tick);
+    for height in [10, 20] {
+        let timestamp_ms = subject.get_time().wall_ms + height;
+        (subject.network).apply_change(vec![set_interval()], Height(height), timestamp_ms);
+    }
+    subject.enter_epoch(keep_connections());
+    subject.connect_peers();
+    assert_eq!(measure_startup_s(subject), Some(66));
 }
 
 fn enter_late_after_overflow() -> Subject {
