@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, MemberRecord, Operation,
-    Outcome, Role, RoutingId, SequenceRange, Transaction, ValidatorIndex, decode,
+    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, IndexedDirectory,
+    MemberRecord, Operation, Outcome, Role, RoutingId, SequenceRange, Transaction, ValidatorIndex,
+    decode,
 };
 
 use crate::operations::{OperationResult, check_condition};
@@ -33,17 +34,16 @@ pub(crate) struct Members {
     names: Vec<AccountId>,
     account_indexes: Vec<AccountIndex>,
     usages: Vec<Usage>,
-    directory: Option<Directory>,
+    directory: Option<IndexedDirectory>,
 }
 
 impl Members {
     pub fn get_directory(&self) -> Option<&Directory> {
-        self.directory.as_ref()
+        self.directory.as_ref().map(IndexedDirectory::get_directory)
     }
 
     pub fn is_agent(&self, member: ValidatorIndex, agent: &RoutingId) -> bool {
-        self.get_directory()
-            .is_some_and(|directory| directory.members[member].is_agent(agent))
+        (self.directory.as_ref()).is_some_and(|directory| directory.is_agent(member, agent))
     }
 
     /// Records an account. Those of the members come in their order, and before their customers'.
@@ -55,7 +55,9 @@ impl Members {
                 self.usages.push(Usage::default());
                 if member == DIRECTORY_HOLDER {
                     let record = account.status.get_member_record();
-                    self.directory = record.and_then(|record| record.directory.clone());
+                    self.directory = record
+                        .and_then(|record| record.directory.clone())
+                        .map(IndexedDirectory::new);
                 }
             }
             Role::Customer { member, .. } => {
@@ -80,7 +82,7 @@ impl Members {
     /// The few accounts of members and issuers are exempt, so administration always works.
     #[inline]
     pub fn can_add_range(&self, account: &AccountState) -> bool {
-        let (Some(directory), Some(member)) = (&self.directory, account.get_member()) else {
+        let (Some(directory), Some(member)) = (self.get_directory(), account.get_member()) else {
             return true;
         };
         self.has_spare_range(
@@ -140,7 +142,7 @@ impl Members {
         let Some(directory) = &self.directory else {
             return Ok(());
         };
-        let profile = &directory.members[member];
+        let profile = &directory.get_directory().members[member];
         let is_owner = owner.is_some() || directory.check_ownership(profile.name, account).is_ok();
         check_condition(is_owner, Outcome::ForeignAccount)?;
         let account_count = self.usages[member].account_count;
@@ -209,8 +211,9 @@ fn get_approval(ledger: &Ledger, member: ValidatorIndex) -> Option<Digest> {
 
 /// Puts a valid directory in force.
 pub(crate) fn adopt_directory(ledger: &mut Ledger, directory: &Directory) {
-    ledger.members.directory = Some(directory.complete_profiles(&ledger.members.names));
-    edit_record(ledger, DIRECTORY_HOLDER).directory = ledger.members.directory.clone();
+    let directory = directory.complete_profiles(&ledger.members.names);
+    ledger.members.directory = Some(IndexedDirectory::new(directory.clone()));
+    edit_record(ledger, DIRECTORY_HOLDER).directory = Some(directory);
 }
 
 pub(crate) fn revoke_credential(

@@ -37,7 +37,7 @@ impl RoutingId {
     }
 
     /// Splits a BIC of 11 characters. ISO 9362 has the letters of a country code at indexes 4 and 5.
-    fn split_branch_code(&self) -> Option<(&str, &str)> {
+    pub(crate) fn split_branch_code(&self) -> Option<(&str, &str)> {
         let is_branch = self.0.len() == BIC_LENGTH + BRANCH_CODE_LENGTH
             && self.0.as_bytes()[4..6].iter().all(u8::is_ascii_alphabetic);
         is_branch.then(|| self.0.split_at(BIC_LENGTH))
@@ -237,18 +237,19 @@ impl Directory {
 
     /// Returns the member for which the name `account` is reserved, as a settlement account or by a prefix.
     pub fn find_owner(&self, account: &AccountId) -> Option<&MemberProfile> {
-        let settling_member = (account.as_str().rsplit_once('.'))
-            .filter(|(_, suffix)| suffix.parse::<CurrencyCode>().is_ok())
-            .and_then(|(name, _)| {
-                let mut profiles = self.members.iter();
-                profiles.find(|profile| profile.name.as_str() == name)
-            });
-        settling_member.or_else(|| {
+        self.find_settling_profile(account).or_else(|| {
             self.members.iter().find(|profile| {
                 let mut prefixes = profile.account_prefixes.iter();
                 prefixes.any(|prefix| prefix.matches_account(account))
             })
         })
+    }
+
+    /// Returns the member after which `account` is named like a settlement account.
+    pub(crate) fn find_settling_profile(&self, account: &AccountId) -> Option<&MemberProfile> {
+        let (name, _) = (account.as_str().rsplit_once('.'))
+            .filter(|(_, suffix)| suffix.parse::<CurrencyCode>().is_ok())?;
+        (self.members.iter()).find(|profile| profile.name.as_str() == name)
     }
 
     /// Checks that `member` may open `account`. Any member may open an unreserved name that is no IBAN.
@@ -257,13 +258,22 @@ impl Directory {
         member: AccountId,
         account: AccountId,
     ) -> Result<(), OwnershipError> {
-        match self.find_owner(&account).map(|profile| profile.name) {
-            Some(owner) if owner != member => Err(OwnershipError::OtherOwner { account, owner }),
-            None if has_iban_shape(account.as_bytes()) => {
-                Err(OwnershipError::UnassignedIban { account, member })
-            }
-            _ => Ok(()),
+        check_owner(self.find_owner(&account), member, account)
+    }
+}
+
+/// Checks that `member` may open `account`, which is reserved for `owner`.
+pub(crate) fn check_owner(
+    owner: Option<&MemberProfile>,
+    member: AccountId,
+    account: AccountId,
+) -> Result<(), OwnershipError> {
+    match owner.map(|profile| profile.name) {
+        Some(owner) if owner != member => Err(OwnershipError::OtherOwner { account, owner }),
+        None if has_iban_shape(account.as_bytes()) => {
+            Err(OwnershipError::UnassignedIban { account, member })
         }
+        _ => Ok(()),
     }
 }
 

@@ -20,6 +20,7 @@ mod committee;
 mod crypto;
 mod day;
 mod directory;
+mod directory_index;
 mod encoding;
 mod epoch;
 mod execution;
@@ -83,6 +84,7 @@ pub use directory::{
     AccountPrefix, DEFAULT_MAX_ACCOUNTS, Directory, DirectoryError, MAX_DIRECTORY_BYTES,
     MemberProfile, MemberRecord, OwnershipError, RoutingId, derive_settlement_account,
 };
+pub use directory_index::IndexedDirectory;
 pub use encoding::{DecodeError, decode, encode};
 pub use epoch::{ChangeError, Epoch};
 pub use execution::{
