@@ -7,9 +7,9 @@ use vatrena_payments::Agent;
 use vatrena_types::{Outcome, ReservationKey, SettlementReceipt, Transaction};
 
 /// A payment beyond this is looked up when it is answered.
-const MAX_CACHED_BYTES: usize = 64 << 20;
+const MAX_CACHED_BYTES: usize = 32 << 20;
 /// The decoded fields of a transaction, and its entries in the table.
-const PAYMENT_OVERHEAD_BYTES: usize = 2 << 10;
+const PAYMENT_OVERHEAD_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
 pub struct OpenPayments(Mutex<Table>);

@@ -10,6 +10,8 @@ use vatrena_payments::OutgoingMessage;
 use vatrena_types::{FeedCursor, FeedPartition, Genesis, PartitionKey, SettlementReceipt};
 
 const MAX_CACHED_BYTES: usize = 48 << 20;
+/// Writing a larger entry takes several times its size besides, so it counts fourfold toward the cache.
+const LARGE_ENTRY_BYTES: usize = 8 << 10;
 const MAX_PAGE_ENTRIES: usize = 2_000;
 const MAX_PAGE_BYTES: usize = 4 << 20;
 
@@ -54,6 +56,13 @@ impl Entry {
             // The cache counts the length, and escaping has doubled the capacity.
             json: json.into_boxed_slice().into(),
         })
+    }
+
+    fn count_cached_bytes(&self) -> usize {
+        match self.json.len() {
+            length @ ..=LARGE_ENTRY_BYTES => length,
+            length => 4 * length,
+        }
     }
 }
 
@@ -133,14 +142,14 @@ impl RecentMessages {
     pub fn append_entries(&self, entries: Vec<Entry>, end: FeedCursor, is_current: bool) {
         self.0.send_modify(|range| {
             let range = range.as_mut().expect("the range has a start");
-            range.size_bytes += entries.iter().map(|entry| entry.json.len()).sum::<usize>();
+            range.size_bytes += entries.iter().map(Entry::count_cached_bytes).sum::<usize>();
             range.entries.extend(entries);
             range.end = end;
             range.current_at = is_current.then(Instant::now).or(range.current_at);
             while range.size_bytes > MAX_CACHED_BYTES
                 && let Some(entry) = range.entries.pop_front()
             {
-                range.size_bytes -= entry.json.len();
+                range.size_bytes -= entry.count_cached_bytes();
                 range.start = entry.position.get_successor();
             }
         });
@@ -194,7 +203,7 @@ mod tests {
     #[test]
     fn pages_continue_without_a_gap_and_an_evicted_cursor_is_not_served() {
         let create_cursor = |height| FeedCursor::from_height(Height(height));
-        let json = Bytes::from(vec![b'0'; MAX_CACHED_BYTES / 64]);
+        let json = Bytes::from(vec![b'0'; MAX_CACHED_BYTES / 64 / 4]);
         let create_entry = |height| Entry {
             position: create_cursor(height),
             partition_key: PartitionKey(height as u16),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tonic::Status;
 use vatrena_proto::{self as proto, MAX_ACCOUNT_MEMBER_NAMES, Scope};
-use vatrena_types::{AccountId, Digest, Height, NameError, Role};
+use vatrena_types::{AccountId, Digest, Height, NameError, Role, decode, encode};
 
 use crate::reads::call::Read;
 use crate::transport::buffers::{Charge, ConnectionBuffers};
@@ -13,9 +13,10 @@ const ABSENT: i32 = -1;
 /// Bounds how long one call keeps the executor from the ledger.
 const NAMES_PER_LOCK: usize = 64;
 
-/// A name takes up to twelve times its encoding. A queued read holds the charge even after its call is cancelled.
-struct ChargedNames {
-    names: Vec<AccountId>,
+/// In memory, a name takes up to twelve times its encoding, so a call that waits keeps only that.
+struct EncodedNames {
+    bytes: Box<[u8]>,
+    /// A queued read outlasts the charge of a cancelled stream.
     _charge: Charge,
 }
 
@@ -34,23 +35,22 @@ impl Read<'_> {
                 "names has {name_count} entries, expected at most {MAX_ACCOUNT_MEMBER_NAMES}"
             )));
         }
-        let mut names = Vec::with_capacity(name_count);
-        for name in request.names {
-            names.push(
-                name.parse()
-                    .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?,
-            );
-        }
-        let names = Arc::new(ChargedNames {
-            names,
-            _charge: Charge::new(buffers, name_count * size_of::<(AccountId, i32)>()),
+        let names: Result<Vec<AccountId>, NameError> =
+            request.names.into_iter().map(|name| name.parse()).collect();
+        let bytes = encode(&names.map_err(|error| Status::invalid_argument(error.to_string()))?);
+        let names = Arc::new(EncodedNames {
+            _charge: Charge::new(buffers, bytes.len()),
+            bytes: bytes.into(),
         });
-        let mut members = self.look_up_members(names.clone()).await?;
-        if members.contains(&ABSENT) {
-            self.wait_for_certification(Height(request.minimum_height))
-                .await?;
-            members = self.look_up_members(names).await?;
-        }
+        let members = Some(self.look_up_members(names.clone()).await?);
+        let members = match members.filter(|members| !members.contains(&ABSENT)) {
+            Some(members) => members,
+            None => {
+                self.wait_for_certification(Height(request.minimum_height))
+                    .await?;
+                self.look_up_members(names).await?
+            }
+        };
         Ok(proto::GetAccountMembersResponse { members })
     }
 
@@ -88,9 +88,9 @@ impl Read<'_> {
         })
     }
 
-    async fn look_up_members(&self, charged: Arc<ChargedNames>) -> Result<Vec<i32>, Status> {
+    async fn look_up_members(&self, encoded: Arc<EncodedNames>) -> Result<Vec<i32>, Status> {
         let read = self.api.read_pool.run_read(self.principal, move |api, _| {
-            let names = &charged.names;
+            let names: Vec<AccountId> = decode(&encoded.bytes).expect("the call has encoded them");
             let mut members = Vec::with_capacity(names.len());
             for chunk in names.chunks(NAMES_PER_LOCK) {
                 api.settlements.read_ledger(|ledger| {

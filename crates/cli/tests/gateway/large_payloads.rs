@@ -10,20 +10,12 @@ use vatrena_types::{
     Genesis, Operation, Outcome, PaymentDetails, Transaction, TransactionBody, ValidatorIndex,
 };
 
-use crate::harness::{Devnet, create_command, wait_until};
+use crate::harness::{Devnet, create_command, read_peak_resident_mib, wait_until};
 use crate::hub::*;
 
 const MAX_RESIDENT_MIB: usize = 256;
 /// Each takes 1 MB once it is decoded.
 const PAYMENT_COUNT: usize = 400;
-
-/// Returns 0 if the process has exited.
-fn read_peak_resident_mib(pid: u32) -> usize {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let line = status.split_once("VmHWM:").map(|(_, rest)| rest);
-    let size_kib = line.and_then(|line| line.split_whitespace().next());
-    size_kib.map_or(0, |text| text.parse::<usize>().unwrap() >> 10)
-}
 
 /// Pays from the third member to the second, with payloads that have no padding.
 async fn send_payments(devnet: &Devnet) {

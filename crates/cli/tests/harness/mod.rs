@@ -24,6 +24,14 @@ pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
 }
 
+/// Returns 0 if the process has exited.
+pub fn read_peak_resident_mib(pid: u32) -> usize {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let line = status.split_once("VmHWM:").map(|(_, rest)| rest);
+    let size_kib = line.and_then(|line| line.split_whitespace().next());
+    size_kib.map_or(0, |text| text.parse::<usize>().unwrap() >> 10)
+}
+
 /// Adds the signal in `status` to the test's captured output, since an assertion on the exit code shows only `None`.
 fn print_fatal_signal(command_line: &str, status: ExitStatus) {
     if status.code().is_none() {

@@ -19,7 +19,7 @@ use crate::{
 
 /// The pages that are received but not yet read are bounded by count and by their encoded size.
 const MAX_BUFFERED_PAGE_COUNT: usize = 64;
-const MAX_BUFFERED_BYTES: usize = 2 * MAX_FEED_PAGE_BYTES;
+const MAX_BUFFERED_BYTES: usize = MAX_FEED_PAGE_BYTES;
 /// A page that the reader has taken no longer counts as buffered, so none is appended beyond this size.
 const MAX_JOINED_BYTES: usize = 2 << 20;
 

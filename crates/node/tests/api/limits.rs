@@ -6,8 +6,8 @@ use tonic::Code;
 use vatrena_client::{
     LogContent, Scope,
     proto::{
-        GetAccountMembersRequest, GetSettlementRequest, GetStatusRequest, ReadLogRequest,
-        get_settlement_response, submit_response::Event,
+        GetSettlementRequest, GetStatusRequest, ReadLogRequest, get_settlement_response,
+        submit_response::Event,
     },
 };
 use vatrena_node::config::NodeConfig;
@@ -159,31 +159,4 @@ async fn payments_and_other_readers_proceed_during_a_flood_of_reads() {
     }
     let failure = readers.try_join_next();
     assert!(failure.is_none(), "{failure:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn waiting_lookups_of_members_are_charged_for_their_parsed_names() {
-    let cluster = Cluster::start_with_config(NodeConfig {
-        api_buffer_mib: 16,
-        ..NodeConfig::default()
-    })
-    .await;
-    let rpc_client = cluster.connect_directly(0).await;
-    // The requests take 3 MB, and their parsed names 36 MB.
-    let request = GetAccountMembersRequest {
-        names: vec!["a".to_owned(); 2_048],
-        minimum_height: u64::MAX,
-    };
-    let look_up = async |_| {
-        rpc_client
-            .clone()
-            .get_account_members(request.clone())
-            .await
-    };
-    join_all((0..500).map(look_up)).await;
-    wait_for_value("the node has closed the connection", async || {
-        let closure_counts = cluster.get_report(0).closed_connection_counts;
-        closure_counts.contains_key("buffer_limit").then_some(())
-    })
-    .await;
 }
