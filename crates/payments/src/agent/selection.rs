@@ -1,10 +1,10 @@
 //! Selects the one payment that a message is about. The caller performs the lookups.
 
 use vatrena_payment_file::{MessageType, ReasonCode, Refusal};
-use vatrena_types::{Claim, Operation, SettlementReceipt, Transaction, ValidatorIndex};
+use vatrena_types::{Claim, Operation, Outcome, SettlementReceipt, Transaction, ValidatorIndex};
 
 use super::{Agent, Inquiry, Mismatch};
-use crate::{Decision, Status, Transfer};
+use crate::{Decision, Rejection, Status, Transfer};
 
 /// What the lookup of a claim, or the lookups of an inquiry, have shown.
 #[derive(Debug)]
@@ -118,6 +118,12 @@ impl Agent<'_> {
         if let Err(mismatch) = self.check_quotation(inquiry, transaction, timestamp_ms) {
             return Ok(Finding::Mismatch(mismatch));
         }
+        if self.may_mean_holder(inquiry, &payment.decision) {
+            return Ok(Finding::Mismatch(Mismatch::create_unproven(
+                "these ids are those of a duplicate and of an earlier payment that is dated before the id window; \
+                 see the statement",
+            )));
+        }
         // Only its own bank knows of a second payment with these ids, and a rejection holds for that one too.
         let is_exposed = self.asks_as_sender(inquiry, transaction)
             && !matches!(payment.decision.status, Status::Rejected(_));
@@ -139,6 +145,20 @@ impl Agent<'_> {
             "this bank has sent several transactions with these ids; quote the amount, the date, the EndToEndId, \
              CdtrAgt and both accounts of the one in question",
         )))
+    }
+
+    /// Returns whether `decision` rejects a duplicate, and `inquiry` also fits its holder, which may have moved money.
+    /// A lookup returns the duplicate of such a holder once only that keeps the id in force.
+    fn may_mean_holder(self, inquiry: &Inquiry, decision: &Decision) -> bool {
+        let is_duplicate = decision.status == Status::Rejected(Rejection::Duplicate);
+        is_duplicate
+            && decision.receipt.as_ref().is_some_and(|holder| {
+                let (transaction, proof) = (&holder.transaction, &holder.proof);
+                matches!(proof.outcome, Outcome::Settled | Outcome::Reserved)
+                    && inquiry.is_about(transaction)
+                    && (self.check_quotation(inquiry, transaction, proof.header.timestamp_ms))
+                        .map_or_else(|mismatch| !mismatch.is_proven, |()| true)
+            })
     }
 
     /// Returns whether `inquiry` selects `transaction`, an instant payment that was reserved at `timestamp_ms`.

@@ -1,4 +1,4 @@
-//! Three banks with gateways, on a log in which the first transaction with a claim executes.
+//! Three banks with gateways, on the real ledger or on a log in which the first transaction with a claim executes.
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -6,29 +6,34 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use anyhow::Result;
+use vatrena_ledger::Ledger;
 use vatrena_payment_file::{
     Action, MessageType, PaymentFile, ReadOptions, Request, TransferStatus, validate_message,
 };
 use vatrena_payments::{
     Agent, Attempt, Decision, FileOptions, Finding, Inquiry, OutgoingMessage, Payer, Payment,
-    PlannedRow, StoredPayment, Transfer,
+    PlannedRow, Status, StatusContext, StoredPayment, Transfer,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
 use vatrena_types::{
-    AccountId, Claim, Day, Digest, Directory, Height, IdField, IdMask, MemberProfile, Operation,
-    Outcome, PaymentDetails, ReasonCode, SecretKey, SettlementReceipt, Transaction, ValidatorIndex,
+    AccountId, Claim, Day, Digest, Directory, IdField, MemberProfile, Operation, Outcome,
+    PaymentDetails, ReasonCode, ReservationKey, SecretKey, SettlementReceipt, Transaction,
+    ValidatorIndex,
 };
 
-use super::xml::{BICS, MOVED_BIC, TODAY};
-use crate::network::CONTEXT;
-use crate::network::create_receipt;
+use super::xml::{BICS, MOVED_BIC};
 
 pub const NOW_MS: u64 = 1_800_000_000_000;
 
+#[derive(Clone)]
 pub struct Banks {
     pub network: TestNetwork,
     pub directory: Directory,
     pub log: Vec<SettlementReceipt>,
+    pub ledger: Option<Ledger>,
+    /// The number of blocks and administrative operations that `ledger` has executed.
+    pub operation_count: u64,
+    pub now_ms: u64,
     pub sends_reuse_markers: bool,
     /// Replaces a text in the document of the next follow-up, as a bank can that does not use a gateway.
     pub forgery: Option<(String, String)>,
@@ -36,7 +41,8 @@ pub struct Banks {
     pub denials: RefCell<Vec<bool>>,
     /// The length of each sealed payload.
     pub envelope_bytes: usize,
-    key: SecretKey,
+    /// The key of every account that pays.
+    pub key: SecretKey,
 }
 
 pub fn get_account(bank: usize) -> AccountId {
@@ -58,16 +64,6 @@ pub fn create_plain_payment(payer: &str, reference: &str) -> Payment {
     Payment::new(transfer, details, "")
 }
 
-fn parse_request(xml: &str) -> Result<Request> {
-    let options = ReadOptions {
-        settles_between_agents: true,
-        id_fields: Some(vec![IdField::Uetr, IdField::Reference]),
-        today: TODAY.parse()?,
-        ..ReadOptions::default()
-    };
-    Request::parse(xml.into(), &options)
-}
-
 /// Returns a text such as `RJCT AM05`.
 fn format_status(status: &TransferStatus) -> String {
     match status {
@@ -85,6 +81,9 @@ impl Banks {
             network: TestNetwork::with_payment_ids(BICS.len(), None),
             directory: Directory::default(),
             log: Vec::new(),
+            ledger: None,
+            operation_count: 0,
+            now_ms: NOW_MS,
             sends_reuse_markers: true,
             forgery: None,
             denials: RefCell::default(),
@@ -93,6 +92,32 @@ impl Banks {
         };
         banks.move_bic(0);
         banks
+    }
+
+    /// Like [`Self::new`], on the real ledger. It has no accounts yet.
+    pub fn with_ledger(window_days: Option<u16>) -> Self {
+        let network = TestNetwork::with_payment_ids(BICS.len(), window_days);
+        let mut banks = Self {
+            ledger: Some(Ledger::create_genesis(&network.genesis, None).unwrap()),
+            network,
+            ..Self::new()
+        };
+        banks.approve_directory();
+        banks
+    }
+
+    pub fn get_today(&self) -> Day {
+        Day::from_timestamp_ms(self.now_ms)
+    }
+
+    fn parse_request(&self, xml: &str) -> Result<Request> {
+        let options = ReadOptions {
+            settles_between_agents: true,
+            id_fields: Some(vec![IdField::Uetr, IdField::Reference]),
+            today: self.get_today().to_string().parse()?,
+            ..ReadOptions::default()
+        };
+        Request::parse(xml.into(), &options)
     }
 
     /// Gives [`MOVED_BIC`] to `bank`.
@@ -104,6 +129,9 @@ impl Banks {
         });
         self.directory.members = profiles.collect();
         (self.directory.members[bank].routing_ids).push(MOVED_BIC.parse().unwrap());
+        if self.ledger.is_some() {
+            self.approve_directory();
+        }
     }
 
     pub fn create_agent(&self, bank: usize) -> Agent<'_> {
@@ -111,48 +139,16 @@ impl Banks {
             genesis: &self.network.genesis,
             directory: &self.directory,
             member: ValidatorIndex::from_usize(bank),
-            now_ms: NOW_MS,
+            now_ms: self.now_ms,
         }
     }
 
     fn create_attempt(&self) -> Attempt {
         Attempt {
             chain_id: Digest::ZERO,
-            expires_at_ms: NOW_MS,
+            expires_at_ms: self.now_ms,
             nonce: (self.log.len() as u128 + 1).to_le_bytes(),
         }
-    }
-
-    /// Returns the receipt that answers `transaction`. Like a node, this stores no second one with the same identity.
-    fn execute_transaction(&mut self, transaction: Transaction) -> SettlementReceipt {
-        let mut receipts = self.log.iter();
-        if let Some(own) = receipts.find(|own| own.transaction.has_same_identity(&transaction)) {
-            return own.clone();
-        }
-        let mut used_ids = IdMask::default();
-        for (field, _) in transaction.iter_id_fields() {
-            if (self.log.iter()).any(|other| transaction.shares_id(field, &other.transaction)) {
-                used_ids.insert_field(field, false);
-            }
-        }
-        let outcome = match transaction.get_body().operation {
-            _ if !used_ids.is_empty() => Outcome::Duplicate(used_ids),
-            Operation::Void { .. } => Outcome::Voided,
-            Operation::Reserve { .. } => Outcome::Reserved,
-            _ => Outcome::Settled,
-        };
-        self.append_receipt(transaction, outcome)
-    }
-
-    pub fn append_receipt(
-        &mut self,
-        transaction: Transaction,
-        outcome: Outcome,
-    ) -> SettlementReceipt {
-        let height = Height(self.log.len() as u64 + 1);
-        self.log
-            .push(create_receipt(transaction, outcome, height, NOW_MS));
-        self.log.last().unwrap().clone()
     }
 
     /// Encrypts and executes `payment` without any check.
@@ -162,7 +158,8 @@ impl Banks {
             debtor_name: String::new(),
             creditor_name: String::new(),
             attributes: Vec::new(),
-            sealed_payload: vec![1; self.envelope_bytes],
+            // Equal bytes would name one reader in both slots.
+            sealed_payload: (0..self.envelope_bytes).map(|index| index as u8).collect(),
             ..*payment.details.clone()
         });
         let transaction = sealed
@@ -200,19 +197,34 @@ impl Banks {
         self.execute_transaction(void.unwrap())
     }
 
-    fn send_row(&mut self, row: &mut PlannedRow) {
-        let signer = row.signer.unwrap();
+    /// A payment that is dated before the horizon is only looked up.
+    fn decide_row(&mut self, row: &PlannedRow) -> Decision {
+        let (payment, horizon) = (&row.payment, self.create_agent(0).get_horizon());
+        if (payment.details.business_date).is_some_and(|date| date < horizon)
+            && self.ledger.is_some()
+        {
+            let answers = payment
+                .iter_claims()
+                .filter_map(|claim| self.find_answer(&claim));
+            let receipts =
+                answers.flat_map(|(receipt, holders)| holders.into_iter().chain([receipt]));
+            let genesis = &self.network.genesis;
+            return payment.compute_past_status(
+                &Vec::from_iter(receipts),
+                StatusContext { horizon, genesis },
+            );
+        }
         let own = match row.get_void_reason() {
-            Some(reason) => self.submit_void(&row.payment, signer, reason),
-            None => self.submit_payment(&row.payment),
+            Some(reason) => self.submit_void(payment, row.signer.unwrap(), reason),
+            None => self.submit_payment(payment),
         };
-        let decision = row
-            .payment
-            .compute_status(&own, &self.log, *CONTEXT)
-            .unwrap();
-        let markers = row
-            .payment
-            .list_reuse_markers(&decision, Day::from_timestamp_ms(NOW_MS));
+        let (own, holders) = self.create_answer(&own);
+        (payment.compute_status(&own, &holders, self.create_context(&own))).unwrap()
+    }
+
+    fn send_row(&mut self, row: &mut PlannedRow) -> Decision {
+        let (signer, decision) = (row.signer.unwrap(), self.decide_row(row));
+        let markers = row.payment.list_reuse_markers(&decision, self.get_today());
         for marker in if self.sends_reuse_markers {
             markers
         } else {
@@ -221,6 +233,7 @@ impl Banks {
             self.submit_void(&marker, signer, ReasonCode::NARRATIVE);
         }
         row.record_decision(&decision, &self.network.genesis);
+        decision
     }
 
     fn plan_row(&self, bank: usize, file: PaymentFile) -> Result<PlannedRow> {
@@ -241,14 +254,14 @@ impl Banks {
 
     /// Returns the payment that the gateway of `bank` would sign for the pacs.008 `xml`.
     pub fn plan_payment(&self, bank: usize, xml: &str) -> Payment {
-        let Request::Transfers(file) = parse_request(xml).unwrap() else {
+        let Request::Transfers(file) = self.parse_request(xml).unwrap() else {
             unreachable!("the message is a pacs.008");
         };
         self.plan_row(bank, file).unwrap().payment
     }
 
     pub fn parse_inquiry(&self, bank: usize, xml: &str) -> Result<(MessageType, Inquiry)> {
-        let Request::References(message) = parse_request(xml)? else {
+        let Request::References(message) = self.parse_request(xml)? else {
             unreachable!("the message is no pacs.008");
         };
         let inquiries = self
@@ -261,14 +274,8 @@ impl Banks {
         if self.denials.borrow_mut().pop() == Some(true) {
             return Finding::Foreign;
         }
-        let mut receipts = self.log.iter();
-        let receipt = receipts.find(|receipt| receipt.transaction.has_claim(claim));
-        receipt.map_or(Finding::Absent, |receipt| {
-            Finding::Found(StoredPayment {
-                decision: Decision::from_lookup(receipt, &self.log, *CONTEXT),
-                receipt: receipt.clone(),
-            })
-        })
+        self.find_payment(claim)
+            .map_or(Finding::Absent, Finding::Found)
     }
 
     pub fn select_payment(&self, bank: usize, inquiry: &Inquiry) -> Finding<StoredPayment> {
@@ -291,9 +298,11 @@ impl Banks {
     }
 
     fn send_message(&mut self, bank: usize, xml: &str) -> Result<TransferStatus> {
-        if let Request::Transfers(file) = parse_request(xml)? {
+        if let Request::Transfers(file) = self.parse_request(xml)? {
             let mut row = self.plan_row(bank, file)?;
-            self.send_row(&mut row);
+            if row.is_sendable() {
+                self.send_row(&mut row);
+            }
             return Ok(row.get_iso_status());
         }
         let (message_type, inquiry) = self.parse_inquiry(bank, xml)?;
@@ -312,10 +321,38 @@ impl Banks {
             assert!(row.payment.document.contains(&text), "{text} in {xml}");
             row.payment.document = row.payment.document.replace(&text, &forgery).into();
         }
-        if row.is_sendable() {
-            self.send_row(&mut row);
+        let holder = if row.is_sendable() {
+            let decision = self.send_row(&mut row);
+            (decision.receipt).filter(|_| decision.status != Status::Settled)
+        } else {
+            match self.look_up_claim(&self.create_agent(bank).get_own_claim(message_type, fields)) {
+                Finding::Found(payment) => Some(payment.receipt),
+                _ => None,
+            }
+        };
+        let resent_row = holder.and_then(|holder| {
+            (self.create_agent(bank)).recognize_resending(message_type, (&inquiry, fields), &holder)
+        });
+        Ok(resent_row.unwrap_or(row).get_iso_status())
+    }
+
+    /// Ends the reservation that the pacs.002 `xml` selects, if any, and then returns the status of its payment.
+    pub fn post_answer(&mut self, bank: usize, xml: &str, rejection: Option<ReasonCode>) -> String {
+        if let Ok((_, inquiry)) = self.parse_inquiry(bank, xml)
+            && let Finding::Found(StoredPayment { receipt, .. }) =
+                self.select_payment(bank, &inquiry)
+            && receipt.proof.outcome == Outcome::Reserved
+        {
+            let payment = ReservationKey::from_transaction(&receipt.transaction).unwrap();
+            let operation = rejection.map_or(Operation::Accept { payment }, |reason| {
+                Operation::Reject { payment, reason }
+            });
+            let signer = (ValidatorIndex::from_usize(bank), get_account(bank));
+            let answer =
+                (self.create_attempt()).sign_answer(signer, operation, self.get_today(), &self.key);
+            self.execute_transaction(answer.unwrap());
         }
-        Ok(row.get_iso_status())
+        self.post_message(bank, xml)
     }
 
     /// Returns the messages for `receipt`, each of which is valid.

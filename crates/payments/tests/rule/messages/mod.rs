@@ -3,6 +3,9 @@
 mod banks;
 mod delivery;
 mod lookups;
+mod node;
 mod search;
 mod selection;
+mod statuses;
+mod windows;
 mod xml;

@@ -1,15 +1,48 @@
-//! A seeded search over unusual ids, documents and quotations, and changes of the directory.
+//! A seeded search on the real ledger, over unusual ids, documents and quotations, midnights, changes of the
+//! directory and denied lookups.
+//!
+//! `VATRENA_MESSAGE_SEEDS` sets the seeds, such as `1000..50000`.
+
+use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use vatrena_payments::{Finding, Payment, PaymentKind, Status};
-use vatrena_types::{Digest, Outcome, SettlementReceipt, ValidatorIndex};
+use vatrena_types::testing::parse_account;
+use vatrena_types::{Day, Digest, Outcome, SettlementReceipt, ValidatorIndex};
 
 use super::banks::{Banks, create_plain_payment, get_account};
+use super::statuses::FollowUpIntent;
 use super::xml::*;
 
-const SEED_COUNT: u64 = 150;
-const STEP_COUNT: usize = 40;
+const SEED_COUNT: u64 = 600;
+const STEP_COUNT: usize = 70;
+
+/// The id windows in days, which the seeds take in turn.
+const WINDOWS: [Option<u16>; 3] = [Some(1), Some(2), None];
+/// The opening balances of the settlement accounts in minor units. The last one covers only a few payments.
+const BALANCES: [u64; 3] = [100_000, 100_000, 1_000];
+
+/// The keys of [`Run::counts`] that the search must reach.
+const EXPECTED_STATUSES: [&str; 17] = [
+    "answer ACSC",
+    "answer RJCT AB05",
+    "answer RJCT AC06",
+    "denied PDNG",
+    "follow-up ACSC",
+    "follow-up ACTC",
+    "follow-up RJCT ARDT",
+    "follow-up RJCT TM01",
+    "payment ACSC",
+    "payment PDNG",
+    "payment PDNG AM05",
+    "payment PDNG DT04",
+    "payment RJCT AM04",
+    "payment RJCT AM05",
+    "request ACSC",
+    "request PDNG TM01",
+    "request RJCT AB05",
+];
 
 /// Each forgery of a document has this text, and no true field has.
 const FORGED_TEXT: &str = "1999";
@@ -25,23 +58,34 @@ enum Defect {
 
 /// A payment as its sender knows it.
 #[derive(Clone)]
-struct Intent {
-    debtor: usize,
-    creditor: usize,
-    fields: Fields,
+pub struct Intent {
+    pub debtor: usize,
+    pub creditor: usize,
+    pub fields: Fields,
+    pub xml: String,
     /// The transaction that has settled or reserved it.
-    transaction_id: Option<Digest>,
+    pub transaction_id: Option<Digest>,
+    /// The last day on which the network must know its id, which each sending of that id extends.
+    pub last_id_day: Day,
+    /// The last day on which the network must tell it from another payment with its id.
+    pub last_marker_day: Day,
 }
 
-struct Run {
-    banks: Banks,
-    random: ChaCha8Rng,
+pub struct Run {
+    pub banks: Banks,
+    pub random: ChaCha8Rng,
     defect: Option<Defect>,
-    moved_bic_owner: usize,
-    intents: Vec<Intent>,
+    /// `u16::MAX` without a window.
+    pub window_days: u16,
+    pub moved_bic_owner: usize,
+    pub intents: Vec<Intent>,
+    pub follow_ups: Vec<FollowUpIntent>,
+    /// The first final status of each message, by its bank and its text.
+    pub final_statuses: BTreeMap<(usize, String), String>,
     /// The messages that each bank has got for an entry of the log with signed agents.
     deliveries: Vec<(usize, SettlementReceipt, Vec<String>)>,
-    selection_count: usize,
+    /// How often each kind of message has got each status, and how many inquiries have selected a payment.
+    pub counts: BTreeMap<String, u64>,
 }
 
 macro_rules! require {
@@ -52,8 +96,37 @@ macro_rules! require {
     };
 }
 
+pub(super) use require;
+
+/// Lists the accounts from which the commands of `bank` pay. The first is its settlement account.
+fn list_payers(bank: usize) -> [String; 3] {
+    [
+        get_account(bank).to_string(),
+        format!("customer-{bank}"),
+        format!("{bank}-{}", UETR.replace('-', "")),
+    ]
+}
+
 impl Run {
-    fn choose_text(&mut self, texts: &[&str]) -> String {
+    /// Returns a date that is mostly today, and may be before the horizon or tomorrow.
+    fn choose_date(&mut self) -> Day {
+        let offset = [0, 0, 0, 0, 0, 0, -1, -1, -2, 1].choose(&mut self.random);
+        Day(self
+            .banks
+            .get_today()
+            .0
+            .saturating_add_signed(*offset.unwrap()))
+    }
+
+    /// Makes today the date of `CreDtTm` in `xml`.
+    pub fn set_creation_date(&self, xml: &str) -> String {
+        xml.replace(
+            &format!("{TODAY}T"),
+            &format!("{}T", self.banks.get_today()),
+        )
+    }
+
+    pub fn choose_text(&mut self, texts: &[&str]) -> String {
         (*texts.choose(&mut self.random).unwrap()).to_owned()
     }
 
@@ -86,13 +159,13 @@ impl Run {
             transaction_id: self.choose_text(&["T1", "T1", "T2", "T1?", "t1", "é"]),
             uetr: String::new(),
             amount: self.choose_text(&["5.00", "7.00"]),
-            date: self.choose_text(&[TODAY, TODAY, "2027-01-14"]),
+            date: self.choose_date().to_string(),
             debtor_account: self.choose_text(&[IBANS[0], "111", ""]),
             debtor_agent: self.choose_bic(debtor),
             creditor_agent: self.choose_bic(creditor),
             creditor_account: self.choose_text(&[IBANS[1], "222"]),
         };
-        let xml = match self.random.random_bool(0.3) {
+        let xml = match self.random.random_bool(0.4) {
             true => fields.format_instant_transfer(),
             false => fields.format_transfer(),
         };
@@ -107,23 +180,16 @@ impl Run {
             &long_tag,
         ]);
         let xml = add_supplement(&xml.replace("<Dbtr>", &(relay + "<Dbtr>")), &content);
-        let (log_length, status) = (self.banks.log.len(), self.banks.post_message(debtor, &xml));
-        let receipt = self.banks.log.get(log_length).cloned();
-        let receipt = receipt.filter(|receipt| {
-            matches!(receipt.proof.outcome, Outcome::Settled | Outcome::Reserved)
-        });
-        // An unchanged resending is no second payment.
-        if status == "400" || receipt.is_none() && !status.ends_with("AM05") {
-            return Ok(());
-        }
-        let transaction_id = receipt.as_ref().map(|receipt| receipt.transaction.get_id());
-        self.intents.push(Intent {
+        let intent = Intent {
             debtor,
             creditor,
             fields: fields.clone(),
-            transaction_id,
-        });
-        let Some(receipt) = receipt else {
+            xml: self.set_creation_date(&xml),
+            transaction_id: None,
+            last_id_day: Day::MIN,
+            last_marker_day: Day::MIN,
+        };
+        let Some(receipt) = self.post_transfer(intent)? else {
             return Ok(());
         };
         let delivered = self.check_delivery(debtor, creditor, &receipt)?;
@@ -184,20 +250,20 @@ impl Run {
             &format!("row{digits}"),
             &"X".repeat(36),
         ]);
-        let payer = self.choose_text(&[
-            get_account(debtor).as_str(),
-            &format!("customer-{debtor}"),
-            &format!("{debtor}-{digits}"),
-        ]);
+        let payer = self.choose_text(&list_payers(debtor).each_ref().map(String::as_str));
         let mut payment = create_plain_payment(&payer, &reference);
         payment.details.member = ValidatorIndex::from_usize(debtor);
         payment.details.end_to_end_id = self.choose_text(&["", "E1", UETR, " E1"]);
         if reference.is_empty() {
             payment.sequence = Some(self.random.random());
-        } else if self.random.random_bool(0.3) {
-            payment.kind = PaymentKind::Instant {
-                accepted_at_ms: None,
-            };
+        } else {
+            let is_dated = self.window_days != u16::MAX || self.random.random_bool(0.3);
+            payment.details.business_date = is_dated.then_some(self.banks.get_today());
+            if self.random.random_bool(0.3) {
+                payment.kind = PaymentKind::Instant {
+                    accepted_at_ms: None,
+                };
+            }
         }
         if self.defect != Some(Defect::RoundTripUnchecked)
             && payment
@@ -208,7 +274,10 @@ impl Run {
         }
         let log_length = self.banks.log.len();
         let receipt = self.banks.submit_payment(&payment);
-        if self.banks.log.len() > log_length && !receipt.proof.outcome.is_duplicate() {
+        if self.banks.log.len() > log_length
+            && self.banks.log.last() == Some(&receipt)
+            && matches!(receipt.proof.outcome, Outcome::Settled | Outcome::Reserved)
+        {
             self.check_delivery(debtor, 1, &receipt)?;
         }
         Ok(())
@@ -232,7 +301,7 @@ impl Run {
             true => delivered.format_acceptance(),
             false => delivered.format_return("R", BICS[debtor]),
         };
-        let selected = self.select_transaction(creditor, &xml);
+        let selected = self.select_transaction(creditor, &self.set_creation_date(&xml));
         require!(
             selected == Some(receipt.transaction.get_id()),
             "{xml} does not select its payment"
@@ -250,7 +319,8 @@ impl Run {
             Finding::Found(payment)
                 if matches!(payment.decision.status, Status::Settled | Status::Reserved) =>
             {
-                Some(payment.into_holder().transaction.get_id())
+                let holder = payment.decision.receipt.unwrap_or(payment.receipt);
+                Some(holder.transaction.get_id())
             }
             _ => None,
         }
@@ -293,15 +363,27 @@ impl Run {
             [intent.debtor, intent.creditor]
         };
         let receiver = self.choose_text(&["", BICS[other_bank]]);
-        let xml = match (self.random.random_bool(0.5), is_creditor) {
+        let is_status_request = self.random.random_bool(0.6);
+        let xml = match (is_status_request, is_creditor) {
             (true, _) => sent.format_status_request(&receiver),
             (false, true) => sent.format_return("R", &receiver),
             (false, false) => sent.format_recall("C", [BICS[bank], BICS[other_bank]]),
         };
-        let Some(transaction_id) = self.select_transaction(bank, &xml) else {
+        let xml = self.set_creation_date(&xml);
+        let selected_id = self.select_transaction(bank, &xml);
+        if is_status_request {
+            // The manual requires the former bank of a moved debtor agent as `InstdAgt`.
+            let lacks_former_bank = quotation.debtor_agent == MOVED_BIC
+                && self.moved_bic_owner != intent.debtor
+                && receiver != BICS[intent.debtor];
+            let meant_intent = Some(&intent).filter(|_| !is_misquoted && !lacks_former_bank);
+            self.request_status((bank, &xml), selected_id, meant_intent)?;
+        }
+        let Some(transaction_id) = selected_id else {
             return Ok(());
         };
-        self.selection_count += 1;
+        *self.counts.entry("selection".into()).or_default() += 1;
+        let is_remembered = intent.last_marker_day >= self.banks.get_today();
         let mut intents = self.intents.iter();
         let Some(selected) = intents.find(|intent| intent.transaction_id == Some(transaction_id))
         else {
@@ -310,18 +392,17 @@ impl Run {
                 .iter()
                 .all(|field| field.is_empty());
             require!(
-                is_unquoted && (is_creditor || is_misquoted || intent.transaction_id.is_none()),
+                is_unquoted
+                    && (is_creditor
+                        || is_misquoted
+                        || intent.transaction_id.is_none()
+                        || !is_remembered),
                 "{xml} selects a command's payment"
             );
             return Ok(());
         };
-        let mut fields = selected.fields.clone();
-        let mut pairs = quotation
-            .list_fields()
-            .into_iter()
-            .zip(fields.list_fields());
         require!(
-            pairs.all(|(quoted, own)| quoted.is_empty() || quoted == own),
+            selected.fields.has_quoted_fields(&quotation),
             "{xml} selects {:?}",
             selected.fields
         );
@@ -336,6 +417,7 @@ impl Run {
             .map(String::clone)
         };
         let is_other_payment = !is_misquoted
+            && is_remembered
             && selected.debtor == intent.debtor
             && get_required(&selected.fields) != get_required(&intent.fields);
         require!(
@@ -355,6 +437,7 @@ impl Run {
         let xml = intent
             .fields
             .format_return(&format!("R{}", self.banks.log.len()), BICS[intent.debtor]);
+        let xml = self.set_creation_date(&xml);
         if intent.transaction_id.is_none()
             || self.select_transaction(intent.creditor, &xml) != intent.transaction_id
         {
@@ -366,7 +449,10 @@ impl Run {
             "<IntrBkSttlmAmt Ccy=\"EUR\">",
         ]);
         self.banks.forgery = Some((text.clone(), text + FORGED_TEXT));
-        if self.banks.post_message(intent.creditor, &xml) != "ACSC" {
+        let log_length = self.banks.log.len();
+        if self.banks.post_message(intent.creditor, &xml) != "ACSC"
+            || self.banks.log.len() == log_length
+        {
             return Ok(());
         }
         let receipt = self.banks.log.last().unwrap().clone();
@@ -385,52 +471,95 @@ impl Run {
         Ok(())
     }
 
+    fn run_step(&mut self) -> Result<(), String> {
+        let log_length = self.banks.log.len();
+        match self.random.random_range(0..40) {
+            0..9 => self.send_transfer()?,
+            9..14 => self.resend_transfer()?,
+            14..17 => self.send_plain_payment()?,
+            17..20 => self.send_answer()?,
+            20..25 => self.send_follow_up()?,
+            25 | 26 => self.send_forged_return()?,
+            27 | 28 => self.change_directory()?,
+            29..32 => self.pass_midnight()?,
+            _ => self.send_inquiry()?,
+        }
+        self.check_new_entries(log_length)
+    }
+
     fn change_directory(&mut self) -> Result<(), String> {
         self.moved_bic_owner = self.random.random_range(0..BICS.len());
         self.banks.move_bic(self.moved_bic_owner);
+        self.check_old_deliveries()
+    }
+
+    pub fn check_old_deliveries(&self) -> Result<(), String> {
         for (bank, receipt, messages) in &self.deliveries {
             require!(
                 self.read_messages(*bank, receipt) == *messages,
-                "{messages:?} depends on the directory"
+                "{messages:?} depends on the directory or on the date"
             );
         }
         Ok(())
     }
 }
 
-/// Returns the number of inquiries that have selected a payment.
-fn run_seed(seed: u64, defect: Option<Defect>) -> Result<usize, String> {
+/// Returns [`Run::counts`].
+fn run_seed(seed: u64, defect: Option<Defect>) -> Result<BTreeMap<String, u64>, String> {
+    let window_days = WINDOWS[seed as usize % WINDOWS.len()];
     let mut run = Run {
-        banks: Banks::new(),
+        banks: Banks::with_ledger(window_days),
         random: ChaCha8Rng::seed_from_u64(seed),
         defect,
+        window_days: window_days.unwrap_or(u16::MAX),
         moved_bic_owner: 0,
         intents: Vec::new(),
+        follow_ups: Vec::new(),
+        final_statuses: BTreeMap::new(),
         deliveries: Vec::new(),
-        selection_count: 0,
+        counts: BTreeMap::new(),
     };
     run.banks.sends_reuse_markers = defect != Some(Defect::ReuseUnmarked);
-    for _ in 0..STEP_COUNT {
-        match run.random.random_range(0..20) {
-            0..6 => run.send_transfer()?,
-            6..9 => run.send_plain_payment()?,
-            9 | 10 => run.send_forged_return()?,
-            11 => run.change_directory()?,
-            _ => run.send_inquiry()?,
+    for (bank, balance) in BALANCES.into_iter().enumerate() {
+        for account in list_payers(bank) {
+            run.banks
+                .open_account(bank, parse_account(&account), balance);
         }
     }
-    Ok(run.selection_count)
+    for _ in 0..STEP_COUNT {
+        run.run_step().map_err(|error| {
+            let (today, log) = (run.banks.get_today(), run.banks.format_log());
+            format!("{error}; on {today}, with the window {window_days:?} and this log:\n{log}")
+        })?;
+    }
+    (run.banks.get_ledger().check_conservation()).map_err(|error| error.to_string())?;
+    Ok(run.counts)
 }
 
 #[test]
-fn every_selection_and_every_delivered_message_agrees_with_the_ledger() {
-    let counts = (0..SEED_COUNT)
-        .map(|seed| run_seed(seed, None).unwrap_or_else(|error| panic!("seed {seed}: {error}")));
-    let selection_count: usize = counts.sum();
-    assert!(
-        selection_count > 4 * SEED_COUNT as usize,
-        "only {selection_count} inquiries have selected a payment"
-    );
+fn every_status_and_every_delivered_message_agrees_with_the_ledger() {
+    let seeds = std::env::var("VATRENA_MESSAGE_SEEDS").map_or(0..SEED_COUNT, |text| {
+        let (start, end) = text.split_once("..").expect("the seeds are START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let (mut counts, mut errors) = (BTreeMap::<_, u64>::new(), Vec::new());
+    for seed in seeds.clone() {
+        match run_seed(seed, None) {
+            Ok(seed_counts) => (seed_counts.into_iter())
+                .for_each(|(name, count)| *counts.entry(name).or_default() += count),
+            Err(error) => errors.push(format!("seed {seed}: {error}")),
+        }
+    }
+    println!("{counts:#?}");
+    assert!(errors.is_empty(), "{}", errors.join("\n"));
+    let seed_count = seeds.end - seeds.start;
+    assert!(counts["selection"] > 4 * seed_count, "{counts:?}");
+    for name in EXPECTED_STATUSES {
+        assert!(
+            counts.get(name) > Some(&(seed_count / 20)),
+            "{name} is rare in {counts:?}"
+        );
+    }
 }
 
 #[test]

@@ -140,6 +140,16 @@ impl Fields {
         ]
     }
 
+    /// Returns whether these have each field that `quotation` states.
+    pub fn has_quoted_fields(&self, quotation: &Self) -> bool {
+        let (mut fields, mut quotation) = (self.clone(), quotation.clone());
+        let mut pairs = quotation
+            .list_fields()
+            .into_iter()
+            .zip(fields.list_fields());
+        pairs.all(|(quoted, own)| quoted.is_empty() || quoted == "NOTPROVIDED" || quoted == own)
+    }
+
     fn format_ids(&self, prefix: &str) -> String {
         let ids = [
             ("InstrId", &self.instruction_id),
