@@ -99,7 +99,7 @@ fn start_of_an_epoch_counts_only_the_validator_that_is_down() {
         scope.spawn(|| submit_change(&cluster.get_path(""), &submit));
         cluster.wait_for_report("validator-0", "the first commit of epoch 1", |report| {
             let has_alarm = report.get_finding(Code::ToleranceExceeded).is_some();
-            assert!(report.epoch == 0 || !has_alarm, "{:?}", report.tolerance);
+            assert!(report.epoch == 0 || !has_alarm, "{:?}", report.findings);
             assert_ne!(
                 report.get_phase(),
                 Some(vatrena_node::control::Phase::Starting)
