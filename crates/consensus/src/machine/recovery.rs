@@ -133,7 +133,7 @@ impl Consensus {
             // One store that is down must not stop a network in which f validators are down.
             || (self.disk_check == DiskCheck::Failed
                 && !self.has_lost_data
-                && recovery.stored_responders == recovery.responders)
+                && recovery.stored_responders.len() + 1 >= self.settings.quorum)
     }
 
     /// S4: asks again for the peers' states. The input was complete until `interrupted_at`.

@@ -1,0 +1,11 @@
+# One lost disk and one unavailable store stopped the network
+
+**Found by** a model that wrote none of the code, in its test of [the check of old disks](../stores-in-a-recovery.md). Release 0.6.0 does not have it.
+
+**Symptom.** Of three validators, one ran on an empty disk, and one restarted on its intact disk while its store was down. Payments stopped for as long as the store was down. With the first validator down instead, they went on.
+
+**Cause.** A validator whose store is down started beside a quorum only if no answer at all came from an unchecked disk. One such answer vetoed that for good, even after its sender had stopped, and so could a Byzantine validator. The veto added no safety, since its sender could have stayed silent.
+
+**Fix.** It counts the answers from checked disks, and needs q − 1 of them.
+
+**Test.** `a_disk_that_its_store_has_not_vouched_for_needs_peers_whose_disks_are_checked` in `crates/consensus/tests/rules/recovery.rs`. Its row with three checked answers and one other asserted the veto. It now requires the start, and a new row requires a wait with two checked answers and four others.
