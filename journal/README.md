@@ -27,6 +27,8 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Changing the committee](epochs.md)
 - [Review of committee changes](epochs-review.md)
 - [Changes without a restart](changes-without-a-restart.md)
+- [State that outlives its epoch](state-across-epochs.md)
+- [Detecting damage to the write-ahead log](wal-watermark.md)
 - [Can a parameter or a withholder prevent the next change?](changes-that-delay-a-network.md)
 - [Protocol versions and rolling upgrades](protocol-versions.md)
 - [Recovery by reports and one decision](recovery-by-decision.md)

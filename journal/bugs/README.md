@@ -7,23 +7,23 @@ This index groups the records by cause. The groups are model-labelled, from each
 
 | Cause | Records |
 |---|---|
-| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 87 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 44 |
-| [Input was misread](#input-was-misread) | 30 |
-| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 22 |
-| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 20 |
-| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 39 |
-| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 22 |
-| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 22 |
+| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 101 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 73 |
+| [Input was misread](#input-was-misread) | 46 |
+| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 33 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 37 |
+| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 51 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 29 |
+| [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 28 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
-| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 35 |
-| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 22 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 32 |
-| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 41 |
-| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 27 |
+| [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 52 |
+| [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 27 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 35 |
+| [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 51 |
+| [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 34 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 29 |
-| [Other and unknown causes](#other-and-unknown-causes) | 13 |
+| [Other and unknown causes](#other-and-unknown-causes) | 14 |
 
 ## Payment identity was inferred by the client
 
@@ -32,6 +32,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [The marker of an added id went to the wrong transfer](bug-added-id-marks-wrong-transfer.md)
 - [With id retention, a batch id lapsed before the ids of its rows](bug-batch-id-lapses-before-rows.md)
 - [With retention, a payer's marker was forgotten before its batch](bug-batch-marker-forgotten-early.md)
+- [A batch that gained an id column was paid again](bug-batch-that-gains-ids-is-paid-again.md)
 - [A UUID of 32 digits in braces was paid again as a UETR](bug-braced-unhyphenated-uuid-paid-twice.md)
 - [The cancellation of another payment rejected a paid transfer](bug-cancellation-overrides-marker.md)
 - [A cancelled id hid the payment that had settled under the other one](bug-cancelled-added-id-hides-settled-payment.md)
@@ -39,6 +40,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [`vatrena pay` and a concurrent run with its reference in another field both pay](bug-concurrent-pay-moved-id-paid-twice.md)
 - [With retention, a concurrent rerun reported the file's own rows as duplicates](bug-concurrent-rerun-reports-duplicates.md)
 - [Two versions with a UUID as their `InstrId` withheld each other for good](bug-concurrent-versions-both-withheld.md)
+- [A retry was settled by the payment of a copied state](bug-copies-generate-one-sequence.md)
 - [Linked rows of a file can all stay unpaid](bug-corrected-group-withheld.md)
 - [A paid CSV file could not be rerun after a change of a BIC](bug-csv-rerun-refused-after-bic-change.md)
 - [A duplicate stayed `PDNG` from its 32nd attempt](bug-duplicate-withheld-after-32-attempts.md)
@@ -50,7 +52,9 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [A rejected row was paid after a version was withheld for it](bug-id-model-unsent-original.md)
 - [A batch paid with `--ignore-title` was refused once its empty column was ignored](bug-ignored-title-batch-refused-with-ignored-column.md)
 - [A paid `InstrId` was paid again as a `TxId` or `payment_id`](bug-instrid-moved-to-txid-paid-twice.md)
+- [A file with an invalid row settled the rows of the next one](bug-invalid-row-gives-file-a-shared-source.md)
 - [An invalid transaction withheld its correction in the same file](bug-invalid-row-withholds-its-correction.md)
+- [An id with an invisible character was paid again](bug-invisible-character-pays-twice.md)
 - [A run without the payer's key confirmed an added id without reserving it](bug-keyless-rerun-added-id-paid-twice.md)
 - [A lapsed reservation withheld an unpaid row](bug-lapsed-reservation-withholds-unpaid-row.md)
 - [Two versions with a lapsed UUID were both paid](bug-lapsed-uuid-paid-twice.md)
@@ -78,8 +82,13 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [A repeated row withheld its original](bug-repeated-row-withholds-original.md)
 - [A row is paid although a repetition links it to a settled one](bug-repetition-links-two-first-rows.md)
 - [A row is paid although its repetition's UETR is a settled `InstrId`](bug-repetition-uetr-reserved-as-instrid.md)
+- [A repetition that omitted its remittance was withheld](bug-repetition-without-details-is-withheld.md)
 - [A rerun withheld a cancelled row and its correction](bug-rerun-withholds-cancelled-row.md)
 - [A rerun withholds the correction of a row with one cancelled id](bug-rerun-withholds-partially-cancelled-row.md)
+- [Daily reruns of a file were refused after the id window](bug-reruns-outlive-their-binding.md)
+- [A batch with an ambiguous date was refused once it was saved again](bug-resaved-date-refuses-batch.md)
+- [An unchanged resending did not renew its ids](bug-resending-does-not-renew-id.md)
+- [A resending after its deadline did not renew its ids](bug-resending-past-deadline-does-not-renew-id.md)
 - [A file with many duplicates never reached its new rows](bug-resent-file-never-finishes.md)
 - [The reservation of a lapsed UETR hid its payment](bug-reserved-lapsed-uetr-hides-payment.md)
 - [With retention, `pay` paid an added reference again](bug-retention-added-id-pay-twice.md)
@@ -101,6 +110,9 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [A row that was withheld within its file did not bind its `InstrId`](bug-same-file-withheld-instrid-paid.md)
 - [An id that a program adds in its own transaction is paid again](bug-self-signed-added-id.md)
 - [A row whose two ids were cancelled separately stayed `PDNG`](bug-separately-cancelled-row-withheld.md)
+- [A row was settled by an equal row of another batch](bug-sequence-row-settled-by-other-batch.md)
+- [A settled sequence with another remittance was rejected](bug-sequence-with-other-remittance-is-rejected.md)
+- [The rerun of a settled file was refused in an earlier time zone](bug-settled-rerun-refused-in-other-time-zone.md)
 - [A new transaction was rejected because its UETR was the `InstrId` of another row](bug-shared-uuid-instrid-rejects-own-row.md)
 - [Statements lacked the TxId of a payment under a reused one](bug-statement-lacks-reused-txid.md)
 - [After a BIC moved to another member, an unchanged file was paid again or rejected](bug-transferred-bic-paid-twice.md)
@@ -108,6 +120,8 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [The cancellation of an undecided id hid a payment](bug-undecided-id-cancellation-hides-payment.md)
 - [A UUID without hyphens was paid again under another column](bug-unhyphenated-uuid-paid-twice.md)
 - [An attempt with a used UETR withholds a recurring row](bug-used-uetr-withholds-recurring-row.md)
+- [A UUID of version 7 that was first sent in braces was paid again](bug-uuid-in-braces-pays-twice.md)
+- [A UUID of another version than 4 was paid again in another letter case](bug-uuid-of-other-version-pays-twice.md)
 - [The reserved `InstrId` of a withheld row was paid again](bug-withheld-holder-with-used-uetr-released.md)
 - [The ids of a withheld row were paid in a later version](bug-withheld-ids-paid-later.md)
 - [The `InstrId` of a repetition is paid after the corrected first row](bug-withheld-repetition-instrid-paid-after-correction.md)
@@ -121,11 +135,20 @@ A client concluded from lookups, reservations and markers whether a payment was 
 
 A client reported an outcome that no receipt showed, or never reached one. See [the rule of 0.6.0](../payment-status-from-receipts.md).
 
+- [An acceptance got the `ACSC` of an earlier payment](bug-answer-selects-other-payment.md)
+- [A feed showed the duplicate of a settled payment as expired](bug-cancellation-duplicate-reads-expired.md)
 - [A resending with another account was reported as `ACSC`](bug-changed-account-reported-acsc.md)
+- [A copied state file made a payment with a deadline expire](bug-copied-state-expires-payment-with-deadline.md)
+- [At the creditor's bank, any quoted date matched an undated payment](bug-creditor-date-matches-undated-payment.md)
+- [A customer named like a bank had a settled payment rejected](bug-currency-suffix-rejects-settled-payment.md)
 - [A sequence lookup with a business date reported a paid sequence as absent](bug-dated-sequence-absence.md)
 - [With only `submit` and a replaced key, a deadline never ended the wait](bug-deadline-wrong-key-never-final.md)
+- [A liar and a lagging validator made the gateway reject a valid return](bug-denials-of-liar-and-laggard-reject-return.md)
+- [A denied read voided the payment of a suspended member's customer](bug-denied-payer-voids-row.md)
+- [A change of the directory delivered an instant payment twice](bug-directory-change-repeats-instant-payment.md)
 - [A dry run exited with 0 although it reported a rejection](bug-dry-run-exits-0-for-rejection.md)
 - [A dry run accepted a batch id without a business date](bug-dry-run-misses-business-date.md)
+- [A status request about a settled payment got the rejection of its duplicate](bug-duplicate-rejects-settled-holder.md)
 - [Next month's file was reported as settled after one with empty comments](bug-empty-comment-false-settled.md)
 - [One validator chose the reason of a final rejection](bug-expired-reason-unverified.md)
 - [A deadline was final although a row of a payment file was valid](bug-file-attempt-expired-then-settles.md)
@@ -141,9 +164,13 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [Repeating `issue` with a new approval reported a rejection](bug-issue-retry-new-approval.md)
 - [A repeated transaction of a payer without a key made every run exit with 4](bug-keyless-duplicate-row-exits-4-forever.md)
 - [A group of a payer without a key makes every run exit with 4](bug-keyless-first-row-exits-4-forever.md)
+- [A payment to a new account settled with a payload that its payee's bank could not read](bug-lagging-validator-loses-remittance.md)
 - [The refusal of a file listed paid rows as having too long a sequence](bug-long-sequence-advice-for-paid-rows.md)
 - [The advice for a long sequence paid a row twice](bug-long-sequence-advice-with-delayed-attempt.md)
+- [`lookup` denied a payment inside the period that it stated](bug-lookup-overstates-extended-window.md)
+- [After a lost keyring, correct returns were rejected](bug-lost-keyring-stops-gateway-and-rejects-returns.md)
 - [A marked or settled transaction was reported as `RJCT` when its resending was refused](bug-marked-attempt-reported-rjct.md)
+- [After a BIC had moved, a return paid its new owner](bug-moved-bic-returns-other-payment.md)
 - [One receipt settled two rows](bug-one-receipt-settles-two-rows.md)
 - [A settled transaction was reported as rejected to the creditor's bank](bug-other-bank-settled-reported-rjct.md)
 - [A deadline missed an attempt that started during its wait](bug-overlapping-attempt-expired-then-settles.md)
@@ -151,52 +178,84 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A payment with one cancelled id of two was reported as expired](bug-partly-cancelled-ids-reported-expired.md)
 - [A refused transaction was reported as `RJCT` while an earlier attempt was valid](bug-pending-attempt-reported-rjct.md)
 - [Python's `cancel_transaction` returned a rejection for a settled payment](bug-python-cancel-reports-paid-as-rejected.md)
+- [Python reported a settled defunding or return as cancelled](bug-python-cancellation-wrong-namespace.md)
+- [Python encrypted a payload to the first member if it did not find the payer](bug-python-encrypts-to-first-member.md)
 - [With retention, Python reported unsent payments as unknown](bug-python-retention-unsent-reported-unknown.md)
 - [Python rejected the repetition of a settled payment](bug-python-settled-reported-rejected.md)
+- [Python and Rust gave one payment different statuses](bug-python-status-table-differs.md)
+- [A quoted IBAN selected a payment between other accounts](bug-quoted-account-not-compared.md)
+- [A refused recall was delivered as cancelled](bug-refusal-is-delivered-as-acceptance.md)
+- [Some rejected instant payments had no pacs.002 in the inbox](bug-rejected-instant-payment-missing-from-inbox.md)
 - [A payment with two ids was rejected, and then settled under one](bug-rejected-two-ids-then-settles.md)
+- [A resolution was forgotten before its reservation](bug-resolution-forgotten-before-holder.md)
+- [A resumption made the gateway reject waiting returns](bug-resumption-rejects-return.md)
 - [With retention, `pay --deadline` gives up during a stall](bug-retention-deadline-gives-up-in-stall.md)
 - [A paid sequence below a retired gap was reported as absent](bug-retired-paid-sequence-absent.md)
 - [A retired sequence never had a final outcome](bug-retired-sequence-never-final.md)
 - [A payment was rejected as expired, and then settled](bug-retry-expired-then-settles.md)
+- [A forwarded return quoted another payment's fields](bug-return-quotes-other-payment.md)
+- [A status request with a reused id got the first payment's status](bug-reused-id-selects-first-payment.md)
 - [A credential that was revoked during a rerun turned settled transactions into rejections](bug-revoked-mid-run-settled-rjct.md)
 - [A settled row was rejected when `pay` repeated it with identical values](bug-same-remittance-after-file-rejected.md)
 - [A settled payment was rejected when its repetition added a detail](bug-sequence-retry-with-detail-rejected.md)
+- [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
+- [A creditor bank's pacs.028 got the status of an unrelated payment](bug-status-request-ignores-instructed-agent.md)
+- [A status request about returns got the `ACSC` of payments](bug-status-request-with-two-groups-selects-payment.md)
+- [An outage of the object stores made the gateway reject a valid return](bug-store-outage-rejects-return.md)
 - [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)
-- [The repetition of a settled payment with an added UETR was reported as expired](bug-until-final-expired-for-settled-id.md)
 - [An undated payment matched any quoted date](bug-undated-holder-matches-any-date.md)
+- [The repetition of a settled payment with an added UETR was reported as expired](bug-until-final-expired-for-settled-id.md)
+- [A withheld payment was paid by its resending just before midnight](bug-withheld-payment-settles-at-midnight.md)
+- [`pay-file` reported a row that was paid like a rejected one](bug-withheld-row-exits-as-rejected.md)
 
 ## Input was misread
 
 A parser accepted an ambiguous value, or refused a valid one.
 
+- [`17,234.50` under `invoice,amount` paid 234.50](bug-bare-split-amount-is-paid-in-part.md)
+- [A business date of tomorrow was paid today](bug-business-date-tomorrow-pays-today.md)
 - [An id that starts with a currency code refused its file](bug-currency-prefixed-id-refuses-file.md)
+- [A payment of a file or a command arrived without an id](bug-delivered-payment-lacks-its-id.md)
 - [An empty column `amount_usd` refused the file](bug-empty-amount-column-refused.md)
 - [A file that was re-saved as UTF-8 was misread and paid again](bug-encoding-option-paid-twice.md)
+- [A pacs.008 was forwarded with another date than the ledger's](bug-forwarded-payment-has-other-date.md)
+- [A delivered pacs.008 was not well-formed](bug-forwarded-xml-not-well-formed.md)
 - [The header notes `Ref 11` and `Ref 12` did not distinguish two files](bug-header-note-numbered-label-ignored.md)
 - [The header notes `Supplier payment` and `Employee payment` did not distinguish two files](bug-header-note-of-listed-words-ignored.md)
 - [A unit, currency, date or period in a CSV header row was ignored](bug-header-row-note-ignored.md)
 - [An IBAN with hyphens named another member's account](bug-hyphenated-iban-pays-other-member.md)
+- [`pay-file` settled an instant payment between banks without an answer](bug-instant-file-settles-without-answer.md)
 - [An unquoted `CNH 17,234.50` was paid as 234.50](bug-network-currency-code-splits-amount.md)
+- [A message of version 2 with charges was refused](bug-older-version-with-charges-refused.md)
 - [An unquoted `1,234.50` was paid as 1.00 or as 234.50](bug-omitted-field-splits-amount.md)
+- [A proprietary id with the shape of a BIC rejected a payment](bug-proprietary-agent-id-read-as-bic.md)
 - [Python reported its own payment as `SEQUENCE_USED` if `attributes` was a list](bug-python-attribute-list-sequence-used.md)
+- [Python's follow-ups and answers misnamed their signer](bug-python-follow-up-misnames-its-signer.md)
 - [Python refused an infinite `timeout_s` or `max_answer_age_s`](bug-python-refuses-infinite-limits.md)
 - [Python refused a payment with an id from a payer written `=NAME`](bug-python-verbatim-payer-refused.md)
+- [A recall by an added UETR arrived without its text](bug-recall-by-added-uetr-loses-document.md)
+- [A recall named another bank as its sender](bug-recall-names-another-bank-as-sender.md)
+- [A recall to a removed member got `ACTC`](bug-recall-to-removed-member-is-forwarded.md)
 - [Re-saving a date counted as an edit](bug-resaved-date-refuses-file.md)
 - [Re-saving a CSV file changed accepted ids](bug-resaved-ids-paid-twice.md)
 - [A re-saved CSV file with long sequences was paid again](bug-resaved-long-sequence-paid-twice.md)
+- [A return that was dated tomorrow settled today](bug-return-dated-tomorrow-settles-today.md)
 - [An invalid row above the header was skipped](bug-row-above-header-skipped.md)
+- [A payment with a large tag settled without its document](bug-settled-payment-loses-document.md)
 - [An unquoted `-1,234.50` was paid as 234.50](bug-split-amount-after-text-paid.md)
 - [An unquoted `CNH 1,234.50` was paid as 234.50](bug-split-amount-exemptions-paid-in-part.md)
 - [With only `submit`, a reference with an outer space was refused](bug-submit-scope-padded-reference.md)
 - [A Swift pilot message, or the copy in a report, was paid](bug-swift-pilot-message-paid.md)
 - [A test file was paid if its `TstCode` was inside a header](bug-test-code-in-header-paid.md)
+- [Line breaks became `?`, and a long end-to-end id was dropped](bug-texts-altered-in-statement-and-message.md)
 - [A title in three cells was refused as a payment](bug-title-cells-taken-for-payment.md)
 - [A future month below the title line `Payment date` was paid at once](bug-title-month-below-label-paid.md)
 - [A title with a future day or a currency before `payments` was accepted](bug-title-month-day-paid.md)
 - [A title with a unit or a future date was ignored](bug-title-unit-ignored.md)
 - [A title with a weekday, a month or a compact date was paid at once](bug-title-weekday-or-month-paid.md)
 - [A CSV file that ended inside a quoted field was paid](bug-truncated-quoted-csv-paid.md)
+- [A supplement in no namespace removed a payment's customers](bug-unqualified-supplement-drops-customer-data.md)
 - [A wrong payee_bic passed the check, so a file was partly paid](bug-wrong-payee-bic-partly-paid.md)
 - [The date `27.03.15` was paid two months early](bug-year-first-date-paid-early.md)
 - [One amount of zero rejected its whole message](bug-zero-amount-rejects-message.md)
@@ -205,14 +264,24 @@ A parser accepted an ambiguous value, or refused a valid one.
 
 See [protocol versions](../protocol-versions.md).
 
+- [The activation forgot the ids of the window's last two days](bug-activation-forgets-ids-early.md)
+- [A member that was admitted before the activation could not join after it](bug-admitted-member-cannot-join-after-activation.md)
 - [One unknown payment stopped the commands of 0.4.0](bug-attempts-table-breaks-old-client.md)
+- [An outcome depended on unrelated transactions, and the audit failed](bug-audit-disagrees-on-legacy-uuid.md)
+- [A UUID that an earlier release paid as a reference was paid again as a UETR](bug-earlier-uuid-reference-paid-again-as-uetr.md)
+- [A payment of 0.5.0 was paid again under its `InstrId`](bug-instruction-id-of-earlier-release-is-paid-again.md)
 - [One rejected transaction of a customer stopped the log readers of 0.4.0](bug-new-operation-stops-old-log-readers.md)
 - [A file that 0.2.0 or 0.3.0 paid without ids was paid again with ids](bug-old-batch-resent-with-ids.md)
 - [An `InstrId` that a client of 0.4.0 sent late was paid again](bug-old-client-instrid-after-feed-check.md)
+- [Python found a payment that 0.5.0 had not made as settled](bug-python-finds-unpaid-payment-as-settled.md)
+- [No recall was sent for two days after the activation](bug-recalls-withheld-after-activation.md)
+- [One refused UUID stopped the other rows of a file](bug-refused-uuid-stops-other-rows.md)
 - [The reservation of a rejected reference hid a payment of version 0.4.0](bug-rejected-reference-hides-legacy-payment.md)
+- [A member that was removed before the upgrade could never get an encryption key](bug-removed-member-has-no-encryption-key.md)
 - [A row is paid although version 0.4.0 paid the `InstrId` of its repetition](bug-repetition-instrid-paid-by-0.4.0.md)
 - [The reservation of an `InstrId` hides a payment of version 0.4.0](bug-reserved-instrid-hides-legacy-payment.md)
 - [The reservation of a reference hid a payment of version 0.4.0](bug-reserved-reference-hides-legacy-payment.md)
+- [A status request did not find a return of the activation's day](bug-status-request-misses-redated-return.md)
 - [A paid row was told to take a new id after its IBAN was corrected](bug-upgrade-corrected-iban-needs-new-id.md)
 - [A file that 0.4.0 paid with `--ignore-title` is withheld in a rerun](bug-upgrade-ignored-title-rerun-withheld.md)
 - [A CSV row of 0.2.0 whose payee and id are both invalid today was paid twice](bug-upgrade-invalid-iban-and-id-paid-twice.md)
@@ -227,11 +296,15 @@ See [protocol versions](../protocol-versions.md).
 - [A file of version 0.2.0 was paid again after the upgrade](bug-upgrade-substitute-id-paid-twice.md)
 - [A titled file with ids was withheld after the upgrade](bug-upgrade-titled-rerun-withheld.md)
 - [A row that 0.2.0 had not paid was ACSC](bug-upgrade-unpaid-row-reported-acsc.md)
+- [A return that 0.6.0 had withheld settled after the upgrade](bug-withheld-return-settles-after-upgrade.md)
 
 ## The manual recovery kept or removed the wrong files
 
 [A recovery by decision](../recovery-by-decision.md) replaced it in 0.6.0.
 
+- [`apply` accepts a node whose unreported blocks are in its store](bug-apply-ignores-unreported-blocks-in-the-store.md)
+- [`recovery apply` needs the retired `node.key`](bug-apply-needs-retired-key-file.md)
+- [`recovery apply --dir` removes the later changes from an exported genesis file](bug-apply-removes-later-changes.md)
 - [A node did not start after a recovery had abandoned an added member](bug-checkpoint-keeps-abandoned-lane.md)
 - [`confirm-log` misjudged the log of a killed node](bug-confirm-log-after-kill.md)
 - [`member confirm-log` as root left files that the service could not open](bug-confirm-log-as-root.md)
@@ -239,15 +312,29 @@ See [protocol versions](../protocol-versions.md).
 - [`confirm-log` dropped a lock of the continued chain](bug-confirm-log-drops-new-lock.md)
 - [`confirm-log` refused a first recovery](bug-confirm-log-refuses-first-recovery.md)
 - [`confirm-log` took a boundary in an unmounted archive for unreached](bug-confirm-log-unmounted-archive.md)
+- [A damaged checkpoint drops sealed blocks from a recovery](bug-damaged-checkpoint-shortens-recovery.md)
+- [A damaged `recovery-decision` prevents every start](bug-damaged-decision-copy-stops-node.md)
+- [A damaged index entry makes a recovery abandon intact blocks](bug-damaged-index-entry-shortens-recovery.md)
 - [An evidence file made the recovery remove the only copy of confirmed payments](bug-evidence-file-discards-only-transactions.md)
+- [After a recovery, `--first-start` is accepted although a validator answers](bug-first-start-passes-after-recovery.md)
+- [After a recovery, every change stopped every follower for 30 s](bug-followers-stall-at-change-after-recovery.md)
 - [The recovery from a fork hung unless the majority kept its chain](bug-fork-recovery-hangs.md)
+- [Without a manifest, `inspect` omits all evicted blocks](bug-inspect-without-manifest-omits-the-store.md)
 - [The continued chain ordered batches of an abandoned validator key](bug-kept-segments-have-abandoned-key.md)
 - [Nodes with a batch of an abandoned member did not start](bug-kept-segments-have-abandoned-lane.md)
 - [A payment that a recovery had lost settled after its replacement](bug-kept-segments-repeat-lost-payment.md)
+- [A library's feed cursor skipped payments after a recovery](bug-library-cursor-skips-after-recovery.md)
+- [After a recovery, a node without its manifest hides its later log](bug-lost-manifest-hides-log-after-recovery.md)
 - [A recovery loses transactions that only a node without headers stores](bug-node-without-block-has-only-transactions.md)
+- [A recovery from the stores drops every block after a recent change](bug-recovery-abandons-blocks-after-a-change.md)
 - [The documented recovery hung if only a follower had the agreed block](bug-recovery-ignores-follower-log.md)
 - [The recovery manual asked for one confirmation too many](bug-recovery-manual-requires-quorum.md)
+- [A recovery abandons blocks that a node's disk and store have together](bug-recovery-uses-disk-or-store.md)
+- [After a recovery, a damaged header near a later change was never repaired](bug-repair-refused-near-change-after-recovery.md)
+- [A validator with a replaced key and a lost disk is inspected as a follower](bug-replaced-key-is-inspected-as-follower.md)
+- [Without a batch index, a report lists every batch of the log](bug-report-lists-every-batch.md)
 - [A second `confirm-log` with a reprinted time dropped a new lock](bug-reprinted-time-drops-new-lock.md)
+- [After `restore`, `recovery apply` does nothing, and the node cannot start](bug-restored-node-lacks-its-recovery.md)
 - [The recovery procedure kept a block above the agreed block](bug-step-5-keeps-abandoned-block.md)
 - [The recovery procedure kept a change above the agreed block](bug-step-5-keeps-abandoned-change.md)
 - [The recovery procedure disabled the client of an added member](bug-step-5-removes-admission.md)
@@ -265,49 +352,66 @@ See [protocol versions](../protocol-versions.md).
 - [Two runs of `archive` could publish a truncated segment](bug-archive-shared-destination-truncates.md)
 - [One bad sector stopped `archive` for good](bug-archive-stops-at-bad-sector.md)
 - [Archived segments of headers and results stayed allocated](bug-archived-segment-stays-open.md)
+- [A backup lacks a part after an outage of a directory store](bug-backup-lacks-part-after-outage.md)
 - [A change runs the second rebuild, and settlement pauses](bug-change-runs-second-rebuild.md)
 - [One node's first `archive` disabled the mount check of the others](bug-first-archive-defeats-mount-check.md)
+- [The recovery from a follower's log fails if that follower has a store](bug-follower-log-with-a-store-cannot-be-recovered.md)
 - [Closing a file of a hung archive stopped a node at the next change](bug-hung-archive-close-stops-node.md)
 - [A read of a hung archive prevented the node's exit](bug-hung-archive-prevents-exit.md)
 - [An index rebuild without the archive forgot the archived log](bug-index-rebuild-drops-archive.md)
 - [Intermittent read errors of an intact archive fill the disk](bug-intermittent-archive-errors-fill-disk.md)
+- [`restore` cannot be repeated once it has created a segment](bug-interrupted-restore-cannot-be-repeated.md)
 - [A batch with known damage is not fetched while its archive is unmounted](bug-known-damage-in-unmounted-archive-not-fetched.md)
 - [The link to a lost file was removed before the repair was durable](bug-link-removed-before-repair-is-durable.md)
 - [After a lost archive, a rebuild of the sequence index filled the disk, and `archive` freed nothing](bug-lost-archive-index-rebuild-pins-disk.md)
 - [A lost archive was fetched again at 37 blocks a second](bug-lost-archive-repair-slow.md)
 - [Without the archive, no new row of a payer of `InstrId`s was paid](bug-new-file-needs-old-archive.md)
+- [A node writes to another node's store if either is a follower](bug-node-takes-over-a-foreign-store.md)
+- [Old disks fork the chain although their stores have later blocks](bug-old-disks-fork-despite-their-stores.md)
+- [One lost disk and one unavailable store stopped the network](bug-one-store-outage-stops-network.md)
 - [An index rebuild reads an archived file that is still being restored](bug-rebuild-indexes-partial-copy.md)
 - [A rebuild during a partial restore fetches the archived log, and fills the disk](bug-rebuild-refetch-fills-disk.md)
 - [A rebuild skips an archive that has only markers, and fills the disk](bug-rebuild-refetches-emptied-archive.md)
 - [After an index rebuild, a node removed the link to an unrepaired segment](bug-rebuild-unlinks-unrepaired-segment.md)
 - [A node that peers can repair does not start](bug-rebuild-waits-for-emptied-archive.md)
+- [A store that returns has gaps, while its node is healthy](bug-remounted-store-keeps-undetected-gaps.md)
 - [`archive_unavailable` outlasted the repair of the newest archived file](bug-repaired-archive-stays-unavailable.md)
 - [After a replay, the next restart needed the archive too](bug-replayed-state-needs-archive.md)
 - [A gradual restore restarts a validator once per file](bug-restart-per-restored-file.md)
+- [A node that is restored during the refill of its store forgets the refill](bug-restore-forgets-refill.md)
 - [A restored file stops a validator while the reads of another archive fail](bug-restore-stops-node-with-failing-archive.md)
 - [A restored archived file blocked the removal of later links](bug-restored-file-blocks-link-removal.md)
 - [An index that was rebuilt without an archived file ignores the restored file](bug-restored-file-ignored-after-rebuild.md)
 - [Restored headers delayed the repair of other damage](bug-restored-headers-delay-repairs.md)
 - [Restored headers stayed reported as damaged](bug-restored-headers-stay-damaged.md)
+- [A return to an earlier store marks an intact disk as lost](bug-return-to-earlier-store-halts-network.md)
 - [Restoring one file halts a network that was settling](bug-second-rebuild-discards-usable-index.md)
 - [The second rebuild fills the disk, and the node cannot start](bug-second-rebuild-fills-disk.md)
 - [A file that changes during the second rebuild makes it discard a usable index](bug-second-rebuild-races-with-restore.md)
 - [The loss of a node's only archived file counted as an unmounted archive](bug-shared-archive-only-file-unrepaired.md)
+- [Old disks fork the chain if their stores are slow](bug-slow-store-lets-old-disks-fork.md)
 - [Today's statement failed while the archives were unmounted](bug-statement-needs-old-archive.md)
+- [A late checkpoint of the previous process stops the uploads](bug-store-late-checkpoint-stops-uploads.md)
 - [An unmounted archive made damaged result records count as repaired](bug-unmounted-archive-clears-damaged-results.md)
 - [A rebuild of the sequence index filled the disk while the archive was unmounted](bug-unmounted-archive-index-rebuild-fills-disk.md)
+- [One unreadable object stops the uploads and `restore`](bug-unreadable-object-stops-uploads-and-restore.md)
 
 ## Damage was missed, forgotten or repaired wrongly
 
 - [`audit` passed a damaged log](bug-audit-passes-damaged-log.md)
 - [One unreadable sector prevented every start](bug-bad-sector-at-start-up.md)
+- [A bad sector under a record's header was repaired only by a restart](bug-bad-sector-under-framing.md)
+- [A validator that drops a corrupt unordered batch counts as correct](bug-corrupt-unordered-batch-is-not-a-lost-disk.md)
 - [A crash just after a repair undoes it, and the damage is forgotten](bug-crash-after-repair-forgets-damage.md)
+- [A validator with a damaged write-ahead log counts as correct](bug-damaged-wal-is-not-a-lost-disk.md)
 - [Execution stopped for a whole rebuild of the index of ids](bug-execution-stops-for-index-rebuild.md)
 - [A damaged page of the header index stopped a single validator](bug-header-index-page-stops-execution-until-scan.md)
 - [A damaged index entry was repaired only from a peer](bug-inner-index-entry-needs-peer.md)
 - [A damaged last index entry halted a ledger of one validator](bug-last-index-entry-halts-single-validator.md)
+- [A restarted validator serves no client for an eighth of its lease](bug-lease-renewal-after-restart.md)
 - [A lost segment of results was repaired at 37 to 50 records a second](bug-lost-results-segment-slow-repair.md)
 - [With little free space, one corrupt batch stopped the rebuild of the feed index](bug-low-disk-feed-index-not-rebuilt.md)
+- [A rewrite of the manifest forgets which segments are compacted](bug-manifest-forgets-compacted-segments.md)
 - [A corrupt batch was not repaired during a long backfill](bug-no-repair-during-backfill.md)
 - [Damage that a read had found did not stop a removal](bug-read-damage-not-reported.md)
 - [An index rebuild could select a batch with the signature of a retired key](bug-rebuild-indexes-retired-signature.md)
@@ -320,7 +424,9 @@ See [protocol versions](../protocol-versions.md).
 - [The repair of a corrupt snapshot could stop the node](bug-scan-races-with-snapshot-writer.md)
 - [The scan does not notice a corrupt record header](bug-scan-skips-framing.md)
 - [The scan stopped at thousands of records that no peer could repair](bug-scan-waits-for-unrepairable-records.md)
+- [A stale page of the id index passed its checksum](bug-stale-index-page-stops-validator.md)
 - [An empty directory cancelled the state transfer](bug-state-transfer-skipped-after-kill.md)
+- [One flipped bit in the write-ahead log forks the chain](bug-wal-bit-flip-forks-the-chain.md)
 
 ## An answer was trusted without a quorum or a proof of freshness
 
@@ -330,15 +436,21 @@ See [the lease](../freshness-lease.md).
 - [One follower made `lookup` report a settled payment as unused](bug-follower-denial-as-absence.md)
 - [Concurrent head proofs exhaust the quota of a distant follower](bug-follower-head-attempts-exhaust-quota.md)
 - [A follower with a slow clock and a detached upstream serves a revoked credential](bug-follower-of-detached-upstream-serves-revoked-credential.md)
+- [A new follower of a new follower replayed the whole log](bug-follower-of-new-follower-replays-log.md)
+- [A reader of the log without outcomes saw forged transactions](bug-forged-transaction-without-outcome.md)
 - [An outdated balance verified](bug-future-timestamp-stale-balance.md)
+- [A hidden change made a lookup return a forgotten payment](bug-hidden-change-revives-forgotten-id.md)
 - [A lagging validator signed the absence of a settled payment](bug-lagging-witness-signs-absence.md)
+- [A founder whose first start was late replayed the whole log](bug-late-founder-replays-log.md)
 - [One validator made `lookup` report a forgotten use of an id](bug-lookup-replays-forgotten-use.md)
 - [A lookup returned an earlier use of a reused id](bug-lookup-returns-superseded-receipt.md)
+- [With a large `min_delta_ms`, no node serves a client](bug-min-delta-exceeds-lease.md)
 - [A minority proved a settled payment absent](bug-minority-forges-absence.md)
 - [One node's answer made `pay` sign the wrong member](bug-one-node-confirms-wrong-member.md)
 - [After a power loss, a validator signed an old height as current](bug-power-loss-witness-signs-old-head.md)
 - [A follower's proof failed above a round trip of about 5 s, whatever the age limit](bug-proof-timeout-below-age-limit.md)
 - [A read can miss the newest block](bug-read-misses-newest-block.md)
+- [A replaying validator signs that a block has no entry of an account](bug-replaying-witness-signs-empty-feed.md)
 - [A restarted node whose clock was behind its log served a revoked credential](bug-restarted-node-serves-revoked-credential.md)
 - [A restarting validator signed an old height as current](bug-restarted-witness-signs-old-head.md)
 - [Retired keys could replace the content of a feed entry](bug-retired-keys-replace-feed-entry.md)
@@ -386,36 +498,53 @@ See [the lease](../freshness-lease.md).
 - [`audit` rejected the intact log of a removed member](bug-audit-fails-removed-node.md)
 - [`audit` reported an unapproved change in an intact log](bug-audit-rejects-lagging-node-after-change.md)
 - [After any change, a backfilling validator served no absence, feed or payment](bug-backfilling-validator-no-assertions.md)
+- [A full response of headers was rejected after the committee had changed](bug-chunk-length-of-another-epoch.md)
 - [Genuine evidence was rejected after a change](bug-evidence-rejected-after-change.md)
+- [A false epoch marker stops all payments for 70 s at a change](bug-false-epoch-marker-halts-change.md)
+- [A Byzantine leader makes a correct validator exit with a false fork at a change](bug-false-fork-at-boundary.md)
 - [`feed --follow` stored no change](bug-follow-loses-changes.md)
 - [A follower kept dialing the old address of a moved upstream](bug-follower-moved-upstream.md)
 - [A follower of followers did not start without its changes](bug-follower-of-follower-lost-changes.md)
 - [A follower stopped when its only upstream replaced its transport key](bug-follower-replaced-upstream-key.md)
+- [After a change, a new follower with one upstream down replayed the whole log](bug-follower-replays-log-after-change.md)
+- [The ban of a forger's lane outlives the replacement of its key](bug-forgery-ban-outlives-key.md)
 - [A fork across a change left no evidence](bug-fork-across-change-leaves-no-evidence.md)
 - [Tolerated faults continued an ended epoch](bug-fork-in-ended-epoch.md)
 - [A fork with a change on each chain left no evidence](bug-fork-with-two-changes-undetected.md)
+- [After a lost keyring, the gateway did not start](bug-gateway-checks-key-before-changes.md)
 - [Validators panicked once many members were inactive](bug-inactive-members-panic-validators.md)
 - [The log reader panicked once a member was inactive](bug-log-reader-panic.md)
 - [`lookup` reported an added member's payment as unused](bug-lookup-misses-new-member.md)
 - [A follower without its changes and its batch checkpoint aborted at every start](bug-lost-changes-and-batch-checkpoint-panics.md)
 - [A node without its changes did not start](bug-lost-changes-file.md)
 - [A validator could not learn of an admission from the new member](bug-missed-admission-halts-network.md)
+- [A node that had missed changes banned its correct peers for 30 s](bug-missed-changes-ban-correct-peers.md)
 - [A member could take a joining bank's settlement account](bug-new-member-settlement-account.md)
+- [A validator that fell nine epochs behind forked the chain](bug-nine-epochs-behind-forks-chain.md)
+- [A peer that an earlier recovery has missed delays a change by 66 s](bug-old-lost-peer-delays-change.md)
+- [False announcements of an epoch blocked a Python payment without limit](bug-python-false-epoch-events-block-payment.md)
 - [Python refused the repetition of a settled payment after an admission](bug-python-repeat-refused-after-admission.md)
+- [Rate control keeps the old Δ after a change](bug-rate-control-keeps-old-delta.md)
+- [Two validators that each had one of a block's certificates never completed it](bug-recertification-deadlock.md)
+- [A payment that was refused at a suspension settled after the resumption](bug-refused-payment-settles-after-resume.md)
 - [A rejected transaction executes again for an account that a change creates](bug-rejected-transaction-executes-for-new-issuer.md)
 - [A settled sequence of a renamed account was reported as unused](bug-renamed-account-lookup-absent.md)
 - [A settled transaction paid again after its payer was renamed](bug-renamed-account-replay.md)
 - [A rerun pays again after its payer's name has passed to another member](bug-reopened-name-rerun-paid-twice.md)
 - [Repeating `change submit` waited for a change that nobody could complete](bug-replaced-approval-reported-settled.md)
+- [The new hosts of two of five validators replayed the whole log](bug-replaced-hosts-replay-log.md)
 - [A validator that backfills aborted when a replaced node connected](bug-replaced-node-aborts-backfilling-validator.md)
 - [A replaced validator exited as the only holder of the change](bug-replaced-node-exits-with-change.md)
 - [Deleting the results everywhere halted a network that had made a change](bug-results-deleted-after-change.md)
 - [A member feed lags by 8 to 20 s behind a node without its new voting key](bug-retired-node-delays-member-feed.md)
 - [A node without its new voting key, and its followers, refused all reads](bug-retired-upstream-stops-reads.md)
+- [The rerun of a settled pacs.008 was withheld after a BIC changed](bug-settled-rerun-withheld-after-bic-change.md)
 - [A settlement account that another member held received payments](bug-settlement-account-holder-unchecked.md)
+- [A resumed validator attests a batch that it has discarded](bug-stale-holding-after-resumption.md)
+- [A short stall of a validator that was two halvings of Δ behind forked the chain](bug-stall-after-halved-delta-forks-chain.md)
+- [A stall during the start-up of a late entry forked the chain](bug-stall-in-late-entry-forks-chain.md)
 - [A validator in state transfer could not be offered a change](bug-state-transfer-misses-offered-change.md)
 - [`change submit` could not observe a change that ended its own credential](bug-submit-own-suspension-unknown.md)
-- [After a lost keyring, the gateway did not start](bug-gateway-checks-key-before-changes.md)
 
 ## A scope or a revocation was not enforced, or a scope did not suffice
 
@@ -425,12 +554,17 @@ See [the lease](../freshness-lease.md).
 - [The time of a denial could show that a sequence was used](bug-denial-time-shows-receipt.md)
 - [`feed --follow` did not end after a revocation while a follower was down](bug-follow-outlives-revocation.md)
 - [Any credential learned the used sequences of other members](bug-forgotten-sequence-scope.md)
+- [The gateway paid for an expired hub certificate](bug-gateway-expired-hub-certificate-pays.md)
+- [An id window hid a pending key from a client with the scope `submit`](bug-id-window-hides-pending-key.md)
+- [An id window kept a suspended member's customers from paying](bug-id-window-stops-suspended-members-customers.md)
 - [`log --follow` never ended after a revocation](bug-log-follow-revoked.md)
 - [A marker confirms a guess of another payer's transfer](bug-marker-confirms-other-payers-transfer.md)
 - [The next holder of a name could read the renamed account's receipts](bug-next-holder-reads-renamed-payments.md)
 - [A payee's member could read a later payment under a reused id](bug-old-credit-reads-reused-id.md)
 - [With another member's credential, an expired deadline stayed unknown](bug-other-members-credential-deadline-unknown.md)
+- [Python's `find_payment` was denied a reference of 32 hexadecimal digits](bug-python-lookup-denied-for-hexadecimal-reference.md)
 - [Python with only `submit` could not pay a settlement account](bug-python-submit-scope-settlement-account.md)
+- [The Python client sent the remittance of a `Void` in clear text](bug-python-void-has-clear-remittance.md)
 - [A removed member got new batches from a validator that had replaced its disk](bug-removed-member-receives-payments.md)
 - [A `read-own` log reader missed the revocation of its credential](bug-revoked-own-log-never-denied.md)
 - [A pending read outlived its credential](bug-revoked-pending-lookup.md)
@@ -444,6 +578,8 @@ See [the lease](../freshness-lease.md).
 
 ## Memory, disk space or a quota was unbounded or shared unfairly
 
+- [One member's approvals saturated the executor of every node](bug-approval-decoding-stalls-execution.md)
+- [Automatic rejections exhausted a bank's quota](bug-automatic-rejections-exhaust-quota.md)
 - [The backfill filled a replacement disk instead of pausing](bug-backfill-fills-disk.md)
 - [One credential that filled the API's buffers closed the connections of its member's other credentials](bug-buffer-eviction-ignores-credentials.md)
 - [A copy of a certificate had new quotas](bug-credential-quota-copies.md)
@@ -471,6 +607,7 @@ See [the lease](../freshness-lease.md).
 - [Stalled log streams held settlement proofs outside `api_buffer_mib`](bug-stalled-own-log-memory.md)
 - [A stolen credential kept its member from revoking it](bug-stolen-credential-blocks-revocation.md)
 - [A client without a credential made a node hold 1 MiB per connection](bug-stranger-header-table-memory.md)
+- [The timeouts of one block could exceed the size of a result record](bug-timeouts-exceed-result-record.md)
 - [A small transaction kept its whole request allocated](bug-transaction-retains-request.md)
 - [Two overloading members took the admission reserve](bug-two-members-take-admission-reserve.md)
 - [A peer could make a node read large result records for free](bug-uncharged-record-reads.md)
@@ -484,18 +621,23 @@ See [the lease](../freshness-lease.md).
 - [A cancelled read put a connection's receipts into the class of reads](bug-cancelled-read-slows-payments.md)
 - [A validator that was far behind discarded live batches, and never caught up](bug-catch-up-discards-live-batches.md)
 - [Control delays that varied within Δ held catch-up at 2 to 8% of the link](bug-catch-up-limit-collapses.md)
+- [A client's backlog never drained once it was 15 s old](bug-client-backlog-never-drains.md)
+- [Clients returned to a validator without spare CPU time as soon as every quorum needed it](bug-clients-return-to-slow-validator.md)
 - [A closed receive window could go undetected](bug-closed-window-undetected.md)
 - [Python never got a feed page on an idle 25 Mbit/s link](bug-cold-read-limit-fails-python.md)
 - [Complaint notices kept honest leaders from activating their views](bug-complaint-notices-halt-leaders.md)
 - [A censored lane fell behind without bound](bug-complaints-fall-behind-a-lane.md)
 - [Byzantine owners multiply the leader's control traffic](bug-complaints-multiply-leader-traffic.md)
 - [A sender can fill a validator's downlink](bug-downlink-flood.md)
+- [A correct leader was blamed as resigned](bug-earlier-blame-read-as-resignation.md)
+- [Clients closed their streams to healthy validators after 8 s without result certificates](bug-expired-lease-closes-submit-streams.md)
 - [A feed reader that was behind never caught up on a large network](bug-feed-reader-never-catches-up.md)
 - [The Rust feed reader never got a page on a slow link](bug-feed-stalls-on-slow-link.md)
 - [Finality can take over a second while a minority lies](bug-finality-exceeds-a-second.md)
 - [`lookup --uetr` failed while one of two followers was down](bug-follower-down-fails-uetr-lookup.md)
 - [A forged copy of an owner's next batch stopped its lane](bug-forged-own-batch-stops-lane.md)
 - [A Byzantine validator started a recovery without a stall](bug-fragments-force-recovery.md)
+- [A valid message whose upload stalled got 400](bug-gateway-stalled-body-is-400.md)
 - [A lane stayed stuck after its owner lost a branch](bug-lane-stuck-after-lost-disk.md)
 - [One `vatrena log --transactions` made a third of all control messages late](bug-log-reader-breaches-delta.md)
 - [The Rust log reader never advanced on a slow link](bug-log-reader-slow-link.md)
@@ -506,11 +648,16 @@ See [the lease](../freshness-lease.md).
 - [Python's own settlements did not advance on a slow link with f validators down](bug-python-own-log-slow-link.md)
 - [Python's own settlements fell behind an idle log while f validators were silent](bug-python-own-settlements-fall-behind.md)
 - [One silent log stream failed Python's `follow_log`](bug-python-silent-log-stream.md)
+- [Python never left a slow validator](bug-python-stays-at-slow-validator.md)
+- [Python waited for its silent validator at every new payee](bug-python-waits-for-silent-validator-per-payee.md)
 - [Validators that censor few payments keep their clients](bug-rare-censors-keep-clients.md)
+- [The Rust client kept sending its reads to a paused validator](bug-reads-stay-at-paused-validator.md)
 - [Repeated stalls restart the wait for a silent peer](bug-repeated-stalls-renew-dead-peer.md)
 - [A peer that became responsive again waited for a lane's tip](bug-responsive-peer-misses-tip.md)
 - [Two simulator seeds missed a time bound](bug-simulator-seeds-miss-time-bounds.md)
 - [A suspended validator misses the simulator's recovery timeout on narrow links](bug-slow-catch-up-on-narrow-links.md)
+- [A survivor that executed half of the load stopped all payments for 30 s](bug-slow-execution-stops-payments.md)
+- [One validator kept a feed 15 s behind](bug-slow-feed-times-out-instant-payments.md)
 - [On a slow link or token, no rerun of `pay-file` finished a large file](bug-slow-link-file-never-finishes.md)
 - [A validator on a slow link stayed half a minute behind](bug-slow-link-never-catches-up.md)
 - [An honest minority with slow links throttles the ledger](bug-slow-minority-throttles-ledger.md)
@@ -526,30 +673,37 @@ See [the lease](../freshness-lease.md).
 - [A validator whose volume blocked writes was healthy](bug-blocked-write-not-reported.md)
 - [A change raised a fork alarm with every validator up](bug-change-raises-fork-alarm-by-abstention.md)
 - [A change raised a fork alarm if validators restarted over 2Δ apart](bug-change-still-raises-fork-alarm.md)
+- [`--check-stop` passed while the previous validator was still catching up](bug-check-stop-passes-during-catch-up.md)
 - [The disk metric measured another volume than the log's](bug-disk-metric-measures-wrong-volume.md)
 - [The finality time was 0 while the log was dated ahead](bug-finality-time-zero-while-dated-ahead.md)
 - [A node's first status said that its API refuses nothing](bug-first-status-reports-no-refusal.md)
 - [A follower without a block named a leader](bug-follower-names-leader-of-view-zero.md)
 - [Every change raised a fork alarm](bug-fork-alarm-at-change.md)
+- [The gateway's `/ready` failed common probes](bug-gateway-readiness-probe-forms.md)
 - [A validator with a hung batch volume counted as correct](bug-hung-batch-volume-not-counted.md)
 - [A validator with a hung write-ahead log was healthy](bug-hung-wal-reported-healthy.md)
+- [`--check-stop` passed while another validator rebuilt its id index](bug-index-rebuild-is-not-counted-as-a-fault.md)
 - [A peer that was killed during a pause stayed paused](bug-killed-peer-reported-as-paused.md)
+- [The status ignored a late link between two other validators](bug-late-link-between-peers-not-counted.md)
 - [Late peers were listed last, and not named](bug-late-peers-listed-last.md)
 - [A validator that lost only its batches or headers counted as correct](bug-lost-batches-not-counted.md)
 - [The fault count omitted a validator that had lost its disk](bug-lost-disk-not-counted.md)
 - [A lost disk was not counted if the peers had no snapshot](bug-lost-disk-without-snapshot-not-counted.md)
 - [A validator that lost only some of its segments counted as correct](bug-lost-segments-not-counted.md)
+- [A validator that had lost its object store counted as correct](bug-lost-store-is-not-counted-as-fault.md)
 - [Refusals for the quota of failures raised no finding](bug-quota-refusals-healthy.md)
+- [A validator that recovered from a stall counted as timely](bug-recovering-validator-counted-as-timely.md)
 - [A removed member reported that payments had stopped](bug-removed-member-reports-halt.md)
 - [Refusals after a key rotation raised no finding](bug-rotated-key-refusals-not-reported.md)
+- [`--check-stop` missed a bulk link that dropped everything](bug-silent-bulk-link-not-counted.md)
 - [Slow write-ahead log syncs raised a fork alarm](bug-slow-sync-raises-fork-alarm.md)
 - [`vatrena status` failed on a later finding code](bug-status-fails-on-unknown-finding.md)
 - [`status --dir` reported another node](bug-status-reports-another-node.md)
+- [The status allowed the stop of the only validator with disk space](bug-stop-check-ignores-full-disks.md)
 - [A stranger could make a node degraded](bug-stranger-raises-findings.md)
 - [A suspended member was an anonymous, healthy follower](bug-suspended-member-reported-as-follower.md)
 - [Throughput was 0 while the log was dated ahead](bug-throughput-zero-while-dated-ahead.md)
 - [Validators' own calls were reported as refused clients](bug-validators-counted-as-refused-clients.md)
-- [The status allowed the stop of the only validator with disk space](bug-stop-check-ignores-full-disks.md)
 
 ## Local keys, state files or output were handled unsafely
 
@@ -587,6 +741,7 @@ See [the lease](../freshness-lease.md).
 
 - [A validator once died from SIGSEGV in a new thread](bug-archive-thread-segfault.md)
 - [A failed node did not exit while its log was blocked](bug-blocked-log-prevents-exit.md)
+- [A gateway sometimes panicked on SIGTERM](bug-gateway-panics-on-sigterm.md)
 - [Polling the validators' health deadlocked the Rust client](bug-health-poll-deadlock.md)
 - [Five gaps in the members' commands](bug-launch-command-gaps.md)
 - [`balance MEMBER --json` failed](bug-member-key-not-readable.md)
