@@ -1,6 +1,6 @@
 //! Seeded recoveries from disks and object stores, which are old, lost, damaged or slow.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use rand::{prelude::*, rngs::StdRng};
 use vatrena_ledger::{Certificates, create_state_header};
@@ -542,6 +542,117 @@ fn decision_completes_the_directory_of_a_node_that_was_restored_after_it() {
         decision.list_records()
     );
     assert!(crate::has_lost_data(&restored.files));
+}
+
+#[test]
+fn adopted_blocks_stay_on_the_disk_until_the_store_has_them() {
+    let chain = create_chain(24);
+    for (is_old_disk, lost_index) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut nodes = create_nodes(0);
+        nodes[0].write_blocks(&chain[1..=20], true);
+        let old_disk = nodes[0].files.disk.copy_disk(0);
+        nodes[0].write_blocks(&chain[21..], true);
+        nodes[0].seal_blocks(&chain[24], false);
+        let lost_name = nodes[0].store.list_names("log/").remove(lost_index);
+        (nodes[0].store.objects.lock()).retain(|name, _| {
+            *name != lost_name && (is_old_disk || !name.starts_with("checkpoints/"))
+        });
+        if is_old_disk {
+            nodes[0].files.disk = old_disk;
+        }
+        let (decision, _) =
+            decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+        assert_eq!(decision.agreed.height, 24);
+        nodes[0].apply_decision(&decision).unwrap();
+        nodes[0].seal_blocks(&chain[24], true);
+        nodes[0].delete_data();
+        assert!(nodes[0].restore_data());
+        let sealed_log = nodes[0].open_sealed_log();
+        sealed_log.check_store().unwrap();
+        for block in &chain[1..] {
+            let sealed = sealed_log.read_block(block.header.height).unwrap();
+            assert_eq!(sealed.header, block.header);
+        }
+    }
+}
+
+#[test]
+fn unavailable_segment_leaves_the_age_of_a_disk_unknown() {
+    let (chain, nodes) = (create_chain(8), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=4], true);
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    nodes[0].apply_decision(&decision).unwrap();
+    let later_store = lose_sealed_disk(&chain).remove(0).store;
+    for name in later_store.list_names("log/") {
+        let (store, contents) = (&nodes[0].store, later_store.objects.lock()[&name].clone());
+        store.objects.lock().insert(name.clone(), contents);
+        (store.unreadable_objects.lock()).insert(name, ErrorKind::Other);
+    }
+    let mut node = nodes[0].start_node();
+    (node.worker).run_round(Duration::ZERO, None, DiskSpace::default());
+    assert_eq!(node.worker.is_disk_outdated(), None);
+    // These segments precede the recovery.
+    nodes[0].store.unreadable_objects.lock().clear();
+    (node.worker).run_round(Duration::from_secs(9), None, DiskSpace::default());
+    assert_eq!(node.worker.is_disk_outdated(), Some(false));
+}
+
+#[test]
+fn restore_fails_while_the_checkpoints_are_unavailable() {
+    let nodes = lose_sealed_disk(&create_chain(8));
+    let (store, directory) = (&nodes[0].store, nodes[0].files.get_path("data"));
+    let names = store.list_names("checkpoints/").into_iter();
+    (store.unreadable_objects.lock()).extend(names.map(|name| (name, ErrorKind::Other)));
+    let error = inspect_store(directory, &nodes[0].open_sealed_log()).err();
+    assert!(error.is_some_and(|error| !error.is_corruption()));
+}
+
+#[test]
+fn segments_of_two_chains_are_not_joined_without_a_checkpoint() {
+    let (random, chain) = (&mut StdRng::seed_from_u64(1), create_chain(8));
+    let mut other_chain = chain[..=4].to_vec();
+    for _ in 0..30 {
+        other_chain.push(other_chain.last().unwrap().create_child(random, false));
+    }
+    let (nodes, other_nodes) = (lose_sealed_disk(&chain), lose_sealed_disk(&other_chain));
+    let (store, other_store) = (&nodes[0].store, &other_nodes[0].store);
+    // Without the other chain's first blocks, the abandoned ones come first.
+    for name in other_store.list_names("log/") {
+        if *name > *"log/000000/000000000006" {
+            let contents = other_store.objects.lock()[&name].clone();
+            store.objects.lock().insert(name, contents);
+        }
+    }
+    (store.objects.lock()).retain(|name, _| !name.starts_with("checkpoints/"));
+    let directory = nodes[0].files.get_path("data");
+    let inspection = inspect_store(directory, &nodes[0].open_sealed_log()).unwrap();
+    assert!(inspection.get_last_block().height <= 8);
+    assert_eq!(inspection.unreadable.last().unwrap().last_height, 34);
+}
+
+#[test]
+fn changes_of_a_store_without_their_objects_come_from_its_backup() {
+    let (random, mut chain) = (&mut StdRng::seed_from_u64(0), create_chain(3));
+    for is_boundary in [true, false, false, false] {
+        chain.push(chain.last().unwrap().create_child(random, is_boundary));
+    }
+    let (nodes, last) = (create_nodes(0), chain.last().unwrap());
+    nodes[0].write_blocks(&chain[1..], true);
+    nodes[0].seal_blocks(last, true);
+    let mut node = nodes[0].start_node();
+    node.worker.set_snapshot_height(last.header.height);
+    for second in 0..10 {
+        let results = Some(node.results.get_height_store());
+        (node.worker).run_round(Duration::from_secs(second), results, DiskSpace::default());
+    }
+    drop(node);
+    nodes[0].delete_data();
+    // As in a store of 0.6.0.
+    (nodes[0].store.objects.lock()).retain(|name, _| !name.starts_with("changes/"));
+    let directory = nodes[0].files.get_path("data");
+    let inspection = inspect_store(directory, &nodes[0].open_sealed_log()).unwrap();
+    assert_eq!(inspection.changes, last.network.genesis.list_changes(0));
 }
 
 /// A known issue: the node takes every block up to the last one that its disk lacks from its index or its store.

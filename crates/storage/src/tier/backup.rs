@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{Digest, Height};
 
+use super::changes::Changes;
 use super::checkpoint::BackupRef;
 use super::remote_store::{PutMode, RemoteStore, hash_object, list_copy_names};
 use crate::disk::{DiskFile, DiskPath, OpenMode};
@@ -18,7 +19,10 @@ use crate::files::replace_file;
 use crate::node_directory::{
     CHANGES_FILE, FEED_INDEX_DIRECTORY, SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY,
 };
-use crate::{Result, create_directory, snapshot_store, sync_directory};
+use crate::{
+    CHANGES_FILE_VERSION, Result, create_directory, decode_checksummed, snapshot_store,
+    sync_directory,
+};
 
 const BACKUP_DIRECTORY: &str = "backups";
 const PART_DIRECTORY: &str = "parts";
@@ -57,6 +61,26 @@ fn list_files(store: &RemoteStore, backups: &[BackupRef]) -> Result<Vec<BackupFi
         }
     }
     Ok(files)
+}
+
+/// Returns the changes in the newest of `backups` that has them intact.
+pub(super) fn read_backup_changes(store: &RemoteStore, backups: &[BackupRef]) -> Result<Changes> {
+    let files = list_files(store, backups)?;
+    for file in files.iter().filter(|file| file.path == CHANGES_FILE) {
+        let parts = file.parts.iter().map(|&digest| read_part(store, digest));
+        let decode_parts = |parts: Vec<Bytes>| {
+            decode_checksummed(
+                &Path::new(CHANGES_FILE).into(),
+                &parts.concat(),
+                CHANGES_FILE_VERSION,
+            )
+        };
+        match parts.collect::<Result<_>>().and_then(decode_parts) {
+            Err(error) if error.is_corruption() => {}
+            result => return result,
+        }
+    }
+    Ok(Vec::new())
 }
 
 impl BackupFile {

@@ -107,12 +107,20 @@ impl TierState {
             } else {
                 Height(1)
             };
-            state.suspect_height = Some(
-                self.suspect_height
-                    .map_or(first_height, |height| height.min(first_height)),
-            );
+            state.mark_suspect(first_height);
         }
         state
+    }
+
+    pub(super) fn mark_suspect(&mut self, first_height: Height) {
+        self.suspect_height = Some(first_height.min(self.suspect_height.unwrap_or(Height::MAX)));
+    }
+
+    /// Returns whether blocks up to `evicted_height` were adopted, and not evicted, while the store may lack them.
+    /// Their staging files must then stay.
+    pub(super) fn has_unchecked_adoption(&self, evicted_height: Height) -> bool {
+        (self.suspect_height)
+            .is_some_and(|height| height <= self.adopted_height.min(evicted_height))
     }
 }
 
@@ -192,13 +200,27 @@ pub(super) fn read_newest(store: &RemoteStore) -> Result<NewestCheckpoint> {
         checkpoint: None,
         damage: Vec::new(),
     };
+    let mut failures = Vec::new();
     for name in numbers.into_iter().map(get_name) {
-        newest.checkpoint = store.read_replaceable_value(&name)?;
+        let read_object = || store.read_object(&name, None);
+        newest.checkpoint = match store.read_with_retry(read_object)? {
+            Ok(contents) => store.decode_value(&name, &contents)?,
+            Err(error) => {
+                failures.extend((!error.is_corruption()).then_some(error));
+                None
+            }
+        };
         if newest.checkpoint.is_some() {
             break;
         }
         let error = store.create_corrupt(&name, "the checkpoint is damaged");
         newest.damage.push(error.to_string());
+    }
+    // One unreadable checkpoint beside a readable one is damage. More is an outage, which shows nothing.
+    if let Some(error) = failures.pop()
+        && (newest.checkpoint.is_none() || !failures.is_empty())
+    {
+        return Err(error);
     }
     // An unmounted store lists nothing.
     store.check_identity()?;

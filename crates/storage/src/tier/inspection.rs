@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use vatrena_types::{CertifiedChange, Height};
 
+use super::backup::read_backup_changes;
 use super::changes::read_sealed_changes;
 use super::checkpoint::{self, TierState, find_recovery_number};
 use super::listing::{MissingSegmentSearch, UnreadableBlocks, append_unlisted_segments};
@@ -55,8 +56,10 @@ pub fn inspect_store(
     let unreadable =
         append_unlisted_segments(sealed_log, &mut state.contents.root, recovery_number)?;
     let mut warnings = newest.damage;
+    // Up to 0.6.0, only the backups had the changes.
+    let backup_changes = read_backup_changes(store, &state.contents.backups)?;
     Ok(StoreInspection {
-        changes: read_sealed_changes(sealed_log, Vec::new(), &mut warnings)?,
+        changes: read_sealed_changes(sealed_log, backup_changes, &mut warnings)?,
         state,
         listed,
         recoveries,
@@ -98,9 +101,13 @@ impl StoreInspection {
         // The upload of an unlisted segment was perhaps never read back, so it replaces no local copy.
         let end = evicted.filter(|evicted| evicted.height > self.listed.height);
         state.contents.truncate_log(end.unwrap_or(&self.listed));
-        let mut edits = Vec::new();
+        let (manifest, mut edits) = (Manifest::open(&data_directory)?, Vec::new());
         if let Some(evicted) = evicted {
             state.verified_height = state.verified_height.max(evicted.height);
+            // The disk may have the only copy of a block that the store lacks.
+            let first_height = manifest.get_evicted_cursor().height + 1;
+            state.mark_suspect(first_height);
+            state.adopted_height = state.adopted_height.max(evicted.height);
             edits.push(Edit::SetEvicted(evicted.clone()));
             if self.is_new_store {
                 // After the loss of the manifest, the indexes may lack entries above `evicted`, and yet seem intact.
@@ -114,7 +121,7 @@ impl StoreInspection {
             }
         }
         edits.push(Edit::SetTierState(state));
-        Manifest::open(data_directory)?.commit_edits(&edits)
+        manifest.commit_edits(&edits)
     }
 }
 

@@ -91,17 +91,12 @@ fn open_segment(
     name: &SegmentName,
     recovery_number: u16,
 ) -> Result<Option<(SegmentRef, [BlockHeader; 2])>> {
-    let (segment, headers) = sealed_log.store.read_replaceable(&name.format_name(), || {
-        let segment = sealed_log.read_segment_ref(name)?;
-        let read_header = |height| Ok(sealed_log.read_block_of(&segment, height)?.header);
-        Ok((
-            segment,
-            [
-                read_header(name.first_height)?,
-                read_header(name.last_height)?,
-            ],
-        ))
-    })?;
+    let segment = sealed_log.read_segment_ref(name)?;
+    let read_block = |height| sealed_log.read_block_of(&segment, height);
+    let headers = [
+        read_block(name.first_height)?.header,
+        read_block(name.last_height)?.header,
+    ];
     let is_current = |header: &BlockHeader| get_recovery_number(header.view) >= recovery_number;
     Ok(headers.iter().any(is_current).then_some((segment, headers)))
 }
@@ -112,12 +107,17 @@ pub(super) fn has_later_segment(
     height: Height,
     recovery_number: u16,
 ) -> Result<bool> {
-    for name in list_later_segments(&sealed_log.store, height)? {
+    let names = list_later_segments(&sealed_log.store, height)?;
+    if recovery_number == 0 {
+        return Ok(!names.is_empty());
+    }
+    for name in names {
         match open_segment(sealed_log, &name, recovery_number) {
             Ok(None) => {}
-            Err(error) if error.is_corruption() && recovery_number > 0 => {}
-            Err(error) if !error.is_corruption() => return Err(error),
-            _ => return Ok(true),
+            Ok(Some(_)) => return Ok(true),
+            // A recovery abandons a damaged segment. A failed request shows nothing.
+            Err(error) if error.is_corruption() => {}
+            Err(error) => return Err(error),
         }
     }
     Ok(false)
@@ -138,12 +138,18 @@ pub(super) fn append_unlisted_segments(
     recovery_number: u16,
 ) -> Result<Vec<UnreadableBlocks>> {
     sealed_log.set_root(root.clone());
-    let mut unreadable = Vec::new();
+    let (mut unreadable, mut has_other_chain) = (Vec::new(), false);
     for name in list_later_segments(&sealed_log.store, sealed_log.get_sealed_height())? {
         if name.last_height <= sealed_log.get_sealed_height() {
             continue;
         }
-        match append_segment(sealed_log, root, &name, recovery_number) {
+        match append_segment(
+            sealed_log,
+            root,
+            &name,
+            recovery_number,
+            &mut has_other_chain,
+        ) {
             Err(error) if error.is_corruption() => unreadable.push(UnreadableBlocks {
                 last_height: name.last_height,
                 cause: error.to_string(),
@@ -156,17 +162,30 @@ pub(super) fn append_unlisted_segments(
     Ok(unreadable)
 }
 
+/// Sets `has_other_chain` if the segment contradicts `root`. From then on, only a linked segment is appended.
 fn append_segment(
     sealed_log: &SealedLog,
     root: &mut Vec<Entry>,
     name: &SegmentName,
     recovery_number: u16,
+    has_other_chain: &mut bool,
 ) -> Result<()> {
-    let Some((segment, [first, last])) = open_segment(sealed_log, name, recovery_number)? else {
+    let store = &sealed_log.store;
+    let read_segment = || open_segment(sealed_log, name, recovery_number);
+    let Some((segment, [first, last])) =
+        store.read_replaceable(&name.format_name(), read_segment)?
+    else {
         return Ok(());
     };
     let end_height = sealed_log.get_sealed_height();
+    let create_link_error = || {
+        let reason = format!("it does not continue block {end_height}");
+        store.create_corrupt(&segment.get_name(), &reason)
+    };
     if first.height > end_height + 1 {
+        if *has_other_chain {
+            return Err(create_link_error());
+        }
         // The blocks in between count as a lost catalog, so they are repaired from peers.
         let lane_heights = first
             .lanes
@@ -189,10 +208,8 @@ fn append_segment(
         });
         match has_other_parent {
             Ok(true) => {
-                let reason = format!("it does not continue block {end_height}");
-                return Err(sealed_log
-                    .store
-                    .create_corrupt(&segment.get_name(), &reason));
+                *has_other_chain = true;
+                return Err(create_link_error());
             }
             Err(error) if !error.is_corruption() => return Err(error),
             _ => {}

@@ -205,17 +205,27 @@ impl RemoteStore {
         name: &str,
         read_objects: impl Fn() -> Result<T>,
     ) -> Result<T> {
+        self.read_with_retry(read_objects)?
+            .map_err(|error| match error.is_corruption() {
+                true => error,
+                false => self.create_corrupt(name, &error.to_string()),
+            })
+    }
+
+    /// Calls `read_objects`, and once more if the store fails it. The inner error is that of the objects, and the outer
+    /// one that of the whole store.
+    pub fn read_with_retry<T>(&self, read_objects: impl Fn() -> Result<T>) -> Result<Result<T>> {
         let is_unavailable =
             |error: &StorageError| matches!(error, StorageError::StoreUnavailable { .. });
         let read_and_check = || match read_objects() {
             Err(error) if is_unavailable(&error) => self.check_identity().map(|_| Err(error)),
+            Err(error) if error.is_corruption() => Ok(Err(error)),
             result => result.map(Ok),
         };
-        let result = match read_and_check()? {
-            Err(_) => read_and_check()?,
-            result => result,
-        };
-        result.map_err(|error| self.create_corrupt(name, &error.to_string()))
+        match read_and_check()? {
+            Err(error) if is_unavailable(&error) => read_and_check(),
+            result => Ok(result),
+        }
     }
 
     pub fn list_objects(&self, directory: &str) -> Result<Vec<String>> {

@@ -119,7 +119,7 @@ pub fn restore_node(
             Err(error) => return Err(error),
         }
     }
-    // Up to 0.6.0, only the backups had the changes.
+    // A repeated restore may have changes that the store has lost since.
     let backup_changes = read_changes_file(data_directory).unwrap_or_default();
     let changes = read_sealed_changes(sealed_log, backup_changes, &mut Vec::new())?;
     match changes.is_empty() {

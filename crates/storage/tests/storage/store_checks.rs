@@ -124,6 +124,44 @@ fn an_earlier_store_that_lacks_evicted_segments_is_reported_as_damaged() {
 }
 
 #[test]
+fn evicted_blocks_stay_readable_only_below_the_fork_of_a_store() {
+    for (fork_height, is_readable) in [(9, true), (2, false)] {
+        let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());
+        let disk = create_disk(&blocks[..10]);
+        cover_blocks(&disk, &blocks[..7]);
+        let evicted_height = run_worker(&disk, &store).unwrap().evicted_height;
+        assert!(evicted_height > 2);
+        // The other chain has other segments, so the manifest verifies none of them.
+        store.objects.lock().retain(|name, _| name == "identity");
+        seal_small_segments(&create_disk(&create_chain(fork_height)), &store);
+        let mut worker = Worker::start(&disk, &store, create_owner(None, "node")).unwrap();
+        worker.run_rounds(3);
+        assert!(worker.worker.get_fork().is_some());
+        assert_eq!(
+            worker.log.get_sealed_log().unwrap().get_sealed_height(),
+            if is_readable {
+                evicted_height
+            } else {
+                Height(0)
+            }
+        );
+    }
+}
+
+#[test]
+fn the_repair_of_the_last_segment_ends_the_damage() {
+    let (disk, store) = (create_disk(&create_chain(0)), Arc::<MemoryStore>::default());
+    seal_small_segments(&disk, &store);
+    let name = store.list_names("log/").pop().unwrap();
+    store.objects.lock().remove(&name);
+    let mut worker = Worker::start(&disk, &store, create_owner(None, "node")).unwrap();
+    worker.run_rounds(1);
+    let sealed_log = worker.log.get_sealed_log().unwrap();
+    sealed_log.read_block(Height(BLOCK_COUNT)).unwrap_err();
+    assert_is_healthy(worker.run_rounds(20));
+}
+
+#[test]
 fn a_restored_node_finds_each_segment_that_its_store_lacks() {
     let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());
     seal_small_segments(&create_disk(&blocks), &store);

@@ -98,18 +98,23 @@ impl TierWorker {
                 result => result?,
             },
         };
+        let evicted = self.log.get_evicted_cursor();
+        let is_verified = self.state.verified_height >= evicted.height;
+        let stored_hash = match (!is_verified).then(|| self.sealed_log.read_block(evicted.height)) {
+            Some(Err(error)) if error.is_corruption() => None,
+            result => result.transpose()?.map(|block| block.header.get_hash()),
+        };
         self.fork = Some(StoreFork {
             height,
             certificate,
         });
         self.sealed_log.is_foreign.store(true, Relaxed);
         // No read may fall back on the other chain.
-        let evicted = self.log.get_evicted_cursor();
-        self.sealed_log
-            .hide_blocks_after(&match self.state.verified_height >= evicted.height {
-                true => evicted,
-                false => LogCursor::default(),
-            });
+        self.sealed_log.hide_blocks_after(&evicted);
+        let own_child = self.log.get_header(evicted.height + 1).ok().flatten();
+        if !is_verified && own_child.is_none_or(|child| Some(child.parent) != stored_hash) {
+            self.sealed_log.hide_blocks_after(&LogCursor::default());
+        }
         Ok(())
     }
 

@@ -323,6 +323,9 @@ impl TierWorker {
     }
 
     fn evict_blocks(&self, results: &HeightStore, space: DiskSpace) -> Result<()> {
+        if (self.state).has_unchecked_adoption(self.log.get_evicted_cursor().height) {
+            return Ok(());
+        }
         let eviction = Eviction::list_files(&self.log, results, &self.sealed_log)?;
         let get_last_height = |first_height| {
             self.repair

@@ -115,10 +115,8 @@ impl TierWorker {
                 .take()
                 .map(|_| MissingSegmentSearch::new(*leaf.heights.end() + 1));
         }
-        if self
-            .search
-            .as_ref()
-            .is_none_or(|search| search.is_finished(&self.sealed_log))
+        if height.is_some_and(|height| height > self.sealed_log.get_sealed_height())
+            || (self.search.as_ref()).is_none_or(|search| search.is_finished(&self.sealed_log))
         {
             self.set_suspect_height(None)?;
             self.search = None;
@@ -127,12 +125,18 @@ impl TierWorker {
     }
 
     fn set_suspect_height(&mut self, suspect_height: Option<Height>) -> Result<()> {
-        match suspect_height == self.state.suspect_height {
+        let mut state = TierState {
+            suspect_height,
+            ..self.state.clone()
+        };
+        // The adoption is complete, so later damage of these blocks delays no eviction.
+        if suspect_height.is_none() && state.adopted_height <= self.log.get_evicted_cursor().height
+        {
+            state.adopted_height = Height(0);
+        }
+        match state == self.state {
             true => Ok(()),
-            false => self.commit_locally(TierState {
-                suspect_height,
-                ..self.state.clone()
-            }),
+            false => self.commit_locally(state),
         }
     }
 }
