@@ -346,7 +346,7 @@ fn is_settled(receipt: &SettlementReceipt) -> bool {
     receipt.proof.outcome == Outcome::Settled
 }
 
-fn has_uuid(details: &PaymentDetails) -> bool {
+pub(crate) fn has_uuid(details: &PaymentDetails) -> bool {
     (details.iter_ids()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)))
 }
 

@@ -9,6 +9,7 @@
 use vatrena_payment_file::is_equivalent_text;
 use vatrena_types::{Claim, Day, Digest, PaymentDetails, PaymentId, Transaction, Uetr};
 
+use crate::status::has_uuid;
 use crate::{Decision, Payment, Rejection, Status, Withholding};
 
 /// What a second payment shares with the holder of its id.
@@ -102,7 +103,8 @@ impl Payment {
                 );
             let has_other_date =
                 other.business_date.is_some() && own.business_date != other.business_date;
-            has_other_id || has_other_date && !self.has_uuid()
+            // A payment with a UUID can be resent under any date.
+            has_other_id || has_other_date && !has_uuid(own) && !has_uuid(other)
         })
     }
 }

@@ -157,7 +157,11 @@ impl Run {
             instruction_id: self.choose_text(&["", "", "I1", "T1"]),
             end_to_end_id: self.choose_text(&["E1", "E2", "NOTPROVIDED"]),
             transaction_id: self.choose_text(&["T1", "T1", "T2", "T1?", "t1", "é"]),
-            uetr: String::new(),
+            uetr: match self.random.random_bool(0.25) {
+                // The last letter keeps it from ending with `FORGED_TEXT`.
+                true => format!("{}{:011x}a", &UETR[..24], self.random.random::<u32>()),
+                false => String::new(),
+            },
             amount: self.choose_text(&["5.00", "7.00"]),
             date: self.choose_date().to_string(),
             debtor_account: self.choose_text(&[IBANS[0], "111", ""]),
@@ -219,6 +223,8 @@ impl Run {
         let (text, forgery) = forgeries.choose(&mut self.random).unwrap();
         forged.document = forged.document.replacen(text, forgery, 1).into();
         for xml in self.read_messages(creditor, &Banks::new().submit_payment(&forged)) {
+            // A generated `MsgId` has arbitrary digits.
+            let xml = xml.replacen(find_text(&xml, "MsgId"), "", 1);
             require!(
                 !xml.contains(&format!(">{FORGED_TEXT}"))
                     && !xml.contains(&format!("{FORGED_TEXT}<")),
@@ -326,6 +332,23 @@ impl Run {
         }
     }
 
+    /// Returns whether `intent` has each field of `quotation`. The date may be that of a resending under its UETR.
+    pub fn is_quoted_payment(&self, intent: &Intent, quotation: &Fields) -> bool {
+        let mut fields = intent.fields.clone();
+        let is_resending = |receipt: &SettlementReceipt| {
+            receipt.transaction.get_details().is_some_and(|details| {
+                details
+                    .uetr
+                    .is_some_and(|uetr| uetr.to_string() == intent.fields.uetr)
+                    && details.business_date == quotation.date.parse().ok()
+            })
+        };
+        if self.banks.log.iter().any(is_resending) {
+            fields.date.clone_from(&quotation.date);
+        }
+        fields.has_quoted_fields(quotation)
+    }
+
     /// Quotes some fields of a payment that a hub has sent, whether or not it has settled. One may be another payment's.
     fn send_inquiry(&mut self) -> Result<(), String> {
         let Some(intent) = self.intents.choose(&mut self.random).cloned() else {
@@ -402,7 +425,7 @@ impl Run {
             return Ok(());
         };
         require!(
-            selected.fields.has_quoted_fields(&quotation),
+            self.is_quoted_payment(selected, &quotation),
             "{xml} selects {:?}",
             selected.fields
         );
@@ -419,6 +442,7 @@ impl Run {
         let is_other_payment = !is_misquoted
             && is_remembered
             && selected.debtor == intent.debtor
+            && (intent.fields.uetr.is_empty() || selected.fields.uetr != intent.fields.uetr)
             && get_required(&selected.fields) != get_required(&intent.fields);
         require!(
             !is_other_payment,

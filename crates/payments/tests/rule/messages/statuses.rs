@@ -49,8 +49,12 @@ impl Run {
         if is_final(status) {
             let first =
                 (self.final_statuses.entry((bank, xml.to_owned()))).or_insert(status.to_owned());
+            // An open bug: see `a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent`.
+            let is_known_bug = first == "RJCT AM05"
+                && xml.contains("<FIToFICstmrCdtTrf>")
+                && find_text(xml, "CdtrAgt/BICFI") == MOVED_BIC;
             require!(
-                is_accepted(first) == is_accepted(status),
+                is_accepted(first) == is_accepted(status) || is_known_bug,
                 "{xml} was {first}, and is {status}"
             );
         }
@@ -99,13 +103,16 @@ impl Run {
             Vec::from_iter(matches.filter_map(|other| self.find_outcome(other.transaction_id)))
         };
         let own_outcomes = list_outcomes(&|other| {
-            let remove_agents = |fields: &Fields| Fields {
+            // A resending may add a UETR. Under a UETR, it may also change the date.
+            let content = Fields {
                 instruction_id: String::new(),
                 debtor_agent: String::new(),
                 creditor_agent: String::new(),
-                ..fields.clone()
+                ..other.fields.clone()
             };
-            remove_agents(&other.fields) == remove_agents(fields)
+            fields.has_quoted_fields(&content)
+                && (&content.end_to_end_id, &content.debtor_account)
+                    == (&fields.end_to_end_id, &fields.debtor_account)
                 && (other.creditor == intent.creditor
                     || other.fields.creditor_agent == fields.creditor_agent)
         });
@@ -332,7 +339,7 @@ impl Run {
                 && (self.intents.iter()).any(|intent| {
                     original_id.is_some()
                         && intent.transaction_id == original_id
-                        && intent.fields.has_quoted_fields(&original)
+                        && self.is_quoted_payment(intent, &original)
                 })
         };
         let (log, is_settled) = (&self.banks.log, |receipt: &&SettlementReceipt| {

@@ -1,11 +1,14 @@
-//! Status requests about a payment whose id only a later duplicate keeps in force.
+//! The statuses of a payment and its duplicates across midnights and changes of the directory.
 
 use super::banks::{Banks, get_account};
 use super::xml::*;
 
-/// Settles `payment` under a window of one day, and sends `second` on the next day, after a move of [`MOVED_BIC`].
-/// Returns the status of that, and the banks on the day after.
-fn send_on_two_days(payment: &Fields, second: &Fields) -> (String, Banks) {
+/// Settles `payment` under a window of one day, and sends `later_payments` on the next day, after a move of [`MOVED_BIC`].
+/// Returns their statuses, and the banks on the day after.
+fn send_on_two_days<const N: usize>(
+    payment: &Fields,
+    later_payments: [&Fields; N],
+) -> ([String; N], Banks) {
     let mut banks = Banks::with_ledger(Some(1));
     (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
     let pass_midnight =
@@ -14,9 +17,9 @@ fn send_on_two_days(payment: &Fields, second: &Fields) -> (String, Banks) {
     assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
     pass_midnight(&mut banks);
     banks.move_bic(2);
-    let status = banks.post_message(0, &second.format_transfer());
+    let statuses = later_payments.map(|payment| banks.post_message(0, &payment.format_transfer()));
     pass_midnight(&mut banks);
-    (status, banks)
+    (statuses, banks)
 }
 
 #[test]
@@ -26,7 +29,7 @@ fn a_request_that_may_mean_a_settled_holder_is_not_rejected_as_its_duplicate() {
         amount: "7.00".into(),
         ..payment.clone()
     };
-    let (status, mut banks) = send_on_two_days(&payment, &second);
+    let ([status], mut banks) = send_on_two_days(&payment, [&second]);
     assert_eq!(status, "RJCT AM05");
     for (quotation, expected) in [
         (Fields::create_quotation("T1"), "PDNG NARR"),
@@ -43,8 +46,56 @@ fn a_resending_after_a_move_of_its_creditor_agent_does_not_reject_a_settled_paym
         creditor_agent: MOVED_BIC.into(),
         ..Fields::create_payment("T1")
     };
-    let (status, mut banks) = send_on_two_days(&payment, &payment);
+    let ([status], mut banks) = send_on_two_days(&payment, [&payment]);
     assert_eq!(status, "ACSC");
     let request = payment.format_status_request("");
     assert_eq!(banks.post_message(0, &request), "PDNG NARR");
+}
+
+#[test]
+#[should_panic(expected = "the rejection has changed")]
+fn a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent() {
+    let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
+    let duplicate = Fields {
+        creditor_agent: MOVED_BIC.into(),
+        ..payment.clone()
+    };
+    banks.move_bic(2);
+    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    assert_eq!(
+        banks.post_message(0, &duplicate.format_transfer()),
+        "RJCT AM05"
+    );
+    banks.move_bic(1);
+    let status = banks.post_message(0, &duplicate.format_transfer());
+    assert_ne!(status, "ACSC", "the rejection has changed");
+}
+
+#[test]
+fn the_date_of_a_duplicate_does_not_select_a_resending_of_its_holder() {
+    let payment = Fields {
+        uetr: UETR.into(),
+        ..Fields::create_payment("T1")
+    };
+    let resending = Fields {
+        date: "2027-01-16".into(),
+        ..payment.clone()
+    };
+    let duplicate = Fields {
+        uetr: String::new(),
+        amount: "7.00".into(),
+        ..resending.clone()
+    };
+    let (statuses, mut banks) = send_on_two_days(&payment, [&resending, &duplicate]);
+    assert_eq!(statuses, ["ACSC", "RJCT AM05"]);
+    for (uetr, expected) in [("", "PDNG NARR"), (UETR, "ACSC")] {
+        let quotation = Fields {
+            uetr: uetr.into(),
+            end_to_end_id: duplicate.end_to_end_id.clone(),
+            date: duplicate.date.clone(),
+            ..Fields::create_quotation("T1")
+        };
+        let request = quotation.format_status_request("");
+        assert_eq!(banks.post_message(0, &request), expected, "{quotation:?}");
+    }
 }

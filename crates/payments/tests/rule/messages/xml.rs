@@ -140,9 +140,12 @@ impl Fields {
         ]
     }
 
-    /// Returns whether these have each field that `quotation` states.
+    /// Returns whether these have each field that `quotation` states. Under a UETR, the date may differ.
     pub fn has_quoted_fields(&self, quotation: &Self) -> bool {
         let (mut fields, mut quotation) = (self.clone(), quotation.clone());
+        if !quotation.uetr.is_empty() {
+            quotation.date.clear();
+        }
         let mut pairs = quotation
             .list_fields()
             .into_iter()
