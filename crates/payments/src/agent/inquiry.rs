@@ -61,6 +61,21 @@ impl Inquiry {
         }
     }
 
+    /// Returns whether this is a status request that nothing tells from one about the bank's own transaction, which
+    /// may never have arrived. Two banks can have equal ids, amounts, dates and `EndToEndId`s.
+    pub(super) fn may_mean_own_transaction(&self) -> bool {
+        let agents = &self.reference.agents;
+        self.message_type == MessageType::StatusRequest
+            && agents.debtor.is_empty()
+            && agents.creditor.is_empty()
+            && self.reference.debtor_member.is_none()
+            && !self.has_uuid()
+    }
+
+    pub(super) fn has_uuid(&self) -> bool {
+        (self.ids.iter()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)))
+    }
+
     /// Returns the key under which an instant payment with these ids awaits its answer, if only one can.
     pub fn get_reservation_key(&self) -> Option<ReservationKey> {
         (self.owners.len() == 1).then(|| ReservationKey::new(self.owners[0], &self.ids[0]))

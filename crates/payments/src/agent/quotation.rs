@@ -77,9 +77,7 @@ impl Agent<'_> {
         let field = compare_id_field(inquiry, transaction);
         // A `Void` keeps only the ids and the date, and rejects every payment that has them.
         if Transfer::from_transaction(payment).is_none() {
-            return merge_results(
-                dates.chain([field, self.check_void_owner(inquiry, transaction)]),
-            );
+            return merge_results(dates.chain([field, self.check_void_owner(inquiry)]));
         }
         merge_results(dates.chain([
             self.compare_agent(inquiry, payment, Side::Debtor),
@@ -152,8 +150,7 @@ impl Agent<'_> {
             && !self.asks_as_sender(inquiry, transaction)
             && booking_days.contains(&stated);
         // A resending may change the date only if it has a UUID.
-        let has_uuid =
-            (inquiry.ids.iter()).any(|id| matches!(id.to_canonical(), PaymentId::Uetr(_)));
+        let has_uuid = inquiry.has_uuid();
         let is_follow_up_date = inquiry.namespace != IdNamespace::Payment
             && own == Some(self.genesis.select_follow_up_date(stated));
         match own {
@@ -185,8 +182,8 @@ impl Agent<'_> {
         }
     }
 
-    /// Fails if `inquiry` may be about another bank's transaction. `void`, this bank's, has no agents to rule that out.
-    fn check_void_owner(self, inquiry: &Inquiry, void: &Transaction) -> Result<(), Mismatch> {
+    /// Fails if `inquiry` may be about another bank's transaction. This bank's `Void` has no agents to rule that out.
+    fn check_void_owner(self, inquiry: &Inquiry) -> Result<(), Mismatch> {
         let agents = &inquiry.reference.agents;
         let receivers = match inquiry.namespace {
             IdNamespace::Payment => &[][..],
@@ -194,8 +191,16 @@ impl Agent<'_> {
             _ => &agents.debtor,
         };
         let is_own = match inquiry.quotes_owner() {
+            true if inquiry.message_type == MessageType::Recall => true,
             true => {
-                (void.get_payment_header()).is_some_and(|header| header.member == inquiry.owners[0])
+                let (sender_ids, name) = match is_sent_by_debtor(inquiry.namespace) {
+                    true => (&agents.debtor, inquiry.reference.debtor_member),
+                    false => (&agents.creditor, None),
+                };
+                let members = sender_ids.iter().filter_map(|id| self.find_agent(id));
+                let mut members =
+                    members.chain(name.and_then(|name| self.genesis.find_member(&name)));
+                members.next() == Some(self.member)
             }
             false => {
                 inquiry.owners.len() == 1

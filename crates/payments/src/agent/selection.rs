@@ -67,11 +67,22 @@ impl Agent<'_> {
         let mut findings = Vec::new();
         for &owner in &inquiry.owners {
             let finding = self.find_payment(inquiry, owner, &look_up_claim).await?;
-            // A payment that has the quoted agent leaves no doubt about its member.
-            if matches!(finding, Finding::Found(_)) && inquiry.quotes_owner() {
-                return Ok(finding);
-            }
-            findings.push(finding);
+            findings.push(match finding {
+                // A payment that has the quoted agent leaves no doubt about its member. A `Void` has no agents.
+                Finding::Found(payment)
+                    if inquiry.quotes_owner()
+                        && Transfer::from_transaction(&payment.receipt.transaction).is_some() =>
+                {
+                    return Ok(Finding::Found(payment));
+                }
+                Finding::Found(_) if owner != self.member && inquiry.may_mean_own_transaction() => {
+                    Finding::Mismatch(Mismatch::create_unproven(
+                        "another bank has sent a transaction with these ids; to ask about that one, quote DbtrAgt and \
+                         CdtrAgt in OrgnlTxRef; to get the status of your own, resend it",
+                    ))
+                }
+                finding => finding,
+            });
         }
         Ok(merge_findings(inquiry, findings))
     }

@@ -72,10 +72,11 @@ fn a_payment_is_delivered_with_the_date_the_agents_and_the_times_of_the_ledger()
     let relays = format_agent("InstgAgt", "NONEDEFF") + &format_agent("IntrmyAgt1", BICS[2]);
     edit_document(&mut payment, "<Dbtr>", &(relays + "<Dbtr>"));
     let second_id = format_element("ClrSysMmbId/MmbId", "123456");
+    let foreign_id = format_element("ClrSysMmbId/MmbId", BICS[2]);
     edit_document(
         &mut payment,
         "</BICFI></FinInstnId></DbtrAgt>",
-        &format!("</BICFI>{second_id}</FinInstnId></DbtrAgt>"),
+        &format!("</BICFI>{foreign_id}</FinInstnId></DbtrAgt>"),
     );
     edit_document(
         &mut payment,
@@ -84,10 +85,14 @@ fn a_payment_is_delivered_with_the_date_the_agents_and_the_times_of_the_ledger()
     );
     banks.submit_payment(&payment);
     let xml = banks.read_last_message(1);
-    let supplement = "DbtrAgt/FinInstnId/ClrSysMmbId/MmbId</PlcAndNm><Envlp><Value>123456<";
+    let supplement = format!(
+        "DbtrAgt/FinInstnId/ClrSysMmbId/MmbId</PlcAndNm><Envlp><Value>{}<",
+        BICS[2]
+    );
+    assert_contains(&xml, &[&supplement], &[]);
     assert_contains(
-        &xml,
-        &[&format_agent("DbtrAgt", BICS[0]), supplement],
+        &xml.replacen(&supplement, "", 1),
+        &[&format_agent("DbtrAgt", BICS[0])],
         &["2020", "COVE", "NONEDEFF", BICS[2]],
     );
     assert_contains(find_text(&xml, "CdtrAgt"), &[&second_id], &[]);

@@ -162,8 +162,13 @@ fn a_status_request_selects_only_a_payment_with_its_instructed_agent() {
         uetr: UETR.into(),
         ..Fields::default()
     };
+    let by_creditor = Fields {
+        creditor_agent: BICS[1].into(),
+        ..by_id.clone()
+    };
     for (quotation, receiver, expected) in [
-        (&by_id, BICS[0], "ACSC"),
+        (&by_id, BICS[0], "PDNG NARR"),
+        (&by_creditor, BICS[0], "ACSC"),
         (&by_uetr, BICS[0], "ACSC"),
         (&by_id, BICS[2], "PDNG"),
         (&by_id, "", "PDNG"),
@@ -179,11 +184,13 @@ fn a_status_request_selects_only_a_payment_with_its_instructed_agent() {
         "ACSC"
     );
     let group = "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
-    let about_return = by_id
-        .format_status_request(BICS[1])
-        .replace("T1", "R1")
-        .replace("<TxInf>", group);
-    assert_eq!(banks.post_message(0, &about_return), "ACSC");
+    for (quotation, expected) in [(&by_id, "PDNG NARR"), (&by_creditor, "ACSC")] {
+        let about_return = quotation
+            .format_status_request(BICS[1])
+            .replace("T1", "R1")
+            .replace("<TxInf>", group);
+        assert_eq!(banks.post_message(0, &about_return), expected);
+    }
 
     let reverse = Fields {
         debtor_agent: BICS[2].into(),
@@ -371,6 +378,60 @@ fn a_quoted_date_selects_an_undated_payment_only_as_it_was_delivered() {
         assert_eq!(
             banks.post_message(payee, &quote_date(TODAY).format_return("R1", "")),
             "ACSC"
+        );
+    }
+}
+
+#[test]
+fn a_status_request_about_a_lost_payment_selects_no_incoming_one() {
+    let mut banks = settle_payment(&Fields::create_payment("T1"));
+    let quotation = Fields {
+        debtor_agent: String::new(),
+        creditor_agent: String::new(),
+        debtor_account: String::new(),
+        creditor_account: String::new(),
+        ..Fields::create_payment("T1")
+    };
+    let [own, incoming] = [(0, BICS[1]), (1, BICS[0])].map(|(bank, receiver)| {
+        banks.post_message(bank, &quotation.format_status_request(receiver))
+    });
+    assert_eq!([own, incoming], ["ACSC", "PDNG NARR"]);
+}
+
+#[test]
+fn an_own_void_does_not_answer_for_a_payment_whose_bic_has_moved() {
+    for new_owner in [1, 2] {
+        let payment = Fields {
+            debtor_agent: MOVED_BIC.into(),
+            ..Fields::create_payment("T1")
+        };
+        let mut banks = settle_payment(&payment);
+        let invalid = Fields {
+            debtor_agent: BICS[1].into(),
+            creditor_agent: "NONEDEFF".into(),
+            ..payment.clone()
+        };
+        assert_eq!(
+            banks.post_message(1, &invalid.format_transfer()),
+            "RJCT CNOR"
+        );
+        banks.move_bic(new_owner);
+        assert_eq!(
+            banks.post_message(1, &invalid.format_status_request("")),
+            "RJCT CNOR"
+        );
+        assert_eq!(
+            banks.post_message(1, &payment.format_status_request(BICS[0])),
+            "ACSC"
+        );
+        (banks.directory.members[new_owner].routing_ids).pop();
+        assert_eq!(
+            banks.post_message(1, &payment.format_status_request(BICS[0])),
+            "ACSC"
+        );
+        assert_eq!(
+            banks.post_message(1, &payment.format_status_request("")),
+            "PDNG NARR"
         );
     }
 }
