@@ -187,11 +187,21 @@ class _PaymentCheck:
         }
         self._check_promise(len(statuses) == 1, "one status")
         for exchange in exchanges:
-            may_be_pending = exchange.request.type is MessageType.STATUS_REQUEST and not any(
-                item.end_time < exchange.start_time for item in final
+            may_be_pending = exchange.request.type is MessageType.STATUS_REQUEST and (
+                self._is_ambiguous(exchange)
+                or not any(item.end_time < exchange.start_time for item in final)
             )
             self._check_promise(exchange in final or may_be_pending, "final status")
         return min(statuses, default=("", ""))
+
+    def _is_ambiguous(self, exchange: Exchange) -> bool:
+        """Return whether a status request also fits a second payment with another account."""
+        return not exchange.request.find_text("/CdtrAcct/Id/IBAN") and any(
+            item.request.type is MessageType.PAYMENT
+            and item.transfer.amount == self._transfer.amount
+            and item.start_time < exchange.end_time
+            for item in self._conflicts
+        )
 
     def _check_decision(self, status: str, reason: str) -> None:
         """Check that the creditor's bank or the deadline has decided an instant payment."""

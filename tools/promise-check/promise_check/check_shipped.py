@@ -84,6 +84,10 @@ class ShippedChecker:
             self._findings.counts[f"payments reported {call.status}"] += 1
             return 0
         key = (instruction.payer, instruction.sequence)
+        if not call.receipt_file:
+            message = f"{instruction} is reported as {call.outcome}, and then as unused"
+            self._check_condition(False, "reports", call, message)
+            return 0
         settlement = self._verify_receipt(call.receipt_file, key, call)
         is_own = self._is_instruction(settlement.transaction, instruction)
         outcome = format_outcome(settlement.outcome if is_own else Outcome.SEQUENCE_USED)

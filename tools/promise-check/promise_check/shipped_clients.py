@@ -133,9 +133,11 @@ class CommandLineClient:
         if outcome == "sequence_used":
             # `pay` writes only the payment's own receipt, so a lookup gets that of the holder.
             lookup = next(self.look_up_payment(instruction.payer, instruction.sequence), None)
-            if lookup is None or not lookup.receipt_file:
+            if lookup is None:
                 return PaymentCall(instruction, "unknown", "the lookup of the holder has failed")
-        receipt_file = self._receipt_path.read_bytes()
+            receipt_file = lookup.receipt_file
+        else:
+            receipt_file = self._receipt_path.read_bytes()
         return PaymentCall(instruction, "final", outcome, output["height"], receipt_file)
 
     def pay_file(self, payer: str, payee: str, remittances: list[str]) -> PaymentFileCall:

@@ -318,6 +318,8 @@ def test_misreported_payment_is_reported(record: EditedRecord) -> None:
     call = find_final_payment(record)
     record.change_event(call, outcome="expired")
     record.assert_violation("reports", "is reported as ('expired'")
+    record.events.append(PaymentCall(call.instruction, "final", "sequence_used", call.height))
+    record.assert_violation("reports", "and then as unused")
     record.remove_events(PaymentCall, lambda other: other.instruction == call.instruction)
     record.events.append(PaymentCall(call.instruction, "error"))
     record.assert_violation("reports", "an error instead of unknown")
