@@ -336,9 +336,15 @@ impl Submission<'_> {
     }
 
     async fn select_payment(self, inquiry: &Inquiry) -> Result<Finding<StoredPayment>, HttpError> {
-        self.agent
-            .select_payment(inquiry, |claim| self.look_up_claim(claim))
-            .await
+        let look_up_claim = |claim| async move {
+            if self.agent.is_unselectable_claim(inquiry, &claim)
+                && (self.gateway.bank.client.probe_claim(&claim).await?).is_none()
+            {
+                return Ok(Finding::Foreign);
+            }
+            self.look_up_claim(claim).await
+        };
+        self.agent.select_payment(inquiry, look_up_claim).await
     }
 
     async fn look_up_claim(self, claim: Claim) -> Result<Finding<StoredPayment>, HttpError> {

@@ -67,10 +67,13 @@ impl Agent<'_> {
         let mut findings = Vec::new();
         for &owner in &inquiry.owners {
             let finding = self.find_payment(inquiry, owner, &look_up_claim).await?;
+            let is_own_and_directed = owner == self.member
+                && inquiry.message_type == MessageType::StatusRequest
+                && !inquiry.may_mean_own_transaction();
             findings.push(match finding {
-                // A payment that has the quoted agent leaves no doubt about its member. A `Void` has no agents.
+                // A payment that has the quoted agent or UUID leaves no doubt about its member. A `Void` has no agents.
                 Finding::Found(payment)
-                    if inquiry.quotes_owner()
+                    if (inquiry.quotes_owner() || is_own_and_directed)
                         && Transfer::from_transaction(&payment.receipt.transaction).is_some() =>
                 {
                     return Ok(Finding::Found(payment));
@@ -85,6 +88,13 @@ impl Agent<'_> {
             });
         }
         Ok(merge_findings(inquiry, findings))
+    }
+
+    /// Returns whether a transaction with `claim` can only make the answer to `inquiry` pending. Its lookup then
+    /// needs no proof of a denial, which takes a call to each validator of a quorum.
+    pub fn is_unselectable_claim(self, inquiry: &Inquiry, claim: &Claim) -> bool {
+        inquiry.may_mean_own_transaction()
+            && matches!(claim, Claim::Payment { member, .. } | Claim::Namespaced { member, .. } if *member != self.member)
     }
 
     async fn find_payment<E, F>(

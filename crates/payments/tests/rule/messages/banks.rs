@@ -270,7 +270,7 @@ impl Banks {
         Ok((message.message_type, inquiries?.remove(0)))
     }
 
-    fn look_up_claim(&self, claim: &Claim) -> Finding<StoredPayment> {
+    pub fn look_up_claim(&self, claim: &Claim) -> Finding<StoredPayment> {
         if self.denials.borrow_mut().pop() == Some(true) {
             return Finding::Foreign;
         }

@@ -1,8 +1,12 @@
 //! A message selects only a payment that agrees with all that it quotes.
 
-use vatrena_payments::PaymentKind;
+use std::future::ready;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use vatrena_payments::{Finding, PaymentKind};
 use vatrena_types::testing::TestNetwork;
-use vatrena_types::{ChangeAction, Height, MemberStatus, ProtocolVersion, VersionedAction};
+use vatrena_types::{ChangeAction, Claim, Height, MemberStatus, ProtocolVersion, VersionedAction};
 
 use super::banks::{Banks, NOW_MS, create_plain_payment, get_account};
 use super::xml::*;
@@ -396,6 +400,41 @@ fn a_status_request_about_a_lost_payment_selects_no_incoming_one() {
         banks.post_message(bank, &quotation.format_status_request(receiver))
     });
     assert_eq!([own, incoming], ["ACSC", "PDNG NARR"]);
+}
+
+#[test]
+fn a_status_request_that_shows_its_direction_needs_no_lookup_at_the_other_bank() {
+    let payment = Fields {
+        uetr: UETR.into(),
+        ..Fields::create_payment("T1")
+    };
+    let banks = settle_payment(&payment);
+    let by_uetr = Fields {
+        uetr: UETR.into(),
+        ..Fields::default()
+    };
+    let by_creditor = Fields {
+        debtor_agent: String::new(),
+        ..payment
+    };
+    for quotation in [by_uetr, by_creditor] {
+        let (_, inquiry) =
+            (banks.parse_inquiry(0, &quotation.format_status_request(BICS[1]))).unwrap();
+        let look_up_claim = |claim| match claim {
+            Claim::Payment { member, .. } if member.0 != 0 => ready(Err(claim)),
+            _ => ready(Ok(banks.look_up_claim(&claim))),
+        };
+        let selection = pin!(
+            banks
+                .create_agent(0)
+                .select_payment(&inquiry, look_up_claim)
+        );
+        let result = selection.poll(&mut Context::from_waker(Waker::noop()));
+        assert!(
+            matches!(result, Poll::Ready(Ok(Finding::Found(_)))),
+            "{result:?}"
+        );
+    }
 }
 
 #[test]
