@@ -269,11 +269,14 @@ class _PaymentCheck:
             if exchange.bank in self._list_parties():
                 statuses[exchange.bank, exchange.request].add(exchange.status)
         self._check_promise(all(len(item) == 1 for item in statuses.values()), "one status")
-        self._check_promise(all("PDNG" not in item for item in statuses.values()), "final status")
+        # The creditor's bank cannot read a payment that never reached it, so it has no proof.
+        is_unreadable = not is_recall and not self._list_deliveries(MessageType.PAYMENT)
+        is_final = all("PDNG" not in item for item in statuses.values())
+        self._check_promise(is_final or is_unreadable, "final status")
         accepted = {
             request.find_text(*id_paths): request
             for (_, request), status in statuses.items()
-            if status != {"RJCT"}
+            if not status <= {"RJCT", "PDNG"}
         }
         deliveries = self._list_deliveries(message_type)
         actual = sorted((bank, item.find_text(*id_paths)) for bank, item in deliveries)
