@@ -6,8 +6,8 @@
 
 **Cause.** `recovery apply` raises the evicted height to the last block that it takes from the store. Eviction assumed that the store has every block up to that height.
 
-**Fix.** `apply` marks the adopted segments as suspect. The node evicts nothing until it has found or rewritten each of them.
+**Fix.** `apply` marks the adopted segments as suspect. The node evicts nothing until it has found or rewritten each of them. It reads a whole segment back if the disk has its first block.
 
-**Test.** `adopted_blocks_stay_on_the_disk_until_the_store_has_them` in `crates/node/tests/recovery/stores.rs`.
+**Test.** `adopted_blocks_stay_on_the_disk_until_the_store_has_them` and `adopted_blocks_of_an_old_disk_repair_a_damaged_segment` in `crates/node/tests/recovery/stores.rs`.
 
-**Cost.** After such a recovery, eviction waits for the store, and for the repair of a segment that the store lacks.
+**Cost.** After such a recovery, eviction waits for the store, and for the repair of a segment that the store lacks. The node downloads about as much as its local log.

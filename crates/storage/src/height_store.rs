@@ -230,14 +230,14 @@ impl HeightStore {
 
     fn read_value(&self, height: Height) -> Result<Bytes> {
         let segments = &self.reader.segments;
-        match self
-            .index
-            .get_entry(0, height.0)
-            .and_then(|location| self.reader.read_record(location))
-        {
-            Ok(record) => Ok(record.slice(HEIGHT_BYTES..)),
-            Err(error) => segments.read_sealed(segments.create_height_key(height), error),
-        }
+        (self.read_local_value(height))
+            .or_else(|error| segments.read_sealed(segments.create_height_key(height), error))
+    }
+
+    /// Reads the staging files, without the fallback on the sealed log.
+    pub(crate) fn read_local_value(&self, height: Height) -> Result<Bytes> {
+        let location = self.index.get_entry(0, height.0)?;
+        Ok(self.reader.read_record(location)?.slice(HEIGHT_BYTES..))
     }
 
     /// Makes reads fall back on `sealed_log`. A node repairs no record that this fallback replaces, so a read-only

@@ -577,6 +577,24 @@ fn adopted_blocks_stay_on_the_disk_until_the_store_has_them() {
 }
 
 #[test]
+fn adopted_blocks_of_an_old_disk_repair_a_damaged_segment() {
+    let (chain, mut nodes) = (create_chain(24), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=20], true);
+    let old_disk = nodes[0].files.disk.copy_disk(0);
+    nodes[0].write_blocks(&chain[21..], true);
+    nodes[0].seal_blocks(&chain[24], false);
+    nodes[0].files.disk = old_disk;
+    let name = nodes[0].store.list_names("log/").remove(1);
+    let contents = nodes[0].store.objects.lock()[&name].clone();
+    nodes[0].store.damage_object(&name, contents.len() / 2);
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    nodes[0].apply_decision(&decision).unwrap();
+    nodes[0].seal_blocks(&chain[24], true);
+    assert!(nodes[0].store.objects.lock()[&name] == contents);
+}
+
+#[test]
 fn unavailable_segment_leaves_the_age_of_a_disk_unknown() {
     let (chain, nodes) = (create_chain(8), create_nodes(0));
     nodes[0].write_blocks(&chain[1..=4], true);

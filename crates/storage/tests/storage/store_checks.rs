@@ -135,8 +135,9 @@ fn evicted_blocks_stay_readable_only_below_the_fork_of_a_store() {
         store.objects.lock().retain(|name, _| name == "identity");
         seal_small_segments(&create_disk(&create_chain(fork_height)), &store);
         let mut worker = Worker::start(&disk, &store, create_owner(None, "node")).unwrap();
-        worker.run_rounds(3);
+        let report = worker.run_rounds(3);
         assert!(worker.worker.get_fork().is_some());
+        assert_eq!(report.damage.is_none(), is_readable, "{report:?}");
         assert_eq!(
             worker.log.get_sealed_log().unwrap().get_sealed_height(),
             if is_readable {

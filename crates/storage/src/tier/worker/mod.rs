@@ -187,6 +187,11 @@ impl TierWorker {
         let repair_cause = self.repair.as_ref().map(|repair| repair.cause.clone());
         let describe_suspect =
             |height| format!("the segments from block {height} on are being verified");
+        let evicted_height = self.log.get_evicted_cursor().height;
+        // No segment of a forked store is verified, so only hidden evicted blocks count as its damage.
+        let is_suspect =
+            self.fork.is_none() || self.sealed_log.get_sealed_height() < evicted_height;
+        let suspect_height = self.state.suspect_height.filter(|_| is_suspect);
         TierReport {
             location: store.get_location().to_owned(),
             is_readable: store.get_failure().is_none(),
@@ -194,13 +199,13 @@ impl TierWorker {
                 .map(StoreFork::describe_fork)
                 .or_else(|| self.failure.clone()),
             sealed_height: contents.get_sealed_height(),
-            evicted_height: self.log.get_evicted_cursor().height,
+            evicted_height,
             backup_height: self.get_backup_height(),
             backlog_ms: self
                 .backlog_since
                 .map_or(0, |time| now.saturating_sub(time).as_millis() as u64),
             damage: repair_cause
-                .or_else(|| self.state.suspect_height.map(describe_suspect))
+                .or_else(|| suspect_height.map(describe_suspect))
                 .or_else(|| {
                     self.unreadable_record
                         .map(|key| format!("sealing waits for the repair of {key:?}"))

@@ -66,7 +66,7 @@ impl TierWorker {
     }
 
     /// Returns the height of the next segment to verify. Of the suspect ones, that is the first, each that follows a
-    /// damaged one, and each that is missing.
+    /// damaged one, each that is missing, and each adopted one that is about to replace a local copy.
     fn select_suspect_height(&mut self) -> Result<Option<Height>> {
         let Some(suspect_height) = self.state.suspect_height else {
             return Ok(self.sampled_height.take());
@@ -77,7 +77,14 @@ impl TierWorker {
         if search.next_height < suspect_height {
             return Ok(Some(suspect_height));
         }
+        let adopted_height = (self.state.adopted_height).min(self.log.get_evicted_cursor().height);
+        let headers = self.log.get_block_store().get_height_store();
         for _ in 0..SEARCHED_ENTRY_COUNT {
+            if search.next_height <= adopted_height
+                && headers.read_local_value(search.next_height).is_ok()
+            {
+                return Ok(Some(search.next_height));
+            }
             if let Some(heights) = search.check_next_entry(&self.sealed_log)? {
                 // The failure of a later step must not skip the segment.
                 search.next_height = *heights.start();
