@@ -2,14 +2,14 @@
 
 mod cluster;
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use cluster::{
     Cluster,
     load::{Load, PACED_SHARE},
 };
-use vatrena_lanes::{Cause, Input, Message, PacedRates};
-use vatrena_types::{Height, PeerIndex};
+use vatrena_lanes::{BatchRange, Cause, Input, Message, PacedRates, Ticket};
+use vatrena_types::{Height, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 #[test]
 fn validator_whose_lane_is_full_gets_no_more_pushes() {
@@ -242,5 +242,199 @@ fn one_false_report_of_lag_does_not_slow_the_ledger() {
     assert!(
         attack_bytes >= baseline_bytes / 10 * 9,
         "a false report lowered the ordered bytes from {baseline_bytes} to {attack_bytes}"
+    );
+}
+
+/// Runs `load` for `duration_s` while every message from and to `node` is dropped.
+fn run_with_isolated_node(load: &mut Load, node: usize, duration_s: u64) {
+    load.cluster.links.isolated_nodes.insert(node);
+    load.run_for_ms(1_000 * duration_s);
+    load.cluster.links.isolated_nodes.remove(&node);
+}
+
+/// Returns the bytes that are ordered during `run_load`, as a share of the offered bytes.
+fn measure_ordered_share(load: &mut Load, run_load: impl FnOnce(&mut Load)) -> f64 {
+    let sum_bytes =
+        |load: &Load| -> usize { load.owners.iter().map(|owner| owner.ordered_bytes).sum() };
+    let (start, first_bytes) = (load.cluster.now, sum_bytes(load));
+    run_load(load);
+    let offered_rate: f64 = load.owners.iter().map(|owner| owner.bytes_per_second).sum();
+    (sum_bytes(load) - first_bytes) as f64
+        / (offered_rate * (load.cluster.now - start).as_secs_f64())
+}
+
+/// Runs `load` for `duration_s`, while each muted validator urgently requests the first batch of lane 0
+/// from every honest one, once per second.
+fn run_with_false_starvation(load: &mut Load, duration_s: u64) {
+    for _ in 0..duration_s {
+        load.run_for_ms(1_000);
+        let cluster = &mut load.cluster;
+        let tip = *cluster.nodes[0].held.keys().next().unwrap();
+        for sender in load.honest_count..cluster.nodes.len() {
+            for receiver in 0..load.honest_count {
+                let range = BatchRange {
+                    tip,
+                    first_height: tip.height,
+                };
+                let message = Message::Fetch {
+                    ranges: vec![(Ticket(cluster.now.as_secs()), range)],
+                    is_urgent: true,
+                };
+                cluster.deliver_input(receiver, Input::Message(PeerIndex(sender), message));
+            }
+        }
+    }
+}
+
+/// A known issue: a validator counts as starving for as long as others report low heights, even once it is current.
+#[test]
+#[should_panic(expected = "a past outage still lowers the ordered rate")]
+fn rate_under_attack_returns_after_a_correct_validator_has_caught_up() {
+    const LAGGING: usize = 4;
+    let mut load = Load::with_link(7, 12.5e6, 0, |_, _| 10);
+    (load.honest_count, load.cluster.muted_count) = (5, 2);
+    load.cluster.set_false_height(Height(0));
+    (load.owners[..LAGGING].iter_mut()).for_each(|owner| owner.bytes_per_second = 0.75e6);
+    load.own_quota_bytes = 1_000_000;
+    run_with_false_starvation(&mut load, 10);
+    let share = measure_ordered_share(&mut load, |load| run_with_false_starvation(load, 10));
+    assert!(share > 0.9, "the attack alone leaves {share} of the load");
+
+    run_with_isolated_node(&mut load, LAGGING, 5);
+    run_with_false_starvation(&mut load, 15);
+    let lag = measure_longest_lag(&mut load, 1);
+    assert!(lag < Duration::from_millis(500), "the lag is {lag:?}");
+    // The recovery time of a validator that has starved.
+    run_with_false_starvation(&mut load, 60);
+    let share = measure_ordered_share(&mut load, |load| run_with_false_starvation(load, 10));
+    assert!(
+        share > 0.9,
+        "a past outage still lowers the ordered rate: {share} of the load"
+    );
+}
+
+/// Validator 0 of `size` is isolated for 12 s, and then all but a quorum crash. Returns the share of the
+/// load that is ordered while validator 0 catches up.
+fn measure_ordered_share_of_bare_quorum(size: usize) -> f64 {
+    const LAGGING: usize = 0;
+    let mut load = Load::with_link(size, 12.5e6, 0, |_, _| 10);
+    (load.owners[1..3].iter_mut()).for_each(|owner| owner.bytes_per_second = 2e6);
+    load.run_for_ms(2_000);
+    run_with_isolated_node(&mut load, LAGGING, 12);
+    load.cluster.muted_count = size - load.cluster.network.committee.get_quorum();
+    load.run_for_ms(3_000);
+    let share = measure_ordered_share(&mut load, |load| load.run_for_ms(3_000));
+    let lag = measure_longest_lag(&mut load, 1);
+    assert!(
+        lag > Duration::from_secs(3),
+        "the survivor's lag is only {lag:?}"
+    );
+    share
+}
+
+/// A known issue: the windows exempt an eighth of the committee, which is no validator below 8.
+#[test]
+#[should_panic(expected = "ordering waits for the catch-up of a survivor")]
+fn small_bare_quorum_orders_the_load_while_a_survivor_catches_up() {
+    let share = measure_ordered_share_of_bare_quorum(9);
+    assert!(share > 0.8, "9 validators order {share} of the load");
+    let share = measure_ordered_share_of_bare_quorum(5);
+    assert!(
+        share > 0.8,
+        "ordering waits for the catch-up of a survivor: 5 validators order {share} of the load"
+    );
+}
+
+/// Returns whether a validator, after an outage of `outage_s`, reports a lost push of a new batch to its
+/// owner within 1 s. After that time, the owner counts the copy as delivered.
+fn is_lost_push_reported(outage_s: u64) -> bool {
+    const LAGGING: usize = 4;
+    const OWNER: usize = 1;
+    let mut load = Load::with_link(5, 12.5e6, 0, |_, _| 10);
+    load.owners[0].bytes_per_second = 4e6;
+    load.run_for_ms(2_000);
+    run_with_isolated_node(&mut load, LAGGING, outage_s);
+    load.run_for_ms(1_000);
+
+    let is_reported = Rc::new(Cell::new(false));
+    let report_flag = is_reported.clone();
+    load.cluster.filter = Box::new(move |sender, receiver, message| {
+        match &message {
+            Message::Batch { bytes, .. } if receiver == LAGGING => {
+                let header = SignedBatchHeader::decode_prefix(bytes).unwrap().header;
+                if header.lane == ValidatorIndex::from_usize(OWNER) {
+                    return None;
+                }
+            }
+            Message::Status(status) if (sender, receiver) == (LAGGING, OWNER) => {
+                report_flag.set(report_flag.get() || status.missed_heights.contains(&1));
+            }
+            _ => {}
+        }
+        Some(message)
+    });
+    load.seal_batch(OWNER, 64 << 10);
+    load.run_for_ms(300);
+    assert_eq!(load.cluster.chain.last().unwrap().lanes[OWNER].height, 1);
+    load.run_for_ms(1_000);
+    is_reported.get()
+}
+
+/// A known issue: a miss is reported when its fetch starts, which is after the fetches of all older blocks.
+#[test]
+#[should_panic(expected = "a validator that catches up reported no lost push")]
+fn validator_reports_a_lost_push_while_it_catches_up() {
+    assert!(
+        is_lost_push_reported(0),
+        "a current validator sent no report"
+    );
+    assert!(
+        is_lost_push_reported(14),
+        "a validator that catches up reported no lost push"
+    );
+}
+
+/// Returns the duplicates' share of the bytes that a validator receives in the first 20 s of a catch-up.
+/// In every 2 s, its ingress limit is the first of `link_shares` for 0.5 s, and then the second.
+fn measure_duplicate_share(link_shares: [f64; 2]) -> f64 {
+    const LAGGING: usize = 6;
+    let mut load = Load::with_link(7, 12.5e6, 0, |_, _| 10);
+    (load.owners[..LAGGING].iter_mut()).for_each(|owner| owner.bytes_per_second = 4e6 / 6.0);
+    load.run_for_ms(2_000);
+    run_with_isolated_node(&mut load, LAGGING, 12);
+    (load.owners.iter_mut()).for_each(|owner| owner.bytes_per_second = 0.0);
+    // Every absent block becomes old, so no request is urgent.
+    run_with_isolated_node(&mut load, LAGGING, 3);
+    for (link_share, duration_ms) in link_shares.into_iter().zip([500, 1_500]).cycle().take(20) {
+        let ingress = link_share * 12.5e6;
+        load.cluster.links.narrow_ingress = Some((LAGGING, ingress as usize / 1_000));
+        let rates = PacedRates {
+            ingress,
+            catch_up_ingress: ingress,
+            ..PacedRates::from_link_rate(PACED_SHARE * 12.5e6)
+        };
+        load.cluster
+            .deliver_input(LAGGING, Input::PacedRates(rates));
+        load.run_for_ms(duration_ms);
+    }
+    let traffic = load.cluster.nodes[LAGGING].machine.get_traffic();
+    let [fetched_bytes, duplicate_bytes] =
+        [Cause::Fetched, Cause::Duplicate].map(|cause| traffic.get_bytes(cause) as f64);
+    duplicate_bytes / (fetched_bytes + duplicate_bytes)
+}
+
+/// A known issue: an attempt times out while its answer is in the source's send queue, and is repeated.
+#[test]
+#[should_panic(expected = "queued answers were fetched again")]
+fn catch_up_under_a_varying_ingress_limit_fetches_each_batch_once() {
+    let share = measure_duplicate_share([0.1375; 2]);
+    assert!(
+        share < 0.1,
+        "at a constant limit, {share} of the bytes were duplicates"
+    );
+    let share = measure_duplicate_share([0.4, 0.05]);
+    assert!(
+        share < 0.1,
+        "queued answers were fetched again: {share} of the bytes were duplicates"
     );
 }

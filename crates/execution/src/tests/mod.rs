@@ -381,6 +381,27 @@ fn restart_resumes_at_the_snapshot_and_needs_no_peer() {
     assert_matches_model(&mut cluster, 0);
 }
 
+/// A known issue: a corrupt record after the last checkpoint of the result store counts as absent, and
+/// no snapshot above an absent record is loaded.
+#[test]
+#[should_panic(expected = "a corrupt result record discarded the snapshots")]
+fn restart_resumes_at_the_snapshot_above_a_corrupt_result_record() {
+    let mut cluster = create_stopped_cluster();
+    corrupt_segment(
+        &cluster.get_directory(0).get_results_directory(),
+        &cluster.blocks[4].0.header.get_hash().0,
+    );
+    cluster.start_nodes(0..3);
+    let [height, intact_height] =
+        [0, 1].map(|index| cluster.get_node(index).settlements.shared.resumed_height);
+    cluster.stop_nodes().unwrap();
+    assert_eq!(intact_height, 40);
+    assert_eq!(
+        height, 40,
+        "a corrupt result record discarded the snapshots"
+    );
+}
+
 #[test]
 fn lost_or_corrupt_derived_files_are_rebuilt() {
     let mut cluster = create_stopped_cluster();

@@ -290,6 +290,26 @@ fn peer_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byte(
     }
 }
 
+/// A known issue: each spike lowers the estimate of the capacity, although bulk traffic does not cause it.
+#[test]
+#[should_panic(expected = "delay spikes keep the limit below the rate of the ledger")]
+fn ledger_keeps_its_rate_under_periodic_spikes_of_the_control_delay() {
+    let [baseline_backlog_ms, backlog_ms] = [20.0, 150.0].map(|spike_ms| {
+        let trace = simulate_link(360, |time_ms| Conditions {
+            capacity: 1.0,
+            demands: [0.31, 0.0, 0.0],
+            external_delay_ms: spike_ms * f64::from(time_ms % 2_000 >= 1_000),
+            ..HEALTHY
+        });
+        trace.get_max(0..360, |step| step.live_backlog_ms)
+    });
+    assert!(baseline_backlog_ms < 300.0, "{baseline_backlog_ms}");
+    assert!(
+        backlog_ms < 5_000.0,
+        "delay spikes keep the limit below the rate of the ledger: a backlog of {backlog_ms} ms"
+    );
+}
+
 #[test]
 fn catch_up_starts_without_a_burst() {
     let trace = simulate_flood(2, SLOW_CAPACITY, LEDGER_SHARE);
