@@ -5,7 +5,7 @@ use vatrena_types::{AccountId, Directory, RoutingId};
 use crate::problems::{ReasonCode, Refusal};
 
 /// Each agent has any number of ids, such as a BIC and a routing number. It is absent if it has none.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Agents {
     pub debtor: Vec<RoutingId>,
     pub creditor: Vec<RoutingId>,

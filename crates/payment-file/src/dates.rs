@@ -76,6 +76,19 @@ pub fn list_earlier_notations(text: &str) -> [String; EARLIER_NOTATION_COUNT] {
     })
 }
 
+/// Returns the day, the month and the year of the century of `text`, a result of `normalize_date`, in ascending
+/// order. That is equal for every notation and reading of a date.
+pub fn sort_date_parts(text: &str) -> Option<[i16; 3]> {
+    let date: Date = text
+        .split(crate::DATE_READING_SEPARATOR)
+        .next()?
+        .parse()
+        .ok()?;
+    let mut parts = [date.day().into(), date.month().into(), date.year() % 100];
+    parts.sort_unstable();
+    Some(parts)
+}
+
 fn strip_time(text: &str) -> &str {
     // A spreadsheet appends midnight to a date, and XML Schema allows a time zone.
     let text = (["T00:00:00", " 00:00:00", " 00:00", " 0:00", "Z"].iter())

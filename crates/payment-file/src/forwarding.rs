@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use jiff::Timestamp;
 use vatrena_types::RoutingId;
 
+use crate::pacs008::NOT_PROVIDED;
 use crate::synthesis::{
     create_agent, create_amount, create_date, create_supplement, get_follow_up_names,
 };
@@ -61,6 +62,7 @@ const FOLLOW_UP_ROOT_ELEMENTS: &[&str] = &[
     "Case",
     "RslvdCase",
     "CtrlData",
+    "RsltnRltdInf",
     "SplmtryData",
 ];
 
@@ -174,11 +176,13 @@ impl Document {
     /// Writes the ledger's fields into a pacs.008 whose ids and amount are those of `payment`.
     pub fn write_transfer(mut self, payment: &PaymentSummary) -> Result<Self> {
         let agents = payment.create_agents();
+        let has_group_date = self.root.find_element("GrpHdr/IntrBkSttlmDt").is_some();
         let transaction = self.find_transaction()?;
         transaction.retain_children(&[TRANSFER_ELEMENTS]);
-        transaction.take_child("IntrBkSttlmDt");
         write_settlement(transaction, payment.date, agents.each_ref());
-        (transaction.children).extend(create_date("IntrBkSttlmDt", payment.date));
+        if !has_group_date && transaction.find_element("IntrBkSttlmDt").is_none() {
+            (transaction.children).extend(create_date("IntrBkSttlmDt", payment.date));
+        }
         for (name, id, is_receiver) in [
             ("DbtrAgt", &payment.debtor_agent, false),
             ("CdtrAgt", &payment.creditor_agent, true),
@@ -240,8 +244,12 @@ impl Document {
             }
         }
         let quoted = transaction.take_child("OrgnlTxRef").unwrap_or_default();
+        let quotes_end_to_end_id = transaction.find_element("OrgnlEndToEndId").is_some();
         transaction.retain_children(&[FOLLOW_UP_ELEMENTS, INHERITED_ELEMENTS]);
         transaction.children.extend(original.create_original_ids());
+        if quotes_end_to_end_id && original.ids.end_to_end_id.is_none() {
+            (transaction.children).push(Element::create_leaf("OrgnlEndToEndId", NOT_PROVIDED));
+        }
         let mut reference =
             (original.create_original_reference()).unwrap_or_else(|| Element::new("OrgnlTxRef"));
         for Element { name, .. } in &quoted.children {
@@ -265,11 +273,13 @@ impl Document {
         if let Some(chain) = transaction.find_element_mut("RtrChain") {
             write_return_chain(chain, agents.each_ref(), original_message);
         }
-        if let Some(resolution) = transaction.find_element_mut("RsltnRltdInf") {
-            resolution.retain_children(&[&["Compstn", "Chrgs"]]);
-        }
         let mut root = self.root;
         root.retain_children(&[FOLLOW_UP_ROOT_ELEMENTS]);
+        for parent in [&mut transaction, &mut root] {
+            if let Some(resolution) = parent.find_element_mut("RsltnRltdInf") {
+                resolution.retain_children(&[&["Compstn", "Chrgs"]]);
+            }
+        }
         if let Some(header) = root.find_element_mut("GrpHdr") {
             header.take_child("GrpRtr");
             write_settlement(header, follow_up.date, agents.each_ref());

@@ -40,13 +40,14 @@ pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
 pub use dates::{
     EARLIER_NOTATION_COUNT, check_is_due, compute_last_due_date, list_earlier_notations,
+    sort_date_parts,
 };
 pub use document::{Document, MAX_DOCUMENT_BYTES, StatedTransfer, validate_message};
 pub use message_type::MessageType;
 pub use pacs002::{TransferStatus, format_status_report, write_status_report};
 pub use pacs008::{
-    ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
-    get_sender_reference,
+    ID_ATTRIBUTES, INSTRUCTION_ID_ATTRIBUTE, IdReading, Message, SETTLEMENT_DATE_ATTRIBUTE,
+    TransferIds, get_sender_reference,
 };
 pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
 pub use references::{

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use vatrena_types::{self as types, AccountId, CurrencyCode, Day, RoutingId};
 
+use crate::IdReading;
 use crate::dates::{check_is_due, normalize_date};
 use crate::document::{encode_document, read_amount};
 use crate::pacs008::{
@@ -42,7 +43,7 @@ pub struct ReferringMessage {
 }
 
 /// One transaction of a [`ReferringMessage`]. All fields but `action` describe the *original* payment.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Reference {
     pub ids: TransferIds,
     /// `OrgnlMsgId` and `OrgnlMsgNmId`.
@@ -77,7 +78,7 @@ pub(crate) fn read_accounts(parent: &Element) -> Vec<(&'static str, String)> {
     ACCOUNT_PATHS.into_iter().filter_map(read_account).collect()
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum Action {
     Accept,
     Reject(types::ReasonCode),
@@ -86,7 +87,7 @@ pub enum Action {
     FollowUp(FollowUpFields),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct FollowUpFields {
     pub id: types::Reference,
     pub business_date: Day,
@@ -305,7 +306,7 @@ impl<'a> Scope<'a> {
             uetr: read_id("OrgnlUETR"),
         };
         ensure!(
-            !ids.list_lookup_ids()?.is_empty(),
+            !ids.list_lookup_ids(IdReading::Expanded)?.is_empty(),
             "nothing identifies the payment: there is no OrgnlTxId and no OrgnlUETR"
         );
         let group = self

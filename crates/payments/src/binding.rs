@@ -302,11 +302,11 @@ impl<'a> Binding<'a> {
         Ok(())
     }
 
-    /// Returns the marker of the rows, if they have no ids. Call it after [`Self::record_state`] of each member.
-    pub fn find_marker(&self, plan: &Plan) -> Option<RowsMarker> {
+    /// Lists the markers of the rows, if they have no ids. Call it before [`Self::identify_rows`].
+    pub fn list_markers(&self, plan: &Plan) -> Vec<RowsMarker> {
         match self.subject {
-            Subject::RowsDigest(digest) => Some(RowsMarker::new(digest, plan)),
-            Subject::Column(_) => None,
+            Subject::RowsDigest(_) => RowsMarker::list_claimed(plan),
+            Subject::Column(_) => Vec::new(),
         }
     }
 

@@ -5,42 +5,59 @@
 
 use anyhow::Result;
 use vatrena_payload::{DigestKey, Keyring};
-use vatrena_payment_file::{ReasonCode, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_payment_file::{
+    CSV_DATE_ATTRIBUTE, ReasonCode, SETTLEMENT_DATE_ATTRIBUTE, sort_date_parts,
+};
 use vatrena_types::{Day, Digest, PaymentDetails, ValidatorIndex};
 
 use crate::binding::{combine_digests, derive_reference, hash_payment};
 use crate::{Binding, Payment, Plan};
 
-/// The digest of the rows of a CSV file without their ids, and of its `--business-date`.
+/// The digest of the rows of a CSV file without their ids, and of a [`MarkerDate`].
 #[derive(Clone, Copy)]
 pub struct RowsMarker(Digest);
 
+/// What a marker states of the `--business-date` of its run. Only two different dates show a new period.
+#[derive(Clone, Copy)]
+enum MarkerDate {
+    Absent,
+    Any,
+    Equal(Day),
+}
+
 impl RowsMarker {
-    pub(crate) fn new(rows_digest: Digest, plan: &Plan) -> Self {
-        let content = (rows_digest, plan.options.business_date);
-        Self(Digest::hash_value(
-            "vatrena/7/payment-file/marker",
-            &content,
-        ))
+    /// Lists the markers that the run of a batch without ids claims.
+    pub(crate) fn list_claimed(plan: &Plan) -> Vec<Self> {
+        match plan.options.business_date {
+            Some(date) => Self::list_markers(plan, &[MarkerDate::Equal(date), MarkerDate::Any]),
+            None => Self::list_markers(plan, &[MarkerDate::Absent]),
+        }
     }
 
-    /// Returns the marker that must be unused, if `plan` is of a CSV file without a batch id. Call it before the rows
+    /// Lists the markers that must be unused, if `plan` is of a CSV file without a batch id. Call it before the rows
     /// get their source.
-    pub fn from_unnamed_file(plan: &Plan) -> Option<Self> {
-        let hash_without_ids = |payment: &Payment| {
-            let mut payment = payment.clone();
-            (
-                payment.sequence,
-                payment.details.uetr,
-                payment.details.reference,
-            ) = (None, None, None);
-            // Only a row with a sequence records `--business-date` in it.
-            (payment.details.attributes).retain(|(name, _)| name != SETTLEMENT_DATE_ATTRIBUTE);
-            hash_payment(&payment)
+    pub fn list_conflicting(plan: &Plan) -> Vec<Self> {
+        let date = (plan.options.business_date).map_or(MarkerDate::Any, MarkerDate::Equal);
+        match plan.is_csv() && plan.options.batch_id.is_none() {
+            true => Self::list_markers(plan, &[MarkerDate::Absent, date]),
+            false => Vec::new(),
+        }
+    }
+
+    fn list_markers(plan: &Plan, dates: &[MarkerDate]) -> Vec<Self> {
+        let rows_digest = combine_digests(plan.rows.iter().map(|row| hash_content(&row.payment)));
+        let create_marker = |date: &MarkerDate| {
+            let date = match *date {
+                MarkerDate::Absent => None,
+                MarkerDate::Any => Some(None),
+                MarkerDate::Equal(date) => Some(Some(date)),
+            };
+            Self(Digest::hash_value(
+                "vatrena/7/payment-file/marker",
+                &(rows_digest, date),
+            ))
         };
-        let digests = plan.rows.iter().map(|row| hash_without_ids(&row.payment));
-        (plan.is_csv() && plan.options.batch_id.is_none())
-            .then(|| Self::new(combine_digests(digests), plan))
+        dates.iter().map(create_marker).collect()
     }
 
     /// Returns the id of the `Void` at `member`, under the key of `binding`.
@@ -93,4 +110,26 @@ impl RowsMarker {
             row.refusals.push(deferral.clone());
         }
     }
+}
+
+/// Returns the digest of a row without its ids, whatever the notation of its date.
+fn hash_content(payment: &Payment) -> Digest {
+    let mut payment = payment.clone();
+    let details = &mut payment.details;
+    (
+        payment.sequence,
+        details.uetr,
+        details.reference,
+        details.business_date,
+    ) = (None, None, None, None);
+    // Only a row with a sequence records `--business-date` in it.
+    (details.attributes).retain(|(name, _)| name != SETTLEMENT_DATE_ATTRIBUTE);
+    for (name, text) in &mut details.attributes {
+        if name == CSV_DATE_ATTRIBUTE
+            && let Some([low, middle, high]) = sort_date_parts(text)
+        {
+            *text = format!("{low} {middle} {high}");
+        }
+    }
+    hash_payment(&payment)
 }

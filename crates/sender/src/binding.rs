@@ -63,22 +63,26 @@ impl Sender {
             });
             binding.record_state(member, state, &mut plan.rows)?;
         }
-        if let Some(marker) = binding.find_marker(plan).filter(|_| !is_read_only) {
-            for (member, signer) in plan.list_member_signers() {
-                if let Some(signer) = signer {
-                    let payment = marker.create_payment(binding, member, date)?;
-                    self.claim_name(&payment, (signer, &reader.keys[&signer]))
-                        .await?;
-                }
+        if is_read_only {
+            return Ok(());
+        }
+        let (markers, mut claims) = (binding.list_markers(plan), Vec::new());
+        for (member, signer) in plan.list_member_signers() {
+            let Some(signer) = signer else { continue };
+            for marker in &markers {
+                let payment = marker.create_payment(binding, member, date)?;
+                let signer = (signer, &reader.keys[&signer]);
+                claims.push(async move { self.claim_name(&payment, signer).await });
             }
         }
+        try_join_all(claims).await?;
         Ok(())
     }
 
-    /// Looks `marker` up at each member at which a row can be paid.
+    /// Looks `markers` up at each member at which a row can be paid.
     pub(crate) async fn is_marker_used(
         &self,
-        marker: RowsMarker,
+        markers: &[RowsMarker],
         plan: &Plan,
         reader: &AccountReader<'_, impl KeySource>,
     ) -> Result<bool> {
@@ -89,7 +93,11 @@ impl Sender {
         for (member, signer) in plan.list_member_signers() {
             let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
             let keyring = self.client.get_group().get_keyring();
-            let payments = marker.list_payments(keyring, member, date);
+            let payments = Vec::from_iter(
+                markers
+                    .iter()
+                    .flat_map(|marker| marker.list_payments(keyring, member, date)),
+            );
             let lookups = (payments.iter()).map(|payment| self.look_up_void(payment, signer));
             if signer.is_some() && try_join_all(lookups).await?.iter().any(Option::is_some) {
                 return Ok(true);

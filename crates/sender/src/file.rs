@@ -191,9 +191,8 @@ impl Sender {
                     .map_or_else(Into::into, |()| error));
             }
         };
-        if let Some(marker) = RowsMarker::from_unnamed_file(plan)
-            && self.is_marker_used(marker, plan, reader).await?
-        {
+        let markers = RowsMarker::list_conflicting(plan);
+        if !markers.is_empty() && self.is_marker_used(&markers, plan, reader).await? {
             RowsMarker::defer_rows(plan);
         }
         if let Some(binding) = &mut binding {

@@ -250,14 +250,37 @@ fn a_batch_whose_rows_gain_ids_is_not_paid_again() {
         }
     }
     network.assert_credits(&[("bob", 3)]);
-    // A new batch id states that they are new payments, and so do other rows or another date.
+    // A new batch id states that they are new payments, and so do other rows.
     (network.pay_text(&add_column("payment_id"), "--batch-id bonus")).assert_exit(0);
     (network.pay_text(&add_column("sequence").replace(",2\n", ",4\n"), "")).assert_exit(0);
     network.assert_credits(&[("bob", 8)]);
-    let dated_rows = add_column("payment_id")
-        .replace("\n2,", "\n4,")
-        .replace("\n1,", "\n3,");
-    (network.pay_text(&dated_rows, "--business-date 2024-01-07")).assert_exit(0);
+}
+
+#[test]
+fn a_batch_whose_rows_gain_ids_is_paid_again_only_under_another_date() {
+    let mut network = Network::start_small();
+    let (date, other_date) = ("--business-date 2024-01-07", "--business-date 2024-02-07");
+    // The date column and the option of each run, and the exit code of the second.
+    let cases = [
+        ((",2023-12-01", ""), (",12/1/2023", ""), 1),
+        ((",01/12/23", ""), (",2023-12-01", ""), 1),
+        ((",2023-12-01", ""), (",2023-12-02", ""), 0),
+        (("", date), ("", ""), 1),
+        (("", ""), ("", date), 1),
+        (("", date), ("", date), 1),
+        (("", date), ("", other_date), 0),
+    ];
+    for (amount, ((first_cell, first_option), (cell, option), exit_code)) in (1..).zip(cases) {
+        let header = format!(
+            "payer,payee,amount{}",
+            if cell.is_empty() { "" } else { ",date" }
+        );
+        let rows = format!("{header}\nalice,bob,{amount}{first_cell}");
+        (network.pay_text(&rows, &format!("--batch-id b{amount} {first_option}"))).assert_exit(0);
+        let rows = format!("payment_id,{header}\nR-{amount},alice,bob,{amount}{cell}");
+        network.pay_text(&rows, option).assert_exit(exit_code);
+    }
+    network.assert_credits(&[("bob", 28 + 3 + 7)]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! An id of ISO 20022 has at most 35 characters. The longer ids that Vatrena derives or recommends have a
 //! reversible *short form*. Any other id is omitted, unless reading it back yields the same claim.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use vatrena_types::{AccountId, Operation, PaymentDetails, Reference, Transaction, Uetr};
 
 use super::{INSTRUCTION_ID_ATTRIBUTE, NOT_PROVIDED, TransferIds};
@@ -17,6 +17,15 @@ const SEQUENCE_PREFIX: &str = "seq:";
 const SEQUENCE_RADIX: u32 = 36;
 /// Replaces the start of a payer that does not fit. The `InstrId` then is the payer.
 const ELLIPSIS: char = '+';
+
+/// What the text of a short form stands for. A bank's own id may have such a text too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IdReading {
+    /// The longer id, or the sequence.
+    Expanded,
+    /// The id that has this text.
+    Literal,
+}
 
 /// Returns the id whose short form is `text`.
 fn expand_short_form(text: &str) -> Option<String> {
@@ -35,8 +44,12 @@ fn expand_short_form(text: &str) -> Option<String> {
 }
 
 /// Parses the id that the element `name` quotes, which may be a short form.
-pub(super) fn parse_quoted_reference(name: &str, text: &str) -> Result<Reference, String> {
-    let expanded = expand_short_form(text);
+pub(super) fn parse_quoted_reference(
+    name: &str,
+    text: &str,
+    reading: IdReading,
+) -> Result<Reference, String> {
+    let expanded = expand_short_form(text).filter(|_| reading == IdReading::Expanded);
     let text = expanded.as_deref().unwrap_or(text);
     // The stricter parser has the message for an invalid text.
     Reference::parse_lookup_input(text).or_else(|_| parse_reference(name, text))
@@ -73,20 +86,25 @@ pub fn fits_id_element(text: &str) -> bool {
         && !text.eq_ignore_ascii_case(NOT_PROVIDED)
 }
 
-/// Returns a text that [`parse_quoted_reference`] reads as `reference`.
-fn format_reference(reference: &Reference) -> Option<Box<str>> {
-    let is_reversible = |text: &str| {
+/// Returns a text that [`parse_quoted_reference`] reads as `reference`. Only with `allows_literal` may that need
+/// [`IdReading::Literal`].
+fn format_reference(reference: &Reference, allows_literal: bool) -> Option<Box<str>> {
+    let is_reversible = |text: &str, reading| {
         fits_id_element(text)
-            && split_sequence(text).is_none()
-            && parse_quoted_reference("", text).as_ref() == Ok(reference)
+            && (reading == IdReading::Literal || split_sequence(text).is_none())
+            && parse_quoted_reference("", text, reading).as_ref() == Ok(reference)
     };
     let text = reference.as_str();
-    if is_reversible(text) {
+    if is_reversible(text, IdReading::Expanded)
+        || allows_literal && is_reversible(text, IdReading::Literal)
+    {
         return Some(text.into());
     }
     let digits = text.replace('-', "").to_ascii_lowercase();
     let short_forms = ["", "uu:", "UU:"].map(|prefix| format!("{prefix}{digits}").into_boxed_str());
-    short_forms.into_iter().find(|text| is_reversible(text))
+    short_forms
+        .into_iter()
+        .find(|text| is_reversible(text, IdReading::Expanded))
 }
 
 impl TransferIds {
@@ -99,22 +117,25 @@ impl TransferIds {
             transaction.get_details().unwrap_or(&no_details),
             has_sequence.then_some((body.payer, body.sequence)),
             transaction.is_version_6(),
+            true,
         )
     }
 
     /// Returns the ids of a payment that claims those in `details`, or else the `sequence` of a payer. Only with
-    /// `is_version_6` does a UUID in a text claim the UETR.
+    /// `is_version_6` does a UUID in a text claim the UETR. Without `allows_literal`, an id that has the text of a
+    /// short form is omitted.
     pub fn from_claims(
         details: &PaymentDetails,
         sequence: Option<(AccountId, u64)>,
         is_version_6: bool,
+        allows_literal: bool,
     ) -> Self {
         let convert_text = |text: &str| fits_id_element(text).then(|| text.into());
         let format_id = |reference: &Reference| {
             let uetr = reference.parse_uetr().filter(|_| is_version_6);
             match uetr.filter(|_| !fits_id_element(reference.as_str())) {
                 Some(uetr) => (Some(uetr.to_string().replace('-', "").into()), Some(uetr)),
-                None => (format_reference(reference), None),
+                None => (format_reference(reference, allows_literal), None),
             }
         };
         let (transaction_id, long_uetr) =
@@ -146,15 +167,19 @@ impl TransferIds {
         let Some((sequence, payer)) = split_sequence(text) else {
             return Ok(None);
         };
-        let payer = match payer.starts_with(ELLIPSIS) {
+        let is_shortened = payer.starts_with(ELLIPSIS) && text.len() == MAX_ID_CHARS;
+        let payer = match is_shortened {
             true => self.instruction_id.as_deref().unwrap_or_default(),
             false => payer,
         };
         let claim = payer.parse().ok().map(|payer| (payer, sequence));
         let claim = claim.filter(|&claim| format_sequence(claim) == text && self.uetr.is_none());
-        claim.map(Some).with_context(|| {
-            format!("TxId {} stands for a sequence; quote it with the InstrId that was delivered, and no UETR", quote_cell(text))
-        })
+        ensure!(
+            claim.is_some() || !is_shortened,
+            "TxId {} stands for a sequence; quote it with the InstrId that was delivered, and no UETR",
+            quote_cell(text)
+        );
+        Ok(claim)
     }
 
     /// Returns whether a message that quotes the result of [`Self::from_claims`] names the payment.

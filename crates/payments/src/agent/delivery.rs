@@ -7,8 +7,8 @@
 use anyhow::{Context, Result, ensure};
 use vatrena_payload::{MAX_EXPANSION_FACTOR, exceeds_expansion_limit};
 use vatrena_payment_file::{
-    Decimal, Document, FollowUpSummary, MessageHeader, MessageType, PaymentSummary, PaymentTexts,
-    ReasonCode, Refusal, TransferIds, format_status_report,
+    Decimal, Document, FollowUpSummary, IdReading, MessageHeader, MessageType, PaymentSummary,
+    PaymentTexts, ReasonCode, Refusal, TransferIds, format_status_report,
 };
 use vatrena_types::{
     AccountId, CurrencyCode, Day, Digest, Genesis, Height, IdField, Operation, Outcome,
@@ -90,7 +90,10 @@ impl Payment {
         if !is_delivered {
             return Ok(());
         }
-        let ids = TransferIds::from_claims(&self.details, None, true);
+        // The hub that wrote a document cannot change its ids. An answer is matched only by the expanded id.
+        let allows_literal =
+            !self.document.is_empty() && !matches!(self.kind, PaymentKind::Instant { .. });
+        let ids = TransferIds::from_claims(&self.details, None, true, allows_literal);
         // A document is forwarded with the ids that it has.
         let has_other_text = !self.document.is_empty()
             && [
@@ -179,7 +182,10 @@ impl Agent<'_> {
         );
         ensure!(
             !transaction.is_instant_payment()
-                || TransferIds::from_transaction(transaction).has_lookup_id(),
+                || transaction.get_details().is_some_and(|details| {
+                    TransferIds::from_claims(details, None, transaction.is_version_6(), false)
+                        .has_lookup_id()
+                }),
             "no answer could name the payment in ISO 20022"
         );
         let text = transaction.get_document();
@@ -308,12 +314,17 @@ impl Agent<'_> {
         );
         let ids = &stated.ids;
         let instruction_id = header.instruction_id.clone().map(PaymentId::Reference);
-        let has_same_ids = ids.parse_id(IdField::Uetr)? == header.uetr.map(PaymentId::Uetr)
-            && ids.parse_id(IdField::Reference)?
-                == header.reference.clone().map(PaymentId::Reference)
-            && (instruction_id.is_none()
-                || ids.parse_id(IdField::InstructionId)? == instruction_id)
-            && ids.parse_sequence()?.is_none();
+        let compare_ids = |reading| -> Result<bool> {
+            Ok(
+                ids.parse_id(IdField::Uetr, reading)? == header.uetr.map(PaymentId::Uetr)
+                    && ids.parse_id(IdField::Reference, reading)?
+                        == header.reference.clone().map(PaymentId::Reference)
+                    && (instruction_id.is_none()
+                        || ids.parse_id(IdField::InstructionId, reading)? == instruction_id),
+            )
+        };
+        let has_same_ids = !stated.is_instant && compare_ids(IdReading::Literal)?
+            || compare_ids(IdReading::Expanded)? && ids.parse_sequence()?.is_none();
         ensure!(
             has_same_ids && transaction.has_ids(),
             "the ids are not the ledger's"

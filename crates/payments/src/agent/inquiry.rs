@@ -1,7 +1,9 @@
 //! The members at which the ids in a message are looked up, and the status that the message gets.
 
 use anyhow::{Context, Result, bail, ensure};
-use vatrena_payment_file::{MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus};
+use vatrena_payment_file::{
+    IdReading, MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus,
+};
 use vatrena_types::{
     AccountId, Claim, IdNamespace, Outcome, PaymentId, ReservationKey, RoutingId, Transaction,
     ValidatorIndex,
@@ -22,6 +24,9 @@ pub struct Inquiry {
     sequence: Option<(AccountId, u64)>,
     /// Never empty.
     pub(super) ids: Vec<PaymentId>,
+    pub(super) reading: IdReading,
+    /// The same inquiry under [`IdReading::Literal`], if its id is a short form.
+    pub(super) literal: Option<Box<Inquiry>>,
 }
 
 impl Inquiry {
@@ -38,6 +43,7 @@ impl Inquiry {
     pub(super) fn is_about(&self, transaction: &Transaction) -> bool {
         let claims = self.list_claims(get_owner(transaction));
         claims.iter().all(|claim| transaction.has_claim(claim))
+            || (self.literal.as_ref()).is_some_and(|literal| literal.is_about(transaction))
     }
 
     /// Returns whether an earlier sending of this message can have found `transaction`.
@@ -50,6 +56,7 @@ impl Inquiry {
         });
         let claims = self.list_claims(get_owner(transaction));
         has_same_debtor && claims.iter().any(|claim| transaction.has_claim(claim))
+            || (self.literal.as_ref()).is_some_and(|literal| literal.may_have_named(transaction))
     }
 
     /// Returns whether the message quotes the agent that owns the ids.
@@ -149,6 +156,24 @@ impl Agent<'_> {
             _ => None,
         };
         let mut owners = self.list_owners(message_type, &reference, namespace)?;
+        let ids = reference.ids.list_lookup_ids(IdReading::Expanded)?;
+        let literal_ids = reference.ids.list_lookup_ids(IdReading::Literal)?;
+        // No instant payment is delivered under a literal id.
+        let has_literal = (sequence.is_some() || literal_ids != ids)
+            && !owners.is_empty()
+            && message_type != MessageType::StatusReport;
+        let literal = has_literal.then(|| {
+            Box::new(Inquiry {
+                reference: reference.clone(),
+                message_type,
+                owners: owners.clone(),
+                namespace,
+                sequence: None,
+                ids: literal_ids,
+                reading: IdReading::Literal,
+                literal: None,
+            })
+        });
         if sequence.is_some() {
             owners = vec![self.member];
         }
@@ -163,7 +188,9 @@ impl Agent<'_> {
             }
         }
         Ok(Inquiry {
-            ids: reference.ids.list_lookup_ids()?,
+            ids,
+            reading: IdReading::Expanded,
+            literal,
             reference,
             message_type,
             owners,

@@ -399,7 +399,14 @@ fn compare_id_field(inquiry: &Inquiry, transaction: &Transaction) -> Result<(), 
     else {
         return Ok(());
     };
-    let parse_id = |field| inquiry.reference.ids.parse_id(field).ok().flatten();
+    let parse_id = |field| {
+        inquiry
+            .reference
+            .ids
+            .parse_id(field, inquiry.reading)
+            .ok()
+            .flatten()
+    };
     let (field, own_id) = match parse_id(IdField::Reference) {
         Some(_) => (IdField::Reference, &details.reference),
         None => (IdField::InstructionId, &details.instruction_id),

@@ -29,6 +29,10 @@ impl<T> Finding<T> {
         }
     }
 
+    fn is_possible(&self) -> bool {
+        matches!(self, Self::Found(_)) || self.find_uncertainty().is_some()
+    }
+
     /// Returns why the payment in question is neither found nor ruled out.
     pub fn find_uncertainty(&self) -> Option<&Refusal> {
         match self {
@@ -64,9 +68,25 @@ impl Agent<'_> {
     where
         F: Future<Output = Result<Finding<StoredPayment>, E>>,
     {
+        let finding = self.select_by_reading(inquiry, &look_up_claim).await?;
+        let Some(literal) = &inquiry.literal else {
+            return Ok(finding);
+        };
+        let literal_finding = Box::pin(self.select_by_reading(literal, &look_up_claim)).await?;
+        Ok(merge_readings(finding, literal_finding))
+    }
+
+    async fn select_by_reading<E, F>(
+        self,
+        inquiry: &Inquiry,
+        look_up_claim: &impl Fn(Claim) -> F,
+    ) -> Result<Finding<StoredPayment>, E>
+    where
+        F: Future<Output = Result<Finding<StoredPayment>, E>>,
+    {
         let mut findings = Vec::new();
         for &owner in &inquiry.owners {
-            let finding = self.find_payment(inquiry, owner, &look_up_claim).await?;
+            let finding = self.find_payment(inquiry, owner, look_up_claim).await?;
             let is_own_and_directed = owner == self.member
                 && inquiry.message_type == MessageType::StatusRequest
                 && !inquiry.may_mean_own_transaction();
@@ -236,10 +256,7 @@ fn merge_findings(
     inquiry: &Inquiry,
     mut findings: Vec<Finding<StoredPayment>>,
 ) -> Finding<StoredPayment> {
-    let is_possible = |finding: &mut Finding<_>| {
-        matches!(finding, Finding::Found(_)) || finding.find_uncertainty().is_some()
-    };
-    let mut possible = Vec::from_iter(findings.extract_if(.., is_possible));
+    let mut possible = Vec::from_iter(findings.extract_if(.., |finding| finding.is_possible()));
     let is_ambiguous = match possible.len() {
         // A status request sends nothing, so it needs no proof.
         0 => findings.len() > 1 && inquiry.message_type != MessageType::StatusRequest,
@@ -250,5 +267,20 @@ fn merge_findings(
             "the ids may be those of either of two banks; quote the agents of the payment in OrgnlTxRef",
         )),
         false => possible.pop().unwrap_or_else(|| findings.swap_remove(0)),
+    }
+}
+
+/// Merges the findings for the two readings of a short form.
+fn merge_readings<T>(expanded: Finding<T>, literal: Finding<T>) -> Finding<T> {
+    match (expanded.is_possible(), literal.is_possible()) {
+        (true, true) => Finding::Mismatch(Mismatch::create_unproven(
+            "the id is the short form of one payment and the id of another; quote the amount, the date and both accounts",
+        )),
+        (true, false) => expanded,
+        (false, true) => literal,
+        (false, false) => match (&expanded, &literal) {
+            (Finding::Absent, _) | (_, Finding::Foreign) => literal,
+            _ => expanded,
+        },
     }
 }

@@ -120,6 +120,48 @@ fn a_document_with_other_customers_than_its_details_is_not_forwarded() {
 }
 
 #[test]
+fn a_date_of_the_group_is_not_repeated_in_the_transaction() {
+    let (mut banks, date) = (Banks::new(), format_element("IntrBkSttlmDt", TODAY));
+    let xml = (Fields::create_payment("T1")
+        .format_transfer()
+        .replace(&date, ""))
+    .replace("<SttlmInf>", &format!("{date}<SttlmInf>"));
+    assert_eq!(banks.post_message(0, &xml), "ACSC");
+    assert_eq!(banks.read_last_message(1).matches(&date).count(), 1);
+}
+
+#[test]
+fn a_follow_up_keeps_an_id_that_is_not_provided_and_the_charges_of_its_root() {
+    let payment = Fields {
+        end_to_end_id: "NOTPROVIDED".into(),
+        ..Fields::create_payment("T1")
+    };
+    let mut banks = Banks::new();
+    banks.post_message(0, &payment.format_transfer());
+    assert_eq!(
+        banks.post_message(0, &payment.format_recall("C1", AGENTS)),
+        "ACTC"
+    );
+    assert_eq!(
+        find_text(&banks.read_last_message(1), "OrgnlEndToEndId"),
+        "NOTPROVIDED"
+    );
+
+    let charges = format_element(
+        "Chrgs",
+        &(format_amount("Amt", "1.25") + &format_agent("Agt", BICS[1])),
+    );
+    let resolution = format_element(
+        "RsltnRltdInf",
+        &(format_amount("IntrBkSttlmAmt", "9000.00") + &charges),
+    );
+    let refusal = (payment.format_refusal("S1", [BICS[1], BICS[0]]))
+        .replace("</CxlDtls>", &format!("</CxlDtls>{resolution}"));
+    assert_eq!(banks.post_message(1, &refusal), "ACTC");
+    assert_contains(&banks.read_last_message(0), &[&charges], &["9000"]);
+}
+
+#[test]
 fn a_return_quotes_the_fields_of_its_original() {
     let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
     banks.post_message(0, &payment.format_transfer());
@@ -366,7 +408,7 @@ fn a_payment_to_a_bank_is_refused_if_no_message_can_quote_its_id() {
         ..Fields::create_payment(&format!("row{}", "0".repeat(32)))
     };
     assert_eq!(
-        banks.post_message(0, &short_form.format_transfer()),
+        banks.post_message(0, &short_form.format_instant_transfer()),
         "RJCT FF01"
     );
 }
@@ -521,6 +563,8 @@ fn references_are_delivered_as_in_the_shared_vectors() {
     let vectors: serde_json::Value = serde_json::from_str(text).unwrap();
     let references: Vec<(String, Option<String>)> =
         serde_json::from_value(vectors["references"].clone()).unwrap();
+    let literal_references: Vec<String> =
+        serde_json::from_value(vectors["literal_references"].clone()).unwrap();
     for (reference, expected) in references {
         let (mut banks, payment) = (Banks::new(), create_plain_payment("alice", &reference));
         assert_eq!(
@@ -529,9 +573,12 @@ fn references_are_delivered_as_in_the_shared_vectors() {
             "{reference}"
         );
         banks.submit_payment(&payment);
+        let is_literal = literal_references.contains(&reference);
         assert_eq!(
             find_text(&banks.read_last_message(1), "TxId"),
-            expected.unwrap_or_default()
+            expected
+                .or(is_literal.then_some(reference))
+                .unwrap_or_default()
         );
     }
 }

@@ -6,6 +6,7 @@ mod lookups;
 mod node;
 mod search;
 mod selection;
+mod short_forms;
 mod statuses;
 mod windows;
 mod xml;

@@ -579,9 +579,12 @@ fn an_instant_payment_whose_id_no_answer_can_quote_is_not_delivered() {
         (banks, payment.kind) = (Banks::new(), PaymentKind::Credit);
         banks.submit_payment(&payment);
         let xml = banks.read_last_message(1);
-        assert_eq!(
-            find_text(&xml, "PmtId"),
-            "<EndToEndId>NOTPROVIDED</EndToEndId>"
-        );
+        let expected = match reference {
+            "seq:1:alice" => {
+                "<InstrId>I1</InstrId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>seq:1:alice</TxId>"
+            }
+            _ => "<EndToEndId>NOTPROVIDED</EndToEndId>",
+        };
+        assert_eq!(find_text(&xml, "PmtId"), expected);
     }
 }
