@@ -105,6 +105,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Statements of past periods](statements.md)
 - [The ISO 20022 gateway](gateway.md)
 - [What a message selects, and what a hub reads](messages-about-payments.md)
+- [One search for second payments and false statuses](search-over-payments-and-messages.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation

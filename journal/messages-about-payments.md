@@ -25,5 +25,5 @@ Earlier fixes had each added one more compared field.
 
 ## The search
 
-`crates/payments/tests/rule/messages/search.rs` runs 150 seeds of 40 steps on the gateway's decisions, with a model of the log. Three banks reuse ids, forge documents, quote random fields and move a BIC.
+`crates/payments/tests/rule/messages/search.rs` first ran 150 seeds of 40 steps on the gateway's decisions, with a model of the log, and [now runs on the real ledger](search-over-payments-and-messages.md). Three banks reuse ids, forge documents, quote random fields and move a BIC.
 A second test takes out each rule in the model, and requires a violation. The first version missed a removed comparison of the debtor agent, until inquiries also misquoted a field. On the code of 0.6.0, the search fails at seed 0.
