@@ -47,7 +47,7 @@ Each was made alone in the product, at c0584559.
   `ACSC`. A fix would have to withhold each reuse of an id with the same amount to another bank. The search exempts this change, and
   `a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent` is an expected failure.
 
-With both fixes, seeds 0 to 71,999 passed at c0584559, and the next 18,000 at a982c5ad. `VATRENA_MESSAGE_SEEDS=START..END` selects seeds.
+With both fixes, seeds 0 to 71,999 passed at c0584559, and the next 18,000 at 883d226e. `VATRENA_MESSAGE_SEEDS=START..END` selects seeds.
 
 The checks permit two more results that they first reported:
 
