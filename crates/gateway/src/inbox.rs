@@ -15,7 +15,7 @@ use vatrena_types::{FeedCursor, FeedPartition, FeedSubject, SavedCursor, Settlem
 
 use crate::Gateway;
 use crate::error::HttpError;
-use crate::recent_messages::{Entry, Page};
+use crate::recent_messages::{Entry, Page, RecentMessages};
 
 const MAX_WAIT_S: u64 = 60;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -113,6 +113,22 @@ impl ReaderPool {
         readers.remove(index)
     }
 
+    /// Like [`RecentMessages::extend_page`], and closes the reader that it overtakes. A client that alternates between
+    /// the cache and the log would otherwise leave a reader with a whole page at each turn.
+    fn extend_from_cache(
+        &self,
+        cache: &RecentMessages,
+        page: &mut Page,
+        partition: FeedPartition,
+    ) -> bool {
+        let start = page.next_cursor;
+        let is_cached = cache.extend_page(page, partition);
+        if page.next_cursor != start {
+            drop(self.take_reader(start, partition));
+        }
+        is_cached
+    }
+
     fn store_reader(&self, reader: LogReader) {
         let mut readers = self.idle_readers.lock();
         if readers.len() == MAX_READER_COUNT {
@@ -152,7 +168,8 @@ impl Gateway {
         );
         loop {
             changes.mark_unchanged();
-            let is_cached = self.recent_messages.extend_page(&mut page, query.partition);
+            let is_cached =
+                (self.readers).extend_from_cache(&self.recent_messages, &mut page, query.partition);
             let must_answer = Instant::now() >= deadline || *is_stopping.borrow_and_update();
             let is_cache_current = || {
                 self.recent_messages
@@ -266,4 +283,39 @@ async fn limit_duration<T>(future: impl Future<Output = T>) -> Result<T, HttpErr
             "no verified page of the log within {READ_TIMEOUT:?}"
         ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_client::ClientGroup;
+    use vatrena_types::testing::TestNetwork;
+    use vatrena_types::{Height, ValidatorIndex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reader_is_closed_once_the_cache_has_overtaken_it() {
+        let genesis = TestNetwork::new(1).genesis;
+        let client = ClientGroup::new(&genesis).create_client(Default::default());
+        let (pool, cache) = (ReaderPool::default(), RecentMessages::default());
+        let (cursor, partition) = (FeedCursor::from_height(Height(5)), FeedPartition::default());
+        let subject = FeedSubject::Member(ValidatorIndex(0));
+        pool.store_reader(LogReader {
+            feed: client.read_feed(subject, genesis.save_cursor(cursor)),
+            partition,
+            receipts: VecDeque::new(),
+            cursor,
+            used_at: Instant::now(),
+        });
+        cache.start_at(FeedCursor::from_height(Height(1)));
+        for (end_height, expected_reader_count) in [(5, 1), (6, 0)] {
+            cache.append_entries(
+                Vec::new(),
+                FeedCursor::from_height(Height(end_height)),
+                true,
+            );
+            assert!(pool.extend_from_cache(&cache, &mut Page::new(cursor), partition));
+            assert_eq!(pool.idle_readers.lock().len(), expected_reader_count);
+        }
+    }
 }

@@ -9,7 +9,7 @@ use vatrena_payment_file::MessageType;
 use vatrena_payments::OutgoingMessage;
 use vatrena_types::{FeedCursor, FeedPartition, Genesis, PartitionKey, SettlementReceipt};
 
-const MAX_CACHED_BYTES: usize = 48 << 20;
+const MAX_CACHED_BYTES: usize = 32 << 20;
 /// Writing a larger entry takes several times its size besides, so it counts fourfold toward the cache.
 const LARGE_ENTRY_BYTES: usize = 8 << 10;
 const MAX_PAGE_ENTRIES: usize = 2_000;

@@ -30,6 +30,9 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         "json" => LogFormat::Json,
         _ => LogFormat::Text,
     })?;
+    // The allocator's huge pages add 30 to 50 MiB to the peak of a gateway that reads a backlog.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(serve_hub(config));
     runtime.shutdown_background();
