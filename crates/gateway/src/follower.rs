@@ -46,7 +46,8 @@ impl Gateway {
             .bank
             .client
             .read_feed(FeedSubject::Member(self.member), cursor)
-            .without_signature_checks();
+            .without_signature_checks()
+            .with_expansion_limit();
         // The first page makes the gateway ready, so it must not wait for an entry.
         let mut result = reader.read_page().await;
         loop {

@@ -234,7 +234,8 @@ impl Gateway {
                         FeedSubject::from_partition(self.member, partition),
                         self.get_genesis().save_cursor(cursor),
                     )
-                    .without_signature_checks(),
+                    .without_signature_checks()
+                    .with_expansion_limit(),
                 partition,
                 receipts: VecDeque::new(),
                 cursor,

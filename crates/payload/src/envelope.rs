@@ -248,8 +248,16 @@ impl Keyring {
 
     /// Attaches the plaintext to `transaction`, if it has an unreadable payload.
     pub fn decrypt_transaction(&self, transaction: &Transaction) -> Result<(), PayloadError> {
+        self.decrypt_within_factor(transaction, usize::MAX)
+    }
+
+    fn decrypt_within_factor(
+        &self,
+        transaction: &Transaction,
+        max_factor: usize,
+    ) -> Result<(), PayloadError> {
         if transaction.has_unreadable_payload() {
-            transaction.attach_plaintext(self.decrypt_payload(transaction)?);
+            transaction.attach_plaintext(self.decrypt_payload(transaction, max_factor)?);
         }
         Ok(())
     }
@@ -257,10 +265,17 @@ impl Keyring {
     /// Decrypts `transaction` and its original, as far as this keyring can.
     #[inline]
     pub fn try_decrypt(&self, transaction: &Transaction) {
+        self.try_decrypt_within_factor(transaction, usize::MAX);
+    }
+
+    /// Like [`Self::try_decrypt`], but stops at a plaintext of `max_factor` times its envelope, as
+    /// [`crate::MAX_EXPANSION_FACTOR`] counts it. So the work is proportional to the length of `transaction`.
+    #[inline]
+    pub fn try_decrypt_within_factor(&self, transaction: &Transaction, max_factor: usize) {
         if !self.decryption_keys.is_empty() {
-            _ = self.decrypt_transaction(transaction);
+            _ = self.decrypt_within_factor(transaction, max_factor);
             if let Some(original) = transaction.get_original() {
-                _ = self.decrypt_transaction(&original.transaction);
+                _ = self.decrypt_within_factor(&original.transaction, max_factor);
             }
         }
     }
@@ -273,7 +288,11 @@ impl Keyring {
         copy
     }
 
-    fn decrypt_payload(&self, transaction: &Transaction) -> Result<Plaintext, PayloadError> {
+    fn decrypt_payload(
+        &self,
+        transaction: &Transaction,
+        max_factor: usize,
+    ) -> Result<Plaintext, PayloadError> {
         let (envelope, header) =
             Envelope::from_transaction(transaction).ok_or(PayloadError::Malformed)?;
         let (key, mut buffer) = (
@@ -288,8 +307,14 @@ impl Keyring {
                 &mut buffer,
             )
             .ok();
-        let plaintext =
-            bytes.and_then(|bytes| decode_fields(&decompress_bytes(bytes, header)?, header));
+        let max_bytes = header.sealed_payload.len().saturating_mul(max_factor);
+        let plaintext = bytes.and_then(|bytes| {
+            decode_fields(
+                &decompress_bytes(bytes, header, max_bytes)?,
+                header,
+                max_bytes,
+            )
+        });
         plaintext.ok_or(PayloadError::Malformed)
     }
 
@@ -315,7 +340,7 @@ impl Keyring {
             ..expected
         }
         .encode_fields();
-        let mut plaintext = decode_fields(&fields, header)?;
+        let mut plaintext = decode_fields(&fields, header, usize::MAX)?;
         plaintext
             .details
             .attributes

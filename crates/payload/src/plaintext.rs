@@ -144,13 +144,20 @@ pub(crate) fn copy_clear_fields(details: &PaymentDetails) -> PaymentDetails {
     }
 }
 
-/// Inverts [`Payload::encode_fields`]. `header` has the fields that were not encrypted.
-pub(crate) fn decode_fields(bytes: &[u8], header: &PaymentDetails) -> Option<Plaintext> {
+/// Inverts [`Payload::encode_fields`]. `header` has the fields that were not encrypted. `max_expanded_bytes` bounds
+/// the plaintext with the overhead of its attributes.
+pub(crate) fn decode_fields(
+    bytes: &[u8],
+    header: &PaymentDetails,
+    max_expanded_bytes: usize,
+) -> Option<Plaintext> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (remittance, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let text_count = rest.iter().filter(|&&byte| byte == SEPARATOR).count();
     let attribute_count = text_count.checked_sub(FIXED_TEXT_COUNT)? / 2;
-    if attribute_count > MAX_ATTRIBUTE_COUNT {
+    if attribute_count > MAX_ATTRIBUTE_COUNT
+        || bytes.len() + ATTRIBUTE_OVERHEAD_BYTES * attribute_count > max_expanded_bytes
+    {
         return None;
     }
     let parts = rest
@@ -209,7 +216,11 @@ fn compress_bytes(bytes: &[u8], header: &PaymentDetails) -> Vec<u8> {
     output
 }
 
-pub(crate) fn decompress_bytes(bytes: &[u8], header: &PaymentDetails) -> Option<Vec<u8>> {
+pub(crate) fn decompress_bytes(
+    bytes: &[u8],
+    header: &PaymentDetails,
+    max_bytes: usize,
+) -> Option<Vec<u8>> {
     let (mut decompressor, mut output) = (Decompress::new(false), Vec::with_capacity(4_096));
     decompressor
         .set_dictionary(&build_dictionary(header))
@@ -220,7 +231,7 @@ pub(crate) fn decompress_bytes(bytes: &[u8], header: &PaymentDetails) -> Option<
             .decompress_vec(input, &mut output, FlushDecompress::None)
             .ok()?
         {
-            _ if output.len() > MAX_PLAINTEXT_BYTES => return None,
+            _ if output.len() > max_bytes.min(MAX_PLAINTEXT_BYTES) => return None,
             Status::StreamEnd => return Some(output),
             _ if output.len() < output.capacity() => return None,
             _ => output.reserve_exact(output.len()),

@@ -1,8 +1,8 @@
 //! Who can read or recognize an encrypted payload.
 
 use vatrena_payload::{
-    Encryptor, Keyring, MAX_ATTRIBUTE_COUNT, MAX_PLAINTEXT_BYTES, Payload, PayloadError,
-    exceeds_expansion_limit,
+    Encryptor, Keyring, MAX_ATTRIBUTE_COUNT, MAX_EXPANSION_FACTOR, MAX_PLAINTEXT_BYTES, Payload,
+    PayloadError, exceeds_expansion_limit,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
@@ -161,7 +161,9 @@ fn a_payload_is_refused_only_above_the_size_limit() {
     ));
     let (sealed, [_, receiver, _]) = encrypt_document(&text[100..]).unwrap();
     let transaction = sign_payment("alice", &sealed);
-    receiver.decrypt_transaction(&transaction).unwrap();
+    receiver.try_decrypt_within_factor(&transaction, MAX_EXPANSION_FACTOR - 1);
+    assert!(transaction.has_unreadable_payload());
+    receiver.try_decrypt_within_factor(&transaction, MAX_EXPANSION_FACTOR);
     assert_eq!(transaction.get_document(), &text[100..]);
     assert!(!exceeds_expansion_limit(&transaction));
 }
@@ -179,6 +181,7 @@ fn a_payload_without_padding_is_readable_up_to_the_attribute_limit() {
             encryptor.seal_stream(parse_account("alice"), payload, payload.compress_fields());
         let transaction = sign_payment("alice", &sealed);
         let copy = receiver.decrypt_copy(&transaction);
+        receiver.try_decrypt_within_factor(&transaction, 256);
         assert!(transaction.has_unreadable_payload());
         if count == MAX_ATTRIBUTE_COUNT {
             assert_eq!(copy.get_details(), Some(&details));

@@ -133,7 +133,12 @@ impl Screener {
                 };
                 verdicts.push(match refusal {
                     Some(refusal)
-                        if !self.admit_exemption(principal, transaction, forecast, now) =>
+                        if !self.admit_exemption(
+                            principal,
+                            (transaction, &mut ticket.is_quota_exempt),
+                            forecast,
+                            now,
+                        ) =>
                     {
                         if refusal.cause() == RefusalCause::ExpectedRejection
                             && !matches!(
@@ -162,10 +167,11 @@ impl Screener {
     }
 
     /// Returns whether a member's transaction is admitted although a quota or the disk refuses it.
+    /// `is_exempt` keeps the result for a second screening of the same copy.
     fn admit_exemption(
         &mut self,
         principal: &Principal,
-        transaction: &Transaction,
+        (transaction, is_exempt): (&Transaction, &mut bool),
         forecast: Forecast,
         now: Duration,
     ) -> bool {
@@ -177,7 +183,9 @@ impl Screener {
             return false;
         };
         let verify_signature = || principal.verify_exemption(now, transaction);
-        self.exemptions[member].admit_transaction(now, transaction, verify_signature)
+        *is_exempt = *is_exempt
+            || self.exemptions[member].admit_transaction(now, transaction, verify_signature);
+        *is_exempt
     }
 }
 

@@ -69,6 +69,14 @@ async fn payloads_that_expand_are_read_in_bounded_memory() {
     let mut creditor = Hub::open_connection(&devnet, 1).await;
     send_payments(&devnet).await;
     assert_eq!(creditor.read_all("").await.len(), PAYMENT_COUNT);
+    let read_log = || devnet.read_file("gateway-1/gateway.log");
+    wait_until("the gateway logs a payload", || {
+        read_log().contains("is not forwarded")
+    });
+    assert!(
+        read_log().contains("cannot be decrypted"),
+        "the gateway has decoded a payload that it does not forward"
+    );
     let gateway_pid = devnet.read_file("gateway-1/gateway.pid");
     let gateway_mib = read_peak_resident_mib(gateway_pid.trim().parse().unwrap());
     let mut peaks = vec![("gateway", gateway_mib)];

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use vatrena_payload::Keyring;
-use vatrena_types::{Genesis, SavedCursor, Transaction};
+use vatrena_payload::{Keyring, MAX_EXPANSION_FACTOR};
+use vatrena_types::{Genesis, SavedCursor, SettlementReceipt, Transaction};
 
 use super::FeedPage;
 
@@ -23,7 +23,8 @@ pub(super) struct UndecodedPage {
 
 /// Tasks take the transactions in order, so the decoded ones are a prefix.
 struct DecodingQueue {
-    transactions: Vec<Transaction>,
+    /// Each with the factor by which its payload may expand.
+    transactions: Vec<(Transaction, usize)>,
     next_index: AtomicUsize,
     decoded_bytes: AtomicUsize,
 }
@@ -31,9 +32,10 @@ struct DecodingQueue {
 impl DecodingQueue {
     fn decode_transactions(&self, keyring: &Keyring) {
         while self.decoded_bytes.load(Relaxed) < MAX_DECODED_BYTES
-            && let Some(transaction) = self.transactions.get(self.next_index.fetch_add(1, Relaxed))
+            && let Some((transaction, max_factor)) =
+                self.transactions.get(self.next_index.fetch_add(1, Relaxed))
         {
-            keyring.try_decrypt(transaction);
+            keyring.try_decrypt_within_factor(transaction, *max_factor);
             (self.decoded_bytes).fetch_add(transaction.measure_decoded_bytes(), Relaxed);
         }
     }
@@ -41,13 +43,30 @@ impl DecodingQueue {
 
 impl UndecodedPage {
     /// Decodes the first entries, at least one if there is any, and returns their number. It is cancel-safe.
-    pub async fn decode_prefix(&self, keyring: &Arc<Keyring>) -> usize {
+    /// With `limiting_genesis`, it applies the expansion limit to the blocks of protocol version 3.
+    pub async fn decode_prefix(
+        &self,
+        keyring: &Arc<Keyring>,
+        limiting_genesis: Option<&Genesis>,
+    ) -> usize {
         let entries = &self.page.entries;
         if (entries.iter()).all(|entry| entry.transaction.get_payment_header().is_none()) {
             return entries.len();
         }
+        let select_max_factor = |entry: &SettlementReceipt| {
+            let epoch =
+                limiting_genesis.map(|genesis| genesis.find_epoch(entry.proof.header.height));
+            match epoch.is_some_and(|epoch| epoch.get_rules().has_version_3()) {
+                true => MAX_EXPANSION_FACTOR,
+                false => usize::MAX,
+            }
+        };
         let queue = Arc::new(DecodingQueue {
-            transactions: Vec::from_iter(entries.iter().map(|entry| entry.transaction.clone())),
+            transactions: Vec::from_iter(
+                entries
+                    .iter()
+                    .map(|entry| (entry.transaction.clone(), select_max_factor(entry))),
+            ),
             next_index: 0.into(),
             decoded_bytes: 0.into(),
         });

@@ -40,6 +40,7 @@ pub struct FeedReader {
     client: Client,
     subject: FeedSubject,
     checks_signatures: bool,
+    limits_expansion: bool,
     cursor: SavedCursor,
     purpose: Purpose,
     /// The size of a page that the link is expected to deliver before a hedge.
@@ -62,6 +63,7 @@ impl Client {
             client: self.clone(),
             subject,
             checks_signatures: true,
+            limits_expansion: false,
             cursor,
             purpose: Purpose::FirstPage,
             max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
@@ -87,6 +89,16 @@ impl FeedReader {
     pub fn without_signature_checks(self) -> Self {
         Self {
             checks_signatures: false,
+            ..self
+        }
+    }
+
+    /// Leaves a payload of protocol version 3 unreadable if its sender has not padded it to the expansion limit.
+    /// Otherwise a few small payments can take a millisecond each, and keep the reader behind.
+    #[must_use]
+    pub fn with_expansion_limit(self) -> Self {
+        Self {
+            limits_expansion: true,
             ..self
         }
     }
@@ -126,7 +138,10 @@ impl FeedReader {
             }
         };
         let keyring = &self.client.get_group().context.keyring;
-        let entry_count = undecoded.decode_prefix(keyring).await;
+        let limiting_genesis = self
+            .limits_expansion
+            .then(|| self.client.get_group().get_genesis());
+        let entry_count = undecoded.decode_prefix(keyring, limiting_genesis).await;
         let undecoded = self.undecoded.take().expect("the page was stored above");
         let (page, remainder) =
             undecoded.split_page(entry_count, self.client.get_group().get_genesis());

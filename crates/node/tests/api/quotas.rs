@@ -485,3 +485,38 @@ async fn copies_of_an_exempt_transaction_leave_the_allowance_to_its_member() {
     .await;
     wait_for_settlement(&mut connect_as("member-0").await, sign_approval(4)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_that_is_screened_twice_is_no_copy_of_itself() {
+    let cluster = Cluster::start_with_config(NodeConfig {
+        member_quota_mib_s: 1,
+        ..NodeConfig::default()
+    })
+    .await;
+    // Without a read scope, a transaction is screened before and after its verification.
+    let credential = cluster.issue_credential("member-0", &[Scope::Submit]);
+    let mut rpc_client = cluster.connect_with(0, &credential).await;
+    let mut sequences = 3..;
+    let forgery = forge_signature(&cluster.network.sign_payment("alice", 1, "bob", 1));
+    let mut stream = Vec::new();
+    for _ in 0..10 {
+        stream.extend(vec![forgery.clone(); 150]);
+        let sequence = sequences.next().unwrap();
+        let freeze =
+            (cluster.network).sign_operation("member-0", sequence, create_freeze("bob", true));
+        stream.push(freeze);
+    }
+    let mut own_client = cluster.connect_directly(0).await;
+    wait_for_value("the member exceeds its volume", async || {
+        let sign_payment = |sequence| sign_large_payment(&cluster, "alice", sequence, 1);
+        let payments = Vec::from_iter(sequences.by_ref().take(150).map(sign_payment));
+        find_refusal(&mut own_client, &payments, "exceeds member_quota_mib_s").await
+    })
+    .await;
+    let answers = submit_directly(&mut rpc_client, &stream).await;
+    for events in answers.iter().skip(150).step_by(151) {
+        let is_over_quota =
+            matches!(&events[0], Event::Refusal(refusal) if refusal.message.contains("quota"));
+        assert!(!is_over_quota, "{events:?}");
+    }
+}

@@ -172,7 +172,7 @@ impl Agent<'_> {
         let transaction = entry.transaction;
         ensure!(
             !transaction.has_unreadable_payload(),
-            "the payload cannot be decrypted"
+            "the payload cannot be decrypted, or exceeds a limit"
         );
         // The work for an entry must be proportional to the bytes that its sender's quota counts.
         ensure!(
