@@ -63,6 +63,7 @@ So do the [defects that were only suspected](suspected-defects.md).
 - [Small receipts, and who sends the certificate](receipts.md)
 - [Payment ids](payment-ids.md)
 - [Confidential payloads](confidential-payloads.md)
+- [The cost of another party's input](cost-of-other-parties-input.md)
 - [The ledger decides a payment's identity](ids-in-the-ledger.md)
 - [Keeping an id for a whole window after its last sending](claim-renewal.md)
 - [A payment's status follows from receipts](payment-status-from-receipts.md)

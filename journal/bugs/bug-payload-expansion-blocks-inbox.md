@@ -6,7 +6,7 @@
 
 **Cause.** The limits counted encoded bytes. One payment decoded to 6 MB, and the client decrypted whole pages.
 
-**Fix.** A feed reader returns a page in parts of 2 MiB of decoded entries, and a payload has at most 16,384 attributes. The gateway keeps no plaintext while a payment is open or an answer settles, and closes a reader of the log that its cache has overtaken. Senders pad to a 16-fold expansion, and from protocol version 3 on a gateway forwards nothing beyond it. See [the design](../cost-of-other-parties-input.md).
+**Fix.** A feed reader returns a page in parts of 2 MiB of decoded entries, and a payload has at most 16,384 attributes. The gateway keeps no plaintext while a payment is open or an answer settles, and closes a reader of the log that its cache has overtaken. Senders pad to a 16-fold expansion, and from protocol version 3 on a gateway neither decodes nor forwards anything beyond it. The first fix checked that limit after the decoding: an independent model then timed out instant payments with 20,000 small payments, at 1.5 ms each. See [the design](../cost-of-other-parties-input.md).
 
 **Test.** `payloads_that_expand_are_read_in_bounded_memory` in `crates/cli/tests/gateway`, `a_payload_beyond_the_expansion_limit_is_forwarded_only_from_a_block_before_version_3` in `crates/payments/tests/rule`, `a_reader_is_closed_once_the_cache_has_overtaken_it` in `crates/gateway/src/inbox.rs`, and the fuzz target `payloads`.
 
