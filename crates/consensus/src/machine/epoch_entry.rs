@@ -37,18 +37,18 @@ pub(super) struct EpochHistory {
     pub lost_peers: ValidatorSet,
     /// The highest certified blocks of the last [`MAX_ENTRY_DELTAS`], each with the last time at which it was that.
     samples: VecDeque<(Duration, BlockRef)>,
-    boundary_stall: Option<BoundaryStall>,
+    /// Oldest and longest first.
+    boundary_stalls: VecDeque<BoundaryStall>,
 }
 
-/// The stalls that the peers may have seen from a later epoch. If that has a smaller Δ, they have closed their
+/// A stall that the peers may have seen from a later epoch. If that has a smaller Δ, they have closed their
 /// connections after a stall that is no interruption by this epoch's Δ.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 struct BoundaryStall {
-    max_duration: Duration,
+    duration: Duration,
+    /// Those that were not absent, also at the shorter stalls that this one has replaced.
     peers: ValidatorSet,
-    ended_at: Duration,
-    /// The highest certified block at a barrier after the last of them.
-    next_block: Option<BlockRef>,
+    ended_at_ms: u64,
 }
 
 fn precedes_round(block: BlockRef, other: BlockRef) -> bool {
@@ -81,24 +81,20 @@ impl Consensus {
         next.peers.inherit_presence(&self.peers, unchanged_voters);
         // A skipped epoch may have had any Δ.
         let skips_epoch = next.committee.get_epoch() > epoch + 1;
-        let (interrupting_stall, shorter_stall) = match self.history.boundary_stall {
-            Some(stall) if skips_epoch || stall.max_duration >= next.settings.long_stall => {
-                (Some(stall), None)
-            }
-            stall => (None, stall),
-        };
-        // The epoch after this one may lower Δ again.
-        next.history.boundary_stall = shorter_stall.map(|stall| BoundaryStall {
-            next_block: None,
-            ..stall
-        });
+        // The shorter ones are kept, since the epoch after this one may lower Δ again.
+        let (interrupting_stalls, shorter_stalls): (VecDeque<_>, _) =
+            (self.history.boundary_stalls.iter().copied())
+                .partition(|stall| skips_epoch || stall.duration >= next.settings.long_stall);
+        next.history.boundary_stalls = shorter_stalls;
         // Otherwise an earlier process may have voted in the new epoch, or messages of that epoch are lost.
         let has_recovered_before_boundary = next.committee.get_epoch() == epoch + 1
-            && interrupting_stall.is_none()
+            && interrupting_stalls.is_empty()
             && (self.history.recovered_block).is_some_and(|block| precedes_round(block, boundary));
         let mut lost_peers =
             (self.recovery.as_ref()).map_or_else(ValidatorSet::default, Recovery::list_lost_peers);
-        lost_peers = lost_peers.union(&interrupting_stall.unwrap_or_default().peers);
+        for stall in interrupting_stalls {
+            lost_peers = lost_peers.union(&stall.peers);
+        }
         if !has_recovered_before_boundary {
             lost_peers = lost_peers.union(&self.history.lost_peers);
         } else if self.recovery.is_none() {
@@ -128,21 +124,26 @@ impl Consensus {
     }
 
     /// Records a stall since the input at `previous_time`, or forgets those that have ended before the boundary.
-    pub(super) fn update_boundary_stall(&mut self, previous_time: Duration) {
-        let (now, tip) = (self.clock.now, &self.finality.tip);
-        let duration = now.saturating_sub(previous_time);
+    pub(super) fn update_boundary_stalls(&mut self, previous_time: Duration) {
+        let (stalls, tip) = (&mut self.history.boundary_stalls, &self.finality.tip);
+        let duration = self.clock.now.saturating_sub(previous_time);
         // A longer stall is an interruption at once.
         if (MIN_LONG_STALL..self.settings.long_stall).contains(&duration) {
-            let earlier = self.history.boundary_stall.unwrap_or_default();
-            self.history.boundary_stall = Some(BoundaryStall {
-                max_duration: earlier.max_duration.max(duration),
-                peers: earlier.peers.union(&self.peers.list_present(previous_time)),
-                ended_at: now,
-                next_block: None,
+            let mut peers = self.peers.list_present(previous_time);
+            while let Some(earlier) = stalls.pop_back_if(|earlier| earlier.duration <= duration) {
+                peers = peers.union(&earlier.peers);
+            }
+            stalls.push_back(BoundaryStall {
+                duration,
+                peers,
+                ended_at_ms: self.clock.wall_ms,
             });
         }
-        self.history.boundary_stall.take_if(|stall| {
-            !tip.ends_epoch() && stall.next_block.is_some_and(|block| block <= tip.get_ref())
+        // The own lock proves nothing, since a higher one may have been lost with its connection. A block is
+        // dated at most one skew ahead of a voter's clock, which is at most another ahead of the own.
+        let max_lead_ms = 2 * self.settings.max_clock_skew_ms;
+        stalls.retain(|stall| {
+            tip.ends_epoch() || tip.timestamp_ms <= stall.ended_at_ms + max_lead_ms
         });
     }
 
@@ -163,11 +164,6 @@ impl Consensus {
             self.get_highest_certified_block(),
             MAX_ENTRY_DELTAS * self.settings.delta,
         );
-        if let Some(stall) = &mut self.history.boundary_stall
-            && stall.ended_at <= started_at
-        {
-            stall.next_block.get_or_insert(block);
-        }
         let samples = &mut self.history.samples;
         samples.pop_back_if(|(_, last_block)| *last_block == block);
         while samples

@@ -236,14 +236,15 @@ fn interruption_of_a_late_entry_waits_for_stalled_peers() {
     assert_eq!(measure_startup_with_nonce_s(subject, 2), Some(66));
 }
 
-/// The peers close a silent connection by the Δ of their own epoch.
+/// The peers close a silent connection by the Δ of their own epoch. The lock on the boundary may be lost with it, so a
+/// stall also counts if that lock arrives later.
 #[test]
 fn stall_at_the_boundary_is_judged_by_the_delta_of_the_next_epoch() {
     const STALL_MS: u64 = 2_000;
     for (is_at_boundary, next_long_stall_ms, expected_s) in [
         (true, STALL_MS, 66),
         (true, STALL_MS + DELTA_MS, 5),
-        (false, STALL_MS, 5),
+        (false, STALL_MS, 66),
     ] {
         let network = TestNetwork::with_payment_ids(VALIDATOR_COUNT, None);
         let index = network.committee.get_leader(6);
@@ -273,21 +274,33 @@ fn stall_at_the_boundary_is_judged_by_the_delta_of_the_next_epoch() {
 
 /// A skipped epoch may have had any Δ.
 #[test]
-fn stall_at_the_boundary_is_an_interruption_if_an_epoch_is_skipped() {
-    let mut subject = start_subject();
-    subject.config.long_stall = Duration::from_secs(4);
-    subject.restart_machine();
-    subject.finish_startup(1);
-    subject.activate_view(2);
-    subject.skip_time(2_000);
-    subject.apply_input(Input::Tick);
-    for height in [10, 20] {
-        let timestamp_ms = subject.get_time().wall_ms + height;
-        (subject.network).apply_change(vec![set_interval()], Height(height), timestamp_ms);
+fn stall_is_an_interruption_if_an_epoch_is_skipped_unless_a_later_block_precedes_the_boundary() {
+    for (block_delay_ms, expected_s) in [(100, 66), (2_500, 5)] {
+        let mut subject = start_subject();
+        subject.config.long_stall = Duration::from_secs(4);
+        subject.restart_machine();
+        subject.finish_startup(1);
+        subject.activate_view(2);
+        subject.skip_time(2_000);
+        subject.advance_time(block_delay_ms);
+        let block = edit_block(&subject.build_block(None, 2, 0), |fields| {
+            fields.timestamp_ms = subject.get_time().wall_ms
+        });
+        subject.receive_commit_certificate(&block);
+        subject.receive_from_peers(1, &Message::Header(block));
+        subject.apply_input(Input::Tick);
+        for height in [10, 20] {
+            let timestamp_ms = subject.get_time().wall_ms + height;
+            (subject.network).apply_change(vec![set_interval()], Height(height), timestamp_ms);
+        }
+        subject.enter_epoch(keep_connections());
+        subject.connect_peers();
+        assert_eq!(
+            measure_startup_s(subject),
+            Some(expected_s),
+            "{block_delay_ms}"
+        );
     }
-    subject.enter_epoch(keep_connections());
-    subject.connect_peers();
-    assert_eq!(measure_startup_s(subject), Some(66));
 }
 
 fn enter_late_after_overflow() -> Subject {
