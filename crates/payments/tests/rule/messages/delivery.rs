@@ -615,3 +615,18 @@ fn a_payload_beyond_the_expansion_limit_is_forwarded_only_from_a_block_before_ve
     });
     assert_eq!(Vec::from_iter(counts), [1_000, 0, 0, 1_000]);
 }
+
+/// A gateway and its hub take time for each byte of a message, and the sender's quota counts only the transaction.
+#[test]
+#[should_panic(expected = "times as long as its transaction")]
+fn no_message_is_ten_times_as_long_as_its_transaction() {
+    let mut banks = Banks::new();
+    let mut payment = create_plain_payment("member-0.EUR", "T1");
+    payment.details.attributes = vec![("a".to_owned(), "&".to_owned()); 1_900];
+    let transaction = banks.submit_payment(&payment).transaction;
+    let factor = banks.read_last_message(1).len() / transaction.get_bytes().len();
+    assert!(
+        factor < 10,
+        "the message is {factor} times as long as its transaction"
+    );
+}
