@@ -153,3 +153,21 @@ fn pages_add_up_and_state_instant_payments_and_returns() {
             .contains("Lunch")
     );
 }
+
+#[test]
+#[should_panic(expected = "day.page2.xml of the earlier statement remains")]
+fn a_statement_leaves_no_page_of_an_earlier_one() {
+    let devnet = Devnet::start(1);
+    pay_cents(&devnet, "rows", 3);
+    devnet
+        .run_command("statement alice --out day.xml --page-entries 2")
+        .assert_exit(0)
+        .assert_contains("2 pages, from day.xml to day.page2.xml");
+    devnet
+        .run_command("statement alice --out day.xml")
+        .assert_exit(0);
+    assert!(
+        !devnet.get_directory().join("day.page2.xml").exists(),
+        "day.page2.xml of the earlier statement remains"
+    );
+}

@@ -1,6 +1,7 @@
 //! Real validators that move their logs to directories, and to an S3 server.
 
 mod harness;
+mod tiering_cases;
 
 use std::{fs, path::PathBuf};
 

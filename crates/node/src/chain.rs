@@ -245,3 +245,6 @@ fn push_bulk(bulk: &QueueSender<BulkInput>, input: BulkInput) {
     let heap_bytes = input.get_heap_bytes();
     bulk.push_or_drop(input, heap_bytes);
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,6 +14,10 @@ pub struct MemoryStore {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// Drops the last byte of each sealed segment.
     pub truncates_segments: bool,
+    /// Fails each deletion, like a bucket whose policy denies them.
+    pub refuses_deletions: bool,
+    pub call_count: AtomicUsize,
+    pub deletion_count: AtomicUsize,
     /// The call after this many further ones times out.
     pub timeout_countdown: Mutex<Option<usize>>,
     /// Each read of one of these objects fails in that way, until the object is written again.
@@ -46,6 +51,7 @@ impl MemoryStore {
     }
 
     fn count_call(&self) -> io::Result<()> {
+        self.call_count.fetch_add(1, Relaxed);
         let mut countdown = self.timeout_countdown.lock();
         let is_due = *countdown == Some(0);
         *countdown = countdown.and_then(|count| count.checked_sub(1));
@@ -105,6 +111,10 @@ impl ObjectClient for MemoryStore {
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
         self.count_call()?;
+        self.deletion_count.fetch_add(1, Relaxed);
+        if self.refuses_deletions {
+            return Err(io::Error::other("403 AccessDenied"));
+        }
         self.objects.lock().remove(name);
         Ok(())
     }

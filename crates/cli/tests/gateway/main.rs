@@ -6,6 +6,7 @@ mod harness;
 mod hub;
 mod large_payloads;
 mod lookups;
+mod readiness;
 mod round_trips;
 
 use harness::changes::{prepare_change, submit_change};

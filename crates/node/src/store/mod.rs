@@ -5,6 +5,8 @@ mod config;
 mod full_disk;
 mod http;
 mod old_disk;
+#[cfg(test)]
+mod s3_tests;
 
 use std::{
     sync::{Arc, OnceLock},

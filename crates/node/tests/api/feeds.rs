@@ -26,11 +26,11 @@ use crate::{
     harness::get_node_directory,
 };
 
-fn select_account(name: &str) -> FeedSubject {
+pub fn select_account(name: &str) -> FeedSubject {
     FeedSubject::Account(parse_account(name))
 }
 
-fn open_feed(client: &Client, subject: FeedSubject, position: FeedCursor) -> FeedReader {
+pub fn open_feed(client: &Client, subject: FeedSubject, position: FeedCursor) -> FeedReader {
     client.read_feed(
         subject,
         client.get_group().get_genesis().save_cursor(position),
@@ -54,13 +54,13 @@ async fn read_entries(
     unreachable!("the range has no end")
 }
 
-fn describe_entries(entries: &[SettlementReceipt]) -> Vec<String> {
+pub fn describe_entries(entries: &[SettlementReceipt]) -> Vec<String> {
     let bodies = entries.iter().map(|entry| entry.transaction.get_body());
     (bodies.map(|body| format!("{} {}", body.payer, body.sequence))).collect()
 }
 
 /// Returns a client that reads only from the last validator, as it would from a follower.
-fn create_single_node_client(cluster: &Cluster, timeout: Duration) -> Client {
+pub fn create_single_node_client(cluster: &Cluster, timeout: Duration) -> Client {
     let node = cluster.network.genesis.validators.last().unwrap();
     ClientGroup::with_nodes(&cluster.network.genesis, &[(node.key, &node.api_address)])
         .with_credential(cluster.issue_credential("member-0", &Scope::ALL))

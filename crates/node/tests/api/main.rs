@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod denial_timing;
+mod evicted_feeds;
 mod feeds;
 mod freshness;
 #[path = "../harness/mod.rs"]

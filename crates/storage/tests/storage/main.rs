@@ -13,6 +13,7 @@ mod record_log;
 mod restored_segments;
 mod snapshots;
 mod store_checks;
+mod store_requests;
 mod tiering;
 mod wal;
 

@@ -100,9 +100,13 @@ impl Worker {
     }
 
     pub fn run_rounds(&mut self, round_count: usize) -> TierReport {
+        self.run_rounds_every(Self::INTERVAL, round_count)
+    }
+
+    pub fn run_rounds_every(&mut self, interval: Duration, round_count: usize) -> TierReport {
         for _ in 0..round_count {
             (self.worker).run_round(self.now, Some(&self.results), DiskSpace::default());
-            self.now += Self::INTERVAL;
+            self.now += interval;
         }
         self.worker.create_report(self.now)
     }
