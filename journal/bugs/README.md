@@ -7,19 +7,19 @@ This index groups the records by cause. The groups are model-labelled, from each
 
 | Cause | Records |
 |---|---|
-| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 101 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 73 |
-| [Input was misread](#input-was-misread) | 46 |
-| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 33 |
-| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 37 |
-| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 51 |
-| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 29 |
+| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 102 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 76 |
+| [Input was misread](#input-was-misread) | 47 |
+| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 34 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 40 |
+| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 54 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 30 |
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 28 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
 | [Code assumed a fixed committee, or missed a change](#code-assumed-a-fixed-committee-or-missed-a-change) | 52 |
 | [A scope or a revocation was not enforced, or a scope did not suffice](#a-scope-or-a-revocation-was-not-enforced-or-a-scope-did-not-suffice) | 27 |
-| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 35 |
+| [Memory, disk space or a quota was unbounded or shared unfairly](#memory-disk-space-or-a-quota-was-unbounded-or-shared-unfairly) | 43 |
 | [A timeout, a rate or a protocol rule did not cover slow or Byzantine peers](#a-timeout-a-rate-or-a-protocol-rule-did-not-cover-slow-or-byzantine-peers) | 51 |
 | [Monitoring missed or misattributed a fault](#monitoring-missed-or-misattributed-a-fault) | 34 |
 | [Local keys, state files or output were handled unsafely](#local-keys-state-files-or-output-were-handled-unsafely) | 29 |
@@ -33,6 +33,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [With id retention, a batch id lapsed before the ids of its rows](bug-batch-id-lapses-before-rows.md)
 - [With retention, a payer's marker was forgotten before its batch](bug-batch-marker-forgotten-early.md)
 - [A batch that gained an id column was paid again](bug-batch-that-gains-ids-is-paid-again.md)
+- [A batch that gained an id column was still paid again after it was saved again](bug-batch-with-added-ids-still-paid-again.md)
 - [A UUID of 32 digits in braces was paid again as a UETR](bug-braced-unhyphenated-uuid-paid-twice.md)
 - [The cancellation of another payment rejected a paid transfer](bug-cancellation-overrides-marker.md)
 - [A cancelled id hid the payment that had settled under the other one](bug-cancelled-added-id-hides-settled-payment.md)
@@ -174,6 +175,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [One receipt settled two rows](bug-one-receipt-settles-two-rows.md)
 - [A settled transaction was reported as rejected to the creditor's bank](bug-other-bank-settled-reported-rjct.md)
 - [A deadline missed an attempt that started during its wait](bug-overlapping-attempt-expired-then-settles.md)
+- [A bank's own rejection answered for a payment with a former BIC](bug-own-void-answers-for-former-bic.md)
 - [A paid row was told to replace its id beside a row that could not be parsed](bug-paid-row-listed-as-error.md)
 - [A payment with one cancelled id of two was reported as expired](bug-partly-cancelled-ids-reported-expired.md)
 - [A refused transaction was reported as `RJCT` while an earlier attempt was valid](bug-pending-attempt-reported-rjct.md)
@@ -187,6 +189,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A refused recall was delivered as cancelled](bug-refusal-is-delivered-as-acceptance.md)
 - [Some rejected instant payments had no pacs.002 in the inbox](bug-rejected-instant-payment-missing-from-inbox.md)
 - [A payment with two ids was rejected, and then settled under one](bug-rejected-two-ids-then-settles.md)
+- [A status request about a rejected duplicate got the status of its holder's resending](bug-resending-lends-its-date-to-duplicate.md)
 - [A resolution was forgotten before its reservation](bug-resolution-forgotten-before-holder.md)
 - [A resumption made the gateway reject waiting returns](bug-resumption-rejects-return.md)
 - [With retention, `pay --deadline` gives up during a stall](bug-retention-deadline-gives-up-in-stall.md)
@@ -201,6 +204,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
 - [A creditor bank's pacs.028 got the status of an unrelated payment](bug-status-request-ignores-instructed-agent.md)
+- [A status request about a lost payment got the status of an incoming one](bug-status-request-selects-incoming-payment.md)
 - [A status request about returns got the `ACSC` of payments](bug-status-request-with-two-groups-selects-payment.md)
 - [An outage of the object stores made the gateway reject a valid return](bug-store-outage-rejects-return.md)
 - [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)
@@ -221,6 +225,7 @@ A parser accepted an ambiguous value, or refused a valid one.
 - [A file that was re-saved as UTF-8 was misread and paid again](bug-encoding-option-paid-twice.md)
 - [A pacs.008 was forwarded with another date than the ledger's](bug-forwarded-payment-has-other-date.md)
 - [A delivered pacs.008 was not well-formed](bug-forwarded-xml-not-well-formed.md)
+- [Forwarding repeated the settlement date and dropped elements](bug-forwarding-breaks-message-rules.md)
 - [The header notes `Ref 11` and `Ref 12` did not distinguish two files](bug-header-note-numbered-label-ignored.md)
 - [The header notes `Supplier payment` and `Employee payment` did not distinguish two files](bug-header-note-of-listed-words-ignored.md)
 - [A unit, currency, date or period in a CSV header row was ignored](bug-header-row-note-ignored.md)
@@ -281,6 +286,7 @@ See [protocol versions](../protocol-versions.md).
 - [A row is paid although version 0.4.0 paid the `InstrId` of its repetition](bug-repetition-instrid-paid-by-0.4.0.md)
 - [The reservation of an `InstrId` hides a payment of version 0.4.0](bug-reserved-instrid-hides-legacy-payment.md)
 - [The reservation of a reference hid a payment of version 0.4.0](bug-reserved-reference-hides-legacy-payment.md)
+- [A payment whose id had the text of a short form lost its id and its customers](bug-reserved-short-form-breaks-earlier-payment.md)
 - [A status request did not find a return of the activation's day](bug-status-request-misses-redated-return.md)
 - [A paid row was told to take a new id after its IBAN was corrected](bug-upgrade-corrected-iban-needs-new-id.md)
 - [A file that 0.4.0 paid with `--ignore-title` is withheld in a rerun](bug-upgrade-ignored-title-rerun-withheld.md)
@@ -302,6 +308,7 @@ See [protocol versions](../protocol-versions.md).
 
 [A recovery by decision](../recovery-by-decision.md) replaced it in 0.6.0.
 
+- [After a recovery, a node deletes blocks that its store lacks](bug-apply-evicts-blocks-that-the-store-lacks.md)
 - [`apply` accepts a node whose unreported blocks are in its store](bug-apply-ignores-unreported-blocks-in-the-store.md)
 - [`recovery apply` needs the retired `node.key`](bug-apply-needs-retired-key-file.md)
 - [`recovery apply --dir` removes the later changes from an exported genesis file](bug-apply-removes-later-changes.md)
@@ -327,6 +334,7 @@ See [protocol versions](../protocol-versions.md).
 - [After a recovery, a node without its manifest hides its later log](bug-lost-manifest-hides-log-after-recovery.md)
 - [A recovery loses transactions that only a node without headers stores](bug-node-without-block-has-only-transactions.md)
 - [A recovery from the stores drops every block after a recent change](bug-recovery-abandons-blocks-after-a-change.md)
+- [A forked store hides the evicted blocks below the fork](bug-recovery-hides-evicted-log-of-forked-store.md)
 - [The documented recovery hung if only a follower had the agreed block](bug-recovery-ignores-follower-log.md)
 - [The recovery manual asked for one confirmation too many](bug-recovery-manual-requires-quorum.md)
 - [A recovery abandons blocks that a node's disk and store have together](bug-recovery-uses-disk-or-store.md)
@@ -334,6 +342,7 @@ See [protocol versions](../protocol-versions.md).
 - [A validator with a replaced key and a lost disk is inspected as a follower](bug-replaced-key-is-inspected-as-follower.md)
 - [Without a batch index, a report lists every batch of the log](bug-report-lists-every-batch.md)
 - [A second `confirm-log` with a reprinted time dropped a new lock](bug-reprinted-time-drops-new-lock.md)
+- [`restore` joins abandoned blocks with the continued chain](bug-restore-takes-abandoned-blocks.md)
 - [After `restore`, `recovery apply` does nothing, and the node cannot start](bug-restored-node-lacks-its-recovery.md)
 - [The recovery procedure kept a block above the agreed block](bug-step-5-keeps-abandoned-block.md)
 - [The recovery procedure kept a change above the agreed block](bug-step-5-keeps-abandoned-change.md)
@@ -379,6 +388,7 @@ See [protocol versions](../protocol-versions.md).
 - [After a replay, the next restart needed the archive too](bug-replayed-state-needs-archive.md)
 - [A gradual restore restarts a validator once per file](bug-restart-per-restored-file.md)
 - [A node that is restored during the refill of its store forgets the refill](bug-restore-forgets-refill.md)
+- [`restore` refuses a validator's store of 0.6.0 after a change of its key](bug-restore-refuses-own-store-after-key-change.md)
 - [A restored file stops a validator while the reads of another archive fail](bug-restore-stops-node-with-failing-archive.md)
 - [A restored archived file blocked the removal of later links](bug-restored-file-blocks-link-removal.md)
 - [An index that was rebuilt without an archived file ignores the restored file](bug-restored-file-ignored-after-rebuild.md)
@@ -391,7 +401,9 @@ See [protocol versions](../protocol-versions.md).
 - [The loss of a node's only archived file counted as an unmounted archive](bug-shared-archive-only-file-unrepaired.md)
 - [Old disks fork the chain if their stores are slow](bug-slow-store-lets-old-disks-fork.md)
 - [Today's statement failed while the archives were unmounted](bug-statement-needs-old-archive.md)
+- [The documented directory store is read-only under the shipped service file](bug-store-directory-read-only-in-service.md)
 - [A late checkpoint of the previous process stops the uploads](bug-store-late-checkpoint-stops-uploads.md)
+- [After a recovery, a throttled store passes an old disk](bug-throttled-store-passes-old-disk.md)
 - [An unmounted archive made damaged result records count as repaired](bug-unmounted-archive-clears-damaged-results.md)
 - [A rebuild of the sequence index filled the disk while the archive was unmounted](bug-unmounted-archive-index-rebuild-fills-disk.md)
 - [One unreadable object stops the uploads and `restore`](bug-unreadable-object-stops-uploads-and-restore.md)
@@ -416,6 +428,7 @@ See [protocol versions](../protocol-versions.md).
 - [Damage that a read had found did not stop a removal](bug-read-damage-not-reported.md)
 - [An index rebuild could select a batch with the signature of a retired key](bug-rebuild-indexes-retired-signature.md)
 - [A rebuilt index of the results was not saved](bug-rebuilt-results-index-not-saved.md)
+- [An idle node reports damage after it has repaired its last segment](bug-repair-of-last-segment-never-ends.md)
 - [A restart cleared known damage, so a change removed the last holder of a batch](bug-restart-forgets-unrepaired-damage.md)
 - [An empty results directory prevented every start after a change](bug-results-directory-empty.md)
 - [Results that were lost during a backfill were never fetched](bug-results-lost-during-backfill.md)
@@ -578,26 +591,33 @@ See [the lease](../freshness-lease.md).
 
 ## Memory, disk space or a quota was unbounded or shared unfairly
 
+- [Waiting `GetAccountMembers` calls took eight times `api_buffer_mib`](bug-account-members-exceeds-buffer-limit.md)
 - [One member's approvals saturated the executor of every node](bug-approval-decoding-stalls-execution.md)
 - [Automatic rejections exhausted a bank's quota](bug-automatic-rejections-exhaust-quota.md)
 - [The backfill filled a replacement disk instead of pausing](bug-backfill-fills-disk.md)
 - [One credential that filled the API's buffers closed the connections of its member's other credentials](bug-buffer-eviction-ignores-credentials.md)
+- [A payment of 671 bytes took 7 MB in the payee's commands](bug-compressed-payload-exhausts-reader-memory.md)
+- [Another member could drain a member's exemptions, and overload refused revocations](bug-copies-drain-exemptions.md)
 - [A copy of a certificate had new quotas](bug-credential-quota-copies.md)
 - [Damaged headers are fetched without spare disk space](bug-damaged-headers-fetched-without-disk-space.md)
+- [With a large directory, one member could saturate every executor](bug-directory-searches-stall-execution.md)
 - [Transactions that consume no claim filled every disk](bug-disk-share-bypass.md)
 - [With one validator down, the disk shares stopped every lane](bug-down-validator-stops-all-lanes.md)
 - [A member's copies exhausted another member's quota](bug-duplicate-front-running.md)
 - [One error made a node hold 1.2 MiB, outside `api_buffer_mib`](bug-error-header-memory.md)
 - [Transactions that are exempt from the quotas could fill the disks](bug-exempt-transactions-fill-disks.md)
+- [A payer's bank exhausted the payee bank's quota of failures](bug-failed-acceptances-exhaust-payee-quota.md)
 - [A merge of the feed index filled the disk at every start](bug-feed-merge-fills-disk.md)
 - [After a lost archive, the rebuild of the feed index filled the disk](bug-feed-rebuild-fills-disk.md)
 - [Forged revocations were verified without a limit](bug-forged-revocation-verification.md)
+- [A frozen account exhausted its member's quota](bug-frozen-account-exhausts-member-quota.md)
 - [An honest owner accepted payments beyond its lane's disk share](bug-hot-lane-stops-with-free-disk.md)
 - [With two overloading members, an idle credential of one is refused](bug-idle-credential-refused.md)
 - [A file of 1.9 MB needed 2,433 MiB](bug-ignored-columns-memory-per-payer.md)
 - [An index rebuild kept the whole log in memory](bug-index-rebuild-exhausts-memory.md)
 - [One credential delayed the absences of its whole member](bug-one-credential-takes-absence-permits.md)
 - [One member's own lane filled the other disks](bug-own-lane-fills-disks.md)
+- [400 KiB of payments exhausted a gateway's memory at every start](bug-payload-expansion-blocks-inbox.md)
 - [A log stream that stalled during a read held uncharged proofs](bug-pending-read-proofs-uncharged.md)
 - [After a restart, a down validator stopped every lane](bug-restart-and-down-validator-stop-all-lanes.md)
 - [Saved damage was fetched without spare disk space](bug-saved-damage-fetched-without-disk-space.md)
@@ -605,6 +625,7 @@ See [the lease](../freshness-lease.md).
 - [One credential's burst put its whole member into debt](bug-signature-quota-debt.md)
 - [A sole reader could not pass a chunk larger than `api_buffer_mib`](bug-sole-reader-evicted-forever.md)
 - [Stalled log streams held settlement proofs outside `api_buffer_mib`](bug-stalled-own-log-memory.md)
+- [Status requests with an `InstdAgt` timed out](bug-status-requests-with-instructed-agent-time-out.md)
 - [A stolen credential kept its member from revoking it](bug-stolen-credential-blocks-revocation.md)
 - [A client without a credential made a node hold 1 MiB per connection](bug-stranger-header-table-memory.md)
 - [The timeouts of one block could exceed the size of a result record](bug-timeouts-exceed-result-record.md)
