@@ -13,7 +13,7 @@ use vatrena_types::{Day, Digest, PaymentDetails, ValidatorIndex};
 use crate::binding::{combine_digests, derive_reference, hash_payment};
 use crate::{Binding, Payment, Plan};
 
-/// The digest of the rows of a CSV file without their ids, and of a [`MarkerDate`].
+/// The digest of the rows of a CSV file without their ids, and of a `MarkerDate`.
 #[derive(Clone, Copy)]
 pub struct RowsMarker(Digest);
 
