@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 102 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 76 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 77 |
 | [Input was misread](#input-was-misread) | 47 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 34 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 40 |
@@ -196,6 +196,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A paid sequence below a retired gap was reported as absent](bug-retired-paid-sequence-absent.md)
 - [A retired sequence never had a final outcome](bug-retired-sequence-never-final.md)
 - [A payment was rejected as expired, and then settled](bug-retry-expired-then-settles.md)
+- [The return of a payment of protocol version 2 lost the original's ids](bug-return-of-version-2-payment-loses-ids.md)
 - [A forwarded return quoted another payment's fields](bug-return-quotes-other-payment.md)
 - [A status request with a reused id got the first payment's status](bug-reused-id-selects-first-payment.md)
 - [A credential that was revoked during a rerun turned settled transactions into rejections](bug-revoked-mid-run-settled-rjct.md)

@@ -265,17 +265,17 @@ impl Keyring {
     /// Decrypts `transaction` and its original, as far as this keyring can.
     #[inline]
     pub fn try_decrypt(&self, transaction: &Transaction) {
-        self.try_decrypt_within_factor(transaction, usize::MAX);
+        self.try_decrypt_within_factors(transaction, [usize::MAX; 2]);
     }
 
-    /// Like [`Self::try_decrypt`], but stops at a plaintext of `max_factor` times its envelope, as
-    /// [`crate::MAX_EXPANSION_FACTOR`] counts it. So the work is proportional to the length of `transaction`.
+    /// Like [`Self::try_decrypt`], but stops at a plaintext of a factor times its envelope, as
+    /// [`crate::MAX_EXPANSION_FACTOR`] counts it. `max_factors` are those of `transaction` and of its original.
     #[inline]
-    pub fn try_decrypt_within_factor(&self, transaction: &Transaction, max_factor: usize) {
+    pub fn try_decrypt_within_factors(&self, transaction: &Transaction, max_factors: [usize; 2]) {
         if !self.decryption_keys.is_empty() {
-            _ = self.decrypt_within_factor(transaction, max_factor);
+            _ = self.decrypt_within_factor(transaction, max_factors[0]);
             if let Some(original) = transaction.get_original() {
-                _ = self.decrypt_within_factor(&original.transaction, max_factor);
+                _ = self.decrypt_within_factor(&original.transaction, max_factors[1]);
             }
         }
     }

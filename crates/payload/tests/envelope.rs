@@ -161,9 +161,9 @@ fn a_payload_is_refused_only_above_the_size_limit() {
     ));
     let (sealed, [_, receiver, _]) = encrypt_document(&text[100..]).unwrap();
     let transaction = sign_payment("alice", &sealed);
-    receiver.try_decrypt_within_factor(&transaction, MAX_EXPANSION_FACTOR - 1);
+    receiver.try_decrypt_within_factors(&transaction, [MAX_EXPANSION_FACTOR - 1, 0]);
     assert!(transaction.has_unreadable_payload());
-    receiver.try_decrypt_within_factor(&transaction, MAX_EXPANSION_FACTOR);
+    receiver.try_decrypt_within_factors(&transaction, [MAX_EXPANSION_FACTOR, 0]);
     assert_eq!(transaction.get_document(), &text[100..]);
     assert!(!exceeds_expansion_limit(&transaction));
 }
@@ -181,7 +181,7 @@ fn a_payload_without_padding_is_readable_up_to_the_attribute_limit() {
             encryptor.seal_stream(parse_account("alice"), payload, payload.compress_fields());
         let transaction = sign_payment("alice", &sealed);
         let copy = receiver.decrypt_copy(&transaction);
-        receiver.try_decrypt_within_factor(&transaction, 256);
+        receiver.try_decrypt_within_factors(&transaction, [256, 0]);
         assert!(transaction.has_unreadable_payload());
         if count == MAX_ATTRIBUTE_COUNT {
             assert_eq!(copy.get_details(), Some(&details));

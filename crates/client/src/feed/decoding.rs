@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use vatrena_payload::{Keyring, MAX_EXPANSION_FACTOR};
-use vatrena_types::{Genesis, SavedCursor, SettlementReceipt, Transaction};
+use vatrena_types::{
+    Genesis, Outcome, SavedCursor, SettlementProof, SettlementReceipt, Transaction,
+};
 
 use super::FeedPage;
 
@@ -23,8 +25,8 @@ pub(super) struct UndecodedPage {
 
 /// Tasks take the transactions in order, so the decoded ones are a prefix.
 struct DecodingQueue {
-    /// Each with the factor by which its payload may expand.
-    transactions: Vec<(Transaction, usize)>,
+    /// Each with the result of [`select_max_factors`].
+    transactions: Vec<(Transaction, [usize; 2])>,
     next_index: AtomicUsize,
     decoded_bytes: AtomicUsize,
 }
@@ -32,13 +34,29 @@ struct DecodingQueue {
 impl DecodingQueue {
     fn decode_transactions(&self, keyring: &Keyring) {
         while self.decoded_bytes.load(Relaxed) < MAX_DECODED_BYTES
-            && let Some((transaction, max_factor)) =
+            && let Some((transaction, max_factors)) =
                 self.transactions.get(self.next_index.fetch_add(1, Relaxed))
         {
-            keyring.try_decrypt_within_factor(transaction, *max_factor);
+            keyring.try_decrypt_within_factors(transaction, *max_factors);
             (self.decoded_bytes).fetch_add(transaction.measure_decoded_bytes(), Relaxed);
         }
     }
+}
+
+/// Returns the factors by which the payloads of `entry` and of its original may expand, each by the rules of its
+/// own block.
+fn select_max_factors(entry: &SettlementReceipt, limiting_genesis: Option<&Genesis>) -> [usize; 2] {
+    // The ledger has confirmed an original's height only if the follow-up has settled.
+    let original_proof = (entry.transaction.get_original())
+        .filter(|_| entry.proof.outcome == Outcome::Settled)
+        .map_or(&entry.proof, |original| &original.proof);
+    [&entry.proof, original_proof].map(|proof: &SettlementProof| {
+        let epoch = limiting_genesis.map(|genesis| genesis.find_epoch(proof.header.height));
+        match epoch.is_some_and(|epoch| epoch.get_rules().has_version_3()) {
+            true => MAX_EXPANSION_FACTOR,
+            false => usize::MAX,
+        }
+    })
 }
 
 impl UndecodedPage {
@@ -53,20 +71,13 @@ impl UndecodedPage {
         if (entries.iter()).all(|entry| entry.transaction.get_payment_header().is_none()) {
             return entries.len();
         }
-        let select_max_factor = |entry: &SettlementReceipt| {
-            let epoch =
-                limiting_genesis.map(|genesis| genesis.find_epoch(entry.proof.header.height));
-            match epoch.is_some_and(|epoch| epoch.get_rules().has_version_3()) {
-                true => MAX_EXPANSION_FACTOR,
-                false => usize::MAX,
-            }
-        };
         let queue = Arc::new(DecodingQueue {
-            transactions: Vec::from_iter(
-                entries
-                    .iter()
-                    .map(|entry| (entry.transaction.clone(), select_max_factor(entry))),
-            ),
+            transactions: Vec::from_iter(entries.iter().map(|entry| {
+                (
+                    entry.transaction.clone(),
+                    select_max_factors(entry, limiting_genesis),
+                )
+            })),
             next_index: 0.into(),
             decoded_bytes: 0.into(),
         });
@@ -104,5 +115,106 @@ impl UndecodedPage {
         // A later call returns the rest, and must include what has settled until then.
         self.page.is_superseded = true;
         (page, Some(self))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_payload::Payload;
+    use vatrena_types::merkle::MerkleTree;
+    use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
+    use vatrena_types::{
+        Digest, Height, IdNamespace, Operation, Original, PaymentDetails, ProtocolVersion,
+        ReasonCode, ResultHeader, TransactionBody, ValidatorIndex, VersionedAction,
+    };
+
+    use super::*;
+
+    #[test]
+    fn the_original_of_a_settled_follow_up_has_the_expansion_limit_of_its_own_block() {
+        let (mut genesis, mut keyring) = (
+            TestNetwork::with_payment_ids(3, None).genesis,
+            Keyring::default(),
+        );
+        // A network that release 0.6.0 has launched.
+        genesis.version = 5;
+        for validator in &mut genesis.validators {
+            validator.encryption_key = Some(keyring.generate_key(validator.name));
+        }
+        let mut network = TestNetwork::from_genesis(genesis);
+        let activation = VersionedAction::SetProtocolVersion {
+            version: ProtocolVersion::VERSION_3,
+            min_ready_count: 2,
+        };
+        network.apply_change(vec![activation.into()], Height(10), 0);
+        let create_receipt = |transaction, height, outcome| {
+            let path = MerkleTree::new([Digest::ZERO]).get_path(0);
+            let header = ResultHeader {
+                height: Height(height),
+                block_hash: Digest::ZERO,
+                timestamp_ms: 0,
+                results_root: Digest::ZERO,
+            };
+            SettlementReceipt {
+                transaction,
+                proof: SettlementProof {
+                    outcome,
+                    reason: None,
+                    result_path: path.clone(),
+                    batch_path: path,
+                    header,
+                },
+                certificate: network.certify_statement(header).into(),
+            }
+        };
+        let details = PaymentDetails {
+            reference: "TX-1".parse().ok(),
+            ..PaymentDetails::default()
+        };
+        let payload = Payload {
+            details: &details,
+            remittance: b"",
+            document: &"x".repeat(100_000),
+        };
+        let encryptor = keyring.create_encryptor(&network.genesis, [0, 1].map(ValidatorIndex));
+        let unpadded = (encryptor.unwrap()).seal_stream(
+            parse_account("alice"),
+            payload,
+            payload.compress_fields(),
+        );
+        let key = derive_key("alice");
+        let body = *network.sign_payment("alice", 0, "bob", 1).get_body();
+        let payment = Transaction::sign_with_ids(body, &unpadded, [1; 16], b"", &key).unwrap();
+        for (original_height, outcome, is_readable) in [
+            (5, Outcome::Settled, true),
+            (5, Outcome::Expired, false),
+            (15, Outcome::Settled, false),
+        ] {
+            let original =
+                create_receipt(payment.copy_undecoded(), original_height, Outcome::Settled);
+            let details = PaymentDetails {
+                namespace: IdNamespace::Recall,
+                original: Some(Original::from_receipt(&original)),
+                ..details.clone()
+            };
+            let body = TransactionBody {
+                operation: Operation::Recall {
+                    payee: parse_account("bob"),
+                    reason: ReasonCode::from_bytes(b"DUPL").unwrap(),
+                },
+                ..body
+            };
+            let recall = Transaction::sign_with_ids(body, &details, [1; 16], b"", &key).unwrap();
+            let entry = create_receipt(recall, 20, outcome);
+            let max_factors = select_max_factors(&entry, Some(&network.genesis));
+            assert_eq!(max_factors[0], MAX_EXPANSION_FACTOR);
+            keyring.try_decrypt_within_factors(&entry.transaction, max_factors);
+            let original = &entry.transaction.get_original().unwrap().transaction;
+            assert_eq!(
+                !original.has_unreadable_payload(),
+                is_readable,
+                "original at height {original_height}, outcome {outcome:?}"
+            );
+        }
     }
 }
