@@ -5,8 +5,8 @@ use vatrena_payment_file::{
     IdReading, MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus,
 };
 use vatrena_types::{
-    AccountId, Claim, IdNamespace, Outcome, PaymentId, ReservationKey, RoutingId, Transaction,
-    ValidatorIndex,
+    AccountId, Claim, IdField, IdNamespace, Outcome, PaymentId, ReservationKey, RoutingId,
+    Transaction, ValidatorIndex,
 };
 
 use super::{Agent, Finding, StoredPayment};
@@ -21,7 +21,7 @@ pub struct Inquiry {
     pub(super) owners: Vec<ValidatorIndex>,
     pub(super) namespace: IdNamespace,
     /// The payer and the sequence of a payment without ids.
-    sequence: Option<(AccountId, u64)>,
+    pub(super) sequence: Option<(AccountId, u64)>,
     /// Never empty.
     pub(super) ids: Vec<PaymentId>,
     pub(super) reading: IdReading,
@@ -69,14 +69,13 @@ impl Inquiry {
     }
 
     /// Returns whether this is a status request that nothing tells from one about the bank's own transaction, which
-    /// may never have arrived. Two banks can have equal ids, amounts, dates and `EndToEndId`s.
+    /// may never have arrived. Two banks can have equal ids, UETRs, amounts, dates and `EndToEndId`s.
     pub(super) fn may_mean_own_transaction(&self) -> bool {
         let agents = &self.reference.agents;
         self.message_type == MessageType::StatusRequest
             && agents.debtor.is_empty()
             && agents.creditor.is_empty()
             && self.reference.debtor_member.is_none()
-            && !self.has_uuid()
     }
 
     pub(super) fn has_uuid(&self) -> bool {
@@ -114,6 +113,11 @@ fn get_owner(transaction: &Transaction) -> ValidatorIndex {
 /// Returns whether the debtor's bank of a payment owns the ids in `namespace`.
 pub(super) fn is_sent_by_debtor(namespace: IdNamespace) -> bool {
     matches!(namespace, IdNamespace::Payment | IdNamespace::Recall)
+}
+
+/// Returns whether `reference` names a follow-up by its `OrgnlTxId`, so that an `OrgnlUETR` is that of its payment.
+pub(super) fn quotes_original_uetr(reference: &Reference, namespace: IdNamespace) -> bool {
+    namespace != IdNamespace::Payment && reference.ids.get_text(IdField::Reference).is_some()
 }
 
 impl Agent<'_> {
@@ -156,8 +160,12 @@ impl Agent<'_> {
             _ => None,
         };
         let mut owners = self.list_owners(message_type, &reference, namespace)?;
-        let ids = reference.ids.list_lookup_ids(IdReading::Expanded)?;
-        let literal_ids = reference.ids.list_lookup_ids(IdReading::Literal)?;
+        let mut own_ids = reference.ids.clone();
+        own_ids
+            .uetr
+            .take_if(|_| quotes_original_uetr(&reference, namespace));
+        let ids = own_ids.list_lookup_ids(IdReading::Expanded)?;
+        let literal_ids = own_ids.list_lookup_ids(IdReading::Literal)?;
         // No instant payment is delivered under a literal id.
         let has_literal = (sequence.is_some() || literal_ids != ids)
             && !owners.is_empty()

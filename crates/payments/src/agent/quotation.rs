@@ -12,7 +12,7 @@ use vatrena_payment_file::{
 };
 use vatrena_types::{Day, IdField, IdNamespace, PaymentId, RoutingId, Transaction, ValidatorIndex};
 
-use super::inquiry::is_sent_by_debtor;
+use super::inquiry::{is_sent_by_debtor, quotes_original_uetr};
 use super::reuse::Reuse;
 use super::{Agent, Inquiry, Side};
 use crate::payment::{find_stated_date, get_attribute};
@@ -83,6 +83,7 @@ impl Agent<'_> {
             self.compare_agent(inquiry, payment, Side::Debtor),
             self.compare_agent(inquiry, payment, Side::Creditor),
             field,
+            compare_original_uetr(inquiry, payment),
             self.compare_details(&reference.ids, &reference.accounts, payment),
             self.compare_amounts(inquiry, transaction),
         ]))
@@ -186,8 +187,8 @@ impl Agent<'_> {
     fn check_void_owner(self, inquiry: &Inquiry) -> Result<(), Mismatch> {
         let agents = &inquiry.reference.agents;
         let receivers = match inquiry.namespace {
-            IdNamespace::Payment => &[][..],
-            IdNamespace::Recall => &agents.creditor,
+            IdNamespace::Payment if inquiry.owners.len() == 1 => &[][..],
+            IdNamespace::Payment | IdNamespace::Recall => &agents.creditor,
             _ => &agents.debtor,
         };
         let is_own = match inquiry.quotes_owner() {
@@ -203,7 +204,8 @@ impl Agent<'_> {
                 members.next() == Some(self.member)
             }
             false => {
-                inquiry.owners.len() == 1
+                // A status request is about the bank's own transaction, unless that of its `InstdAgt` fits too.
+                (inquiry.owners.len() == 1 || inquiry.message_type == MessageType::StatusRequest)
                     && !receivers
                         .iter()
                         .any(|id| self.find_agent(id) == Some(self.member))
@@ -387,6 +389,21 @@ fn list_document_agents(payment: &Transaction, side: Side) -> Vec<RoutingId> {
     match side {
         Side::Debtor => [agents.debtor, agents.instructing].concat(),
         Side::Creditor => [agents.creditor, agents.instructed].concat(),
+    }
+}
+
+/// Fails if `inquiry` is about a follow-up of `payment`, and quotes a UETR that `payment` does not have.
+fn compare_original_uetr(inquiry: &Inquiry, payment: &Transaction) -> Result<(), Mismatch> {
+    let parse_uetr =
+        |ids: &TransferIds| ids.parse_id(IdField::Uetr, inquiry.reading).ok().flatten();
+    let is_different = quotes_original_uetr(&inquiry.reference, inquiry.namespace)
+        && parse_uetr(&inquiry.reference.ids)
+            .is_some_and(|uetr| Some(uetr) != parse_uetr(&TransferIds::from_transaction(payment)));
+    match is_different {
+        true => Err(Mismatch::create_unproven(
+            "the transaction with this OrgnlTxId refers to a payment that does not have this UETR",
+        )),
+        false => Ok(()),
     }
 }
 

@@ -89,20 +89,25 @@ impl Agent<'_> {
             let finding = self.find_payment(inquiry, owner, look_up_claim).await?;
             let is_own_and_directed = owner == self.member
                 && inquiry.message_type == MessageType::StatusRequest
-                && !inquiry.may_mean_own_transaction();
+                && (inquiry.has_uuid() || !inquiry.may_mean_own_transaction());
+            // The claim of a sequence has no member, so only the accounts show the direction.
+            let is_incoming = |transaction| match inquiry.sequence {
+                Some(_) => self.is_payee(transaction),
+                None => owner != self.member,
+            };
+            let is_unselectable = inquiry.may_mean_own_transaction()
+                && matches!(&finding, Finding::Found(payment) if is_incoming(&payment.receipt.transaction));
             findings.push(match finding {
-                // A payment that has the quoted agent or UUID leaves no doubt about its member. A `Void` has no agents.
+                _ if is_unselectable => Finding::Mismatch(Mismatch::create_unproven(
+                    "this bank has received a transaction with these ids; to ask about that one, quote its agents \
+                     in OrgnlTxRef; to get the status of your own, resend it",
+                )),
+                // A payment with the quoted agent, or an own one with the quoted UUID, ends the search. A `Void` has no agents.
                 Finding::Found(payment)
                     if (inquiry.quotes_owner() || is_own_and_directed)
                         && Transfer::from_transaction(&payment.receipt.transaction).is_some() =>
                 {
                     return Ok(Finding::Found(payment));
-                }
-                Finding::Found(_) if owner != self.member && inquiry.may_mean_own_transaction() => {
-                    Finding::Mismatch(Mismatch::create_unproven(
-                        "another bank has sent a transaction with these ids; to ask about that one, quote DbtrAgt and \
-                         CdtrAgt in OrgnlTxRef; to get the status of your own, resend it",
-                    ))
                 }
                 finding => finding,
             });

@@ -7,6 +7,7 @@ mod node;
 mod search;
 mod selection;
 mod short_forms;
+mod status_requests;
 mod statuses;
 mod windows;
 mod xml;

@@ -173,7 +173,7 @@ fn a_status_request_selects_only_a_payment_with_its_instructed_agent() {
     for (quotation, receiver, expected) in [
         (&by_id, BICS[0], "PDNG NARR"),
         (&by_creditor, BICS[0], "ACSC"),
-        (&by_uetr, BICS[0], "ACSC"),
+        (&by_uetr, BICS[0], "PDNG NARR"),
         (&by_id, BICS[2], "PDNG"),
         (&by_id, "", "PDNG"),
     ] {
