@@ -67,6 +67,12 @@ impl AccountSnapshot {
         })
     }
 
+    /// Returns each settlement account for which the gateway cannot sign, and the cause.
+    pub fn iterate_key_errors(&self) -> impl Iterator<Item = (AccountId, &str)> {
+        (self.payers.iter())
+            .filter_map(|(account, payer)| Some((*account, payer.key_error.as_deref()?)))
+    }
+
     /// Returns the account that claims the ids of invalid transactions.
     pub fn get_void_signer(&self) -> AccountId {
         *self.keys.keys().next().expect("a snapshot has a key")
@@ -92,8 +98,13 @@ impl Gateway {
 
     pub(crate) async fn refresh_accounts(self: Arc<Self>) {
         loop {
-            if let Err(error) = self.read_current_snapshot().await {
-                tracing::warn!("{}", error.message);
+            match self.read_current_snapshot().await {
+                Ok(snapshot) => {
+                    for (account, cause) in snapshot.iterate_key_errors() {
+                        tracing::warn!("cannot sign for {account}: {cause}");
+                    }
+                }
+                Err(error) => tracing::warn!("{}", error.message),
             }
             sleep(REFRESH_INTERVAL).await;
         }

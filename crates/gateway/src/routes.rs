@@ -80,6 +80,8 @@ impl Gateway {
             "the gateway is stopping"
         } else if !is_recent(self.get_snapshot()?.read_at) {
             "the network has not proven the bank's accounts recently"
+        } else if let Some((account, _)) = self.get_snapshot()?.iterate_key_errors().min() {
+            &format!("the gateway cannot sign for {account}; see its log")
         } else if !self
             .recent_messages
             .get_current_time()

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use super::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the gateway is ready without the key of member-0.USD")]
 async fn a_gateway_that_lacks_the_key_of_one_settlement_account_is_not_ready() {
     let mut devnet = Devnet::start(1);
     let directory = devnet.get_directory();
