@@ -155,19 +155,33 @@ fn pages_add_up_and_state_instant_payments_and_returns() {
 }
 
 #[test]
-#[should_panic(expected = "day.page2.xml of the earlier statement remains")]
 fn a_statement_leaves_no_page_of_an_earlier_one() {
     let devnet = Devnet::start(1);
-    pay_cents(&devnet, "rows", 3);
+    let get_path = |number: usize| devnet.get_directory().join(format!("day.page{number}.xml"));
+    pay_cents(&devnet, "rows", 6);
     devnet
-        .run_command("statement alice --out day.xml --page-entries 2")
+        .run_command("statement alice --out day.xml --page-entries 1")
         .assert_exit(0)
-        .assert_contains("2 pages, from day.xml to day.page2.xml");
+        .assert_contains("pages, from day.xml to day.page");
+    // A gap, another program's page, a symbolic link, a copy under another number and a text file.
+    std::fs::remove_file(get_path(3)).unwrap();
+    let content = std::fs::read_to_string(get_path(5)).unwrap();
+    let id = &content.split_once("<MsgId>").unwrap().1[..28];
+    devnet.write_file("day.page5.xml", content.replace(id, "OTHER"));
+    std::fs::rename(get_path(6), devnet.get_directory().join("saved.xml")).unwrap();
+    std::os::unix::fs::symlink("saved.xml", get_path(6)).unwrap();
+    std::fs::copy(get_path(2), get_path(20)).unwrap();
+    devnet.write_file("day.page21.xml", "notes");
+    let list_pages = || Vec::from_iter((2..30).filter(|number| get_path(*number).exists()));
+
+    devnet
+        .run_command("statement alice --out day.xml --page-entries 4")
+        .assert_exit(0)
+        .assert_contains("2 pages, from day.xml to day.page2.xml")
+        .assert_contains("warning: day.page21.xml is no page of this statement");
+    assert_eq!(list_pages(), [2, 5, 6, 20, 21]);
     devnet
         .run_command("statement alice --out day.xml")
         .assert_exit(0);
-    assert!(
-        !devnet.get_directory().join("day.page2.xml").exists(),
-        "day.page2.xml of the earlier statement remains"
-    );
+    assert_eq!(list_pages(), [5, 6, 20, 21]);
 }

@@ -1,6 +1,6 @@
 //! Writes an account's statement as ISO 20022 camt.053.001.08.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Read, Write};
 
 use jiff::{Timestamp, tz::TimeZone};
 use quick_xml::Writer;
@@ -26,6 +26,8 @@ const CREDITOR_REFERENCE_ATTRIBUTE: &str = "RmtInf/Strd/CdtrRefInf/Ref";
 
 /// The limit of `PgNb`.
 const MAX_PAGE_NUMBER: usize = 99_999;
+/// The start of a page up to its `Stmt/Id` is shorter than this.
+const MAX_PAGE_PREFIX_BYTES: u64 = 512;
 
 /// What all pages of a statement share.
 pub struct StatementHeader<'a> {
@@ -140,6 +142,20 @@ pub fn write_page(
     })?;
     writeln!(writer.get_mut())?;
     writer.get_mut().flush()
+}
+
+/// Returns the statement's id if `input` begins as the output of [`write_page`] for page `page_number` does.
+pub fn read_statement_id(input: impl Read, page_number: usize) -> io::Result<Option<String>> {
+    let mut prefix = Vec::new();
+    input.take(MAX_PAGE_PREFIX_BYTES).read_to_end(&mut prefix)?;
+    let prefix = String::from_utf8_lossy(&prefix);
+    let parse_id = || {
+        let (start, rest) = prefix.split_once("<MsgId>")?;
+        let (id, rest) = rest.split_once(&format!("-{page_number}</MsgId>"))?;
+        (start.contains(NAMESPACE) && rest.contains(&format!("<Id>{id}</Id>")))
+            .then(|| id.to_owned())
+    };
+    Ok(parse_id())
 }
 
 fn write_summary<W: Write>(

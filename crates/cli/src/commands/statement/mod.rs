@@ -145,7 +145,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                 None => read_timestamp(client, Height(1)).await?,
             };
             let header = StatementHeader {
-                id: format!("{:028x}", rand::random::<u128>() >> 16),
+                id: pages::generate_statement_id(),
                 account: arguments.account,
                 currency,
                 period: [

@@ -1,19 +1,31 @@
 //! A statement as pages of camt.053. A page states its totals first, so its entries wait in a temporary file.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_client::Keyring;
-use vatrena_payment_file::camt053::{BookedEntry, Page, StatementHeader, write_page};
+use vatrena_payment_file::camt053::{
+    BookedEntry, Page, StatementHeader, read_statement_id, write_page,
+};
 
 use super::entries::Entry;
 use super::{Arguments, convert_to_time, write_output};
 use crate::output::print_diagnostic;
 
 const DEFAULT_PAGE_ENTRIES: usize = 100_000;
+const STATEMENT_ID_DIGITS: usize = 28;
+
+pub fn generate_statement_id() -> String {
+    let number = rand::random::<u128>() >> (128 - 4 * STATEMENT_ID_DIGITS);
+    format!("{number:0STATEMENT_ID_DIGITS$x}")
+}
+
+fn is_generated_id(id: &str) -> bool {
+    id.len() == STATEMENT_ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
 
 /// Writes the first page last, so that its file shows the statement to be complete.
 pub fn write_pages(
@@ -47,7 +59,7 @@ pub fn write_pages(
         file.rewind()?;
         anyhow::Ok((page, file))
     };
-    let write_spooled_page = |(page, file): (Page, File)| {
+    let write_spooled_page = |(page, file): (Page, File), page_count: usize| {
         let mut spool = BufReader::new(file);
         let entries = (0..page.count_entries()).map(|_| {
             let entry = Entry::deserialize_reader(&mut spool)?;
@@ -60,7 +72,12 @@ pub fn write_pages(
             .as_deref()
             .map(|path| get_page_path(path, page.number));
         write_output(path.as_deref(), |output| {
-            write_page(output, header, &page, entries)
+            write_page(output, header, &page, entries)?;
+            match path.as_deref().filter(|_| page.number == 1) {
+                // The first page is complete, and has not replaced the earlier one yet.
+                Some(path) => delete_surplus_pages(path, page_count).map_err(io::Error::other),
+                None => Ok(()),
+            }
         })
     };
     let first = fill_page(Page::create_first(header, opening_balance))?;
@@ -68,9 +85,9 @@ pub fn write_pages(
     while !page.is_last {
         let next = fill_page(page.create_next())?;
         page = next.0;
-        write_spooled_page(next)?;
+        write_spooled_page(next, page.number)?;
     }
-    write_spooled_page(first)?;
+    write_spooled_page(first, page.number)?;
     if let Some(path) = arguments.out.as_deref().filter(|_| page.number > 1) {
         let last_path = get_page_path(path, page.number);
         print_diagnostic(format_args!(
@@ -81,6 +98,50 @@ pub fn write_pages(
         ));
     }
     Ok(())
+}
+
+/// Deletes the pages after `page_count` that this command has written. Any other file with such a name stays.
+fn delete_surplus_pages(first_path: &Path, page_count: usize) -> Result<()> {
+    for number in list_surplus_page_numbers(first_path, page_count) {
+        let path = get_page_path(first_path, number);
+        if is_statement_page(&path, number) {
+            fs::remove_file(&path).with_context(|| {
+                format!("cannot delete {} of an earlier statement", path.display())
+            })?;
+        } else {
+            print_diagnostic(format_args!(
+                "warning: {} is no page of this statement; it is kept, since it is not recognized as an earlier one's",
+                path.display()
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn list_surplus_page_numbers(first_path: &Path, page_count: usize) -> Vec<usize> {
+    let Ok(entries) = fs::read_dir(first_path.with_file_name(".")) else {
+        // A directory may be writable without being readable.
+        return (page_count + 1..)
+            .take_while(|number| get_page_path(first_path, *number).exists())
+            .collect();
+    };
+    let parse_number = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        (name.to_string_lossy().split('.'))
+            .filter_map(|part| part.strip_prefix("page")?.parse().ok())
+            .find(|number| get_page_path(first_path, *number).file_name() == Some(&name))
+    };
+    (entries.flatten().filter_map(parse_number))
+        .filter(|number| *number > page_count)
+        .collect()
+}
+
+/// Returns whether `path` is a regular file that this command has written as page `number`.
+fn is_statement_page(path: &Path, number: usize) -> bool {
+    let read_id = || read_statement_id(File::open(path)?, number);
+    path.symlink_metadata()
+        .is_ok_and(|metadata| metadata.is_file())
+        && matches!(read_id(), Ok(Some(id)) if is_generated_id(&id))
 }
 
 fn get_page_path(first_path: &Path, number: usize) -> PathBuf {
