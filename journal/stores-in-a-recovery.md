@@ -33,7 +33,7 @@ A hole below a found segment becomes an entry for a lost catalog, which the node
 ## The disk and the store together
 
 `apply` could copy the missing blocks to the disk, but an old disk may lack more than fits. It raises the evicted height instead, as `restore` does, to the last block that the disk lacks. `inspect` computes the same height, and writes nothing.
-The store may lack a block below that height, so the node evicts nothing until it has found or rewritten each adopted segment. The first version lacked that rule, and [deleted the only copy](bugs/bug-apply-evicts-blocks-that-the-store-lacks.md).
+The store may lack a block below that height, so the node keeps the local copy of each adopted segment until it has found or rewritten it. The first version lacked that rule, and [deleted the only copy](bugs/bug-apply-evicts-blocks-that-the-store-lacks.md).
 
 `inspect` still reports around damage, since another node may have those blocks. It lists what may hide a later block, and `decide` refuses if that is above the agreed one.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `recovery apply` raises the evicted height to the last block that it takes from the store. Eviction assumed that the store has every block up to that height.
 
-**Fix.** `apply` marks the adopted segments as suspect. The node evicts nothing until it has found or rewritten each of them. It reads a whole segment back if the disk has its first block.
+**Fix.** `apply` marks the adopted segments as suspect. The node keeps the local copy of each until it has found or rewritten it. It reads a whole segment back if the disk has one of its blocks.
 
 **Test.** `adopted_blocks_stay_on_the_disk_until_the_store_has_them` and `adopted_blocks_of_an_old_disk_repair_a_damaged_segment` in `crates/node/tests/recovery/stores.rs`.
 

@@ -1,6 +1,6 @@
 //! Seeded recoveries from disks and object stores, which are old, lost, damaged or slow.
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use rand::{prelude::*, rngs::StdRng};
 use vatrena_ledger::{Certificates, create_state_header};
@@ -42,6 +42,12 @@ fn create_owner() -> StoreOwner {
         member: None,
         key: derive_key("node").get_public_key(),
     }
+}
+
+fn parse_heights(segment_name: &str) -> RangeInclusive<u64> {
+    let file_name = segment_name.rsplit('/').next().unwrap();
+    let mut fields = file_name.split('-').map(str::parse::<u64>);
+    fields.next().unwrap().unwrap()..=fields.next().unwrap().unwrap()
 }
 
 impl StoringNode {
@@ -145,23 +151,26 @@ impl StoringNode {
         node.results.sync_records().unwrap();
     }
 
+    /// Makes a restart begin at `block`, which allows the eviction of the earlier ones.
+    fn write_snapshot(&self, block: &Block) {
+        let state = block
+            .network
+            .certify_statement(create_state_header(&block.header, Digest::ZERO));
+        let names = [
+            "snapshots/current".to_owned(),
+            format!("sequence-index/1-{}.run", block.header.height),
+        ];
+        for path in names.map(|name| self.files.get_path("data").join(name)) {
+            create_directory(path.get_parent()).unwrap();
+            write_atomically(path, &encode(&(0_u8, &state))).unwrap();
+        }
+    }
+
     /// Seals the whole log, which ends with `last`. With `evicts`, a restart begins at that block.
     fn seal_blocks(&self, last: &Block, evicts: bool) {
         let height = last.header.height;
-        let state = last
-            .network
-            .certify_statement(create_state_header(&last.header, Digest::ZERO));
-        let names = [
-            "snapshots/current".to_owned(),
-            format!("sequence-index/1-{height}.run"),
-        ];
-        for path in names
-            .iter()
-            .filter(|_| evicts)
-            .map(|name| self.files.get_path("data").join(name))
-        {
-            create_directory(path.get_parent()).unwrap();
-            write_atomically(path, &encode(&(0_u8, &state))).unwrap();
+        if evicts {
+            self.write_snapshot(last);
         }
         let mut node = self.start_node();
         for second in 0..3 * height.0 + 6 {
@@ -220,16 +229,7 @@ impl StoringNode {
                 false => _ = self.store.objects.lock().remove(&name),
             }
         }
-        let parse_heights = |name: &String| {
-            let mut fields = name
-                .rsplit('/')
-                .next()
-                .unwrap()
-                .split('-')
-                .map(str::parse::<u64>);
-            fields.next().unwrap().unwrap()..=fields.next().unwrap().unwrap()
-        };
-        names.iter().flat_map(parse_heights).collect()
+        names.iter().flat_map(|name| parse_heights(name)).collect()
     }
 
     /// Gives the node a random part of `chain`. Returns the heights that its disk or its store has intact.
@@ -592,6 +592,84 @@ fn adopted_blocks_of_an_old_disk_repair_a_damaged_segment() {
     nodes[0].apply_decision(&decision).unwrap();
     nodes[0].seal_blocks(&chain[24], true);
     assert!(nodes[0].store.objects.lock()[&name] == contents);
+}
+
+#[test]
+fn partly_evicted_segment_is_read_back_before_its_local_blocks_are_deleted() {
+    let (chain, mut straddling_count) = (create_chain(44), 0);
+    for restart_height in 8..40 {
+        let mut nodes = create_nodes(0);
+        nodes[0].write_blocks(&chain[1..=40], true);
+        nodes[0].seal_blocks(&chain[40], false);
+        nodes[0].write_snapshot(&chain[restart_height]);
+        nodes[0].seal_blocks(&chain[40], false);
+        let evicted_height = nodes[0].start_node().log.get_evicted_cursor().height.0;
+        let Some(name) = (nodes[0].store.list_names("log/").into_iter()).find(|name| {
+            let heights = parse_heights(name);
+            heights.contains(&evicted_height) && heights.contains(&(evicted_height + 1))
+        }) else {
+            continue;
+        };
+        straddling_count += 1;
+        let old_disk = nodes[0].files.disk.copy_disk(0);
+        for height in 41..=44 {
+            nodes[0].write_blocks(&chain[height..=height], true);
+            nodes[0].seal_blocks(&chain[height], false);
+        }
+        nodes[0].files.disk = old_disk;
+        let contents = nodes[0].store.objects.lock()[&name].clone();
+        let record = encode(&chain[evicted_height as usize + 1].to_finalized());
+        let offset = (contents.windows(record.len())).position(|bytes| *bytes == *record);
+        nodes[0].store.damage_object(&name, offset.unwrap());
+        let (decision, _) =
+            decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+        assert_eq!(decision.agreed.height, 44);
+        nodes[0].apply_decision(&decision).unwrap();
+        nodes[0].seal_blocks(&chain[44], true);
+        let is_repaired = nodes[0].store.objects.lock()[&name] == contents;
+        assert!(is_repaired, "{name}, evicted height {evicted_height}");
+    }
+    assert!(straddling_count > 0);
+}
+
+#[test]
+fn refill_of_adopted_segments_frees_the_files_of_the_rewritten_ones() {
+    let (chain, mut nodes) = (create_chain(44), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=40], true);
+    nodes[0].seal_blocks(&chain[40], false);
+    let old_disk = nodes[0].files.disk.copy_disk(0);
+    nodes[0].write_blocks(&chain[41..], true);
+    nodes[0].seal_blocks(&chain[44], false);
+    nodes[0].files.disk = old_disk;
+    let (store, names) = (&nodes[0].store, nodes[0].store.list_names("log/"));
+    let lost_names = names.iter().filter(|name| *parse_heights(name).end() <= 40);
+    let lost_objects =
+        Vec::from_iter(lost_names.map(|name| store.objects.lock().remove_entry(name).unwrap()));
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    nodes[0].apply_decision(&decision).unwrap();
+    let mut node = nodes[0].start_node();
+    let directory = nodes[0].files.get_path("data/batches");
+    let count_files = || directory.list_directory().unwrap().len();
+    let (initial_count, mut last_count) = (count_files(), 0);
+    for round in 0..200 {
+        if store.list_names("log/") == names {
+            break;
+        }
+        last_count = count_files();
+        let (now, results) = (
+            Duration::from_secs(10 * round),
+            node.results.get_height_store(),
+        );
+        (node.worker).run_round(now, Some(results), DiskSpace::default());
+    }
+    for (name, contents) in lost_objects {
+        assert!(store.objects.lock().get(&name) == Some(&contents), "{name}");
+    }
+    assert!(
+        last_count <= initial_count / 2,
+        "{last_count} of {initial_count} files remain before the last upload"
+    );
 }
 
 #[test]

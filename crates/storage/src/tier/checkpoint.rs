@@ -116,11 +116,10 @@ impl TierState {
         self.suspect_height = Some(first_height.min(self.suspect_height.unwrap_or(Height::MAX)));
     }
 
-    /// Returns whether blocks up to `evicted_height` were adopted, and not evicted, while the store may lack them.
-    /// Their staging files must then stay.
-    pub(super) fn has_unchecked_adoption(&self, evicted_height: Height) -> bool {
-        (self.suspect_height)
-            .is_some_and(|height| height <= self.adopted_height.min(evicted_height))
+    /// Returns the first block up to `evicted_height` that was adopted, and not evicted, while the store may lack it.
+    /// The staging files must keep the records from that block on.
+    pub(super) fn find_unchecked_height(&self, evicted_height: Height) -> Option<Height> {
+        (self.suspect_height).filter(|&height| height <= self.adopted_height.min(evicted_height))
     }
 }
 

@@ -139,6 +139,19 @@ impl<'a> Eviction<'a> {
         }
     }
 
+    /// If `space` requires it, removes the files of the blocks below `end_height`, which already count as evicted.
+    pub fn remove_files_below(mut self, end_height: Height, space: DiskSpace) -> Result<()> {
+        let excess_bytes = compute_excess_bytes(self.count_staged_bytes(), space);
+        if excess_bytes > 0
+            && end_height > 1
+            && let Some(limit) = self.find_cursor(end_height - 1)
+        {
+            self.summarize_files(&limit, excess_bytes)?;
+            self.remove_files(&limit)?;
+        }
+        Ok(())
+    }
+
     fn get_summary(&self, file: &StagedFile) -> Option<&FileSummary> {
         self.summaries
             .get(&(file.log_index, file.number))
@@ -238,15 +251,17 @@ impl<'a> Eviction<'a> {
         Ok(())
     }
 
+    /// Removes the files that `evicted` covers. The manifest's evicted cursor never decreases.
     fn remove_files(&self, evicted: &LogCursor) -> Result<()> {
         let removals = Vec::from_iter(
             self.iter_removals(evicted)
                 .map(|(file, (removal, _))| (file, removal)),
         );
-        if removals.is_empty() && *evicted == self.log.get_evicted_cursor() {
+        let is_advancing = evicted.height > self.log.get_evicted_cursor().height;
+        if removals.is_empty() && !is_advancing {
             return Ok(());
         }
-        let mut edits = vec![Edit::SetEvicted(evicted.clone())];
+        let mut edits = Vec::from_iter(is_advancing.then(|| Edit::SetEvicted(evicted.clone())));
         for (log_index, (segments, _)) in self.staging_logs.into_iter().enumerate() {
             let iter_numbers = |kind| {
                 let removals = removals

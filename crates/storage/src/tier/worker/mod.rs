@@ -328,17 +328,18 @@ impl TierWorker {
     }
 
     fn evict_blocks(&self, results: &HeightStore, space: DiskSpace) -> Result<()> {
-        if (self.state).has_unchecked_adoption(self.log.get_evicted_cursor().height) {
-            return Ok(());
-        }
         let eviction = Eviction::list_files(&self.log, results, &self.sealed_log)?;
+        let evicted_height = self.log.get_evicted_cursor().height;
+        if let Some(height) = self.state.find_unchecked_height(evicted_height) {
+            return eviction.remove_files_below(height, space);
+        }
         let get_last_height = |first_height| {
             self.repair
                 .as_ref()
                 .map_or(first_height, |repair| repair.last_height)
         };
         let bounds = EvictionBounds {
-            evicted_height: self.log.get_evicted_cursor().height,
+            evicted_height,
             absent_height: self.state.adopted_height,
             restart_height: eviction.read_restart_height(),
             sealed_height: match self.find_unverified_height() {

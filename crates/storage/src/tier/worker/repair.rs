@@ -79,10 +79,18 @@ impl TierWorker {
         }
         let adopted_height = (self.state.adopted_height).min(self.log.get_evicted_cursor().height);
         let headers = self.log.get_block_store().get_height_store();
+        // The disk may have evicted the first blocks of a segment, and lack its last ones.
+        let has_local_block = |first_height| {
+            (self
+                .sealed_log
+                .find_heights(RecordKey::Header(first_height)))
+            .is_some_and(|heights| {
+                Height::iter_range(first_height..=adopted_height.min(*heights.end()))
+                    .any(|height| headers.read_local_value(height).is_ok())
+            })
+        };
         for _ in 0..SEARCHED_ENTRY_COUNT {
-            if search.next_height <= adopted_height
-                && headers.read_local_value(search.next_height).is_ok()
-            {
+            if search.next_height <= adopted_height && has_local_block(search.next_height) {
                 return Ok(Some(search.next_height));
             }
             if let Some(heights) = search.check_next_entry(&self.sealed_log)? {

@@ -1,0 +1,14 @@
+# After a recovery, the refill of a store fills the disk and stops
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A validator had an old disk with a budget of 32 MiB, and its store had lost its oldest segments. After the recovery it wrote about 22 of 45 MiB again, and then stayed `not_serving` with a full disk. No release had this bug.
+
+**Cause.** [The node deleted no file](bug-apply-evicts-blocks-that-the-store-lacks.md) until it had checked every adopted segment. A repair stores the records from peers in the staging files, and relies on eviction to delete them.
+
+**Fix.** The check ascends, so the store has every block below the suspect height. The node deletes the files of those blocks, and leaves the evicted height unchanged.
+
+**Test.** `refill_of_adopted_segments_frees_the_files_of_the_rewritten_ones` in `crates/node/tests/recovery/stores.rs`.
+
+**Cost.** Blocks above the suspect height still stay until the check ends, so the disk must hold those that are finalized during the refill.
+Evicting them too needs the height up to which the store's segments precede the recovery, which the manifest does not record.
