@@ -8,9 +8,9 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 102 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 77 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 82 |
 | [Input was misread](#input-was-misread) | 47 |
-| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 34 |
+| [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 35 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 40 |
 | [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 54 |
 | [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 30 |
@@ -186,6 +186,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [Python rejected the repetition of a settled payment](bug-python-settled-reported-rejected.md)
 - [Python and Rust gave one payment different statuses](bug-python-status-table-differs.md)
 - [A quoted IBAN selected a payment between other accounts](bug-quoted-account-not-compared.md)
+- [A gateway that cannot sign in one of two currencies stays ready](bug-ready-without-signing-key.md)
 - [A refused recall was delivered as cancelled](bug-refusal-is-delivered-as-acceptance.md)
 - [Some rejected instant payments had no pacs.002 in the inbox](bug-rejected-instant-payment-missing-from-inbox.md)
 - [A payment with two ids was rejected, and then settled under one](bug-rejected-two-ids-then-settles.md)
@@ -204,8 +205,12 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A settled payment was rejected when its repetition added a detail](bug-sequence-retry-with-detail-rejected.md)
 - [The gateway rejected a payment by an outdated directory](bug-stale-directory-rejects-valid-payment.md)
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
+- [A new statement leaves the pages of an earlier one beside it](bug-statement-keeps-page-of-earlier-run.md)
+- [A status request by UETR got the status of an incoming payment](bug-status-request-by-uetr-selects-incoming-payment.md)
+- [A status request about a settled return got `NOOR` if it quoted the UETR](bug-status-request-for-return-with-uetr-is-not-received.md)
 - [A creditor bank's pacs.028 got the status of an unrelated payment](bug-status-request-ignores-instructed-agent.md)
 - [A status request about a lost payment got the status of an incoming one](bug-status-request-selects-incoming-payment.md)
+- [An `InstdAgt` hid the rejection of an invalid payment](bug-status-request-with-instructed-agent-hides-rejection.md)
 - [A status request about returns got the `ACSC` of payments](bug-status-request-with-two-groups-selects-payment.md)
 - [An outage of the object stores made the gateway reject a valid return](bug-store-outage-rejects-return.md)
 - [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)
@@ -288,6 +293,7 @@ See [protocol versions](../protocol-versions.md).
 - [The reservation of an `InstrId` hides a payment of version 0.4.0](bug-reserved-instrid-hides-legacy-payment.md)
 - [The reservation of a reference hid a payment of version 0.4.0](bug-reserved-reference-hides-legacy-payment.md)
 - [A payment whose id had the text of a short form lost its id and its customers](bug-reserved-short-form-breaks-earlier-payment.md)
+- [A status request about a forwarded `seq:` id got the status of the incoming payment](bug-status-request-for-forwarded-short-form-selects-incoming-payment.md)
 - [A status request did not find a return of the activation's day](bug-status-request-misses-redated-return.md)
 - [A paid row was told to take a new id after its IBAN was corrected](bug-upgrade-corrected-iban-needs-new-id.md)
 - [A file that 0.4.0 paid with `--ignore-title` is withheld in a rerun](bug-upgrade-ignored-title-rerun-withheld.md)
