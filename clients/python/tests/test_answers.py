@@ -80,19 +80,64 @@ def test_a_holder_that_one_node_omits_comes_from_another(
         assert send_payment(client, devnet, "1", PaymentDetails(0, uuid.uuid4(), "A")).is_settled
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it claims nothing after its expiry")
-def test_expired_transaction_renews_its_ids(
-    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("encoding", ["{0}", "{1}", "{{{1}}}", "urn:uuid:{0}"])
+def test_a_lookup_finds_a_uuid_of_version_7_in_another_encoding(
+    devnet: Path, encoding: str
 ) -> None:
-    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
-    genesis_path, get_time = tmp_path / "genesis.toml", time.time
+    value = uuid.UUID(f"01941f29-7c00-7a3b-8c4d-{uuid.uuid4().hex[-12:]}")
+    details = PaymentDetails(0, reference=encoding.format(value, str(value).upper()))
+    with Client(devnet / "genesis.toml") as client:
+        payment = send_payment(client, devnet, "1", details).receipt
+        for payment_id in (value, value.hex):
+            receipt = client.find_payment("member-0", payment_id)
+            assert receipt
+            assert receipt.transaction.id == payment.transaction.id
+
+
+def create_clock(
+    binary: str, directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> Callable[[int], None]:
+    """Return a function that sets the clocks of the client and of a stopped devnet to a day."""
+    get_time = time.time
 
     def advance_to_day(day: int) -> None:
         shift_child_clocks(monkeypatch, day * 86_400)
         monkeypatch.setattr(time, "time", lambda: get_time() + day * 86_400)
         confirmation = [binary, "member", "confirm-clock", "--dir=validator-0"]
-        subprocess.run(confirmation, cwd=tmp_path, check=True)
+        subprocess.run(confirmation, cwd=directory, check=True)
 
+    return advance_to_day
+
+
+def test_a_lookup_finds_a_payment_whose_ids_a_cancellation_has_renewed(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    uetr, genesis_path = uuid.uuid4(), tmp_path / "genesis.toml"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        today = datetime.now(UTC).date()
+        payment = send_payment(client, tmp_path, "1", PaymentDetails(0, uetr), today).receipt
+    advance_to_day(2)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        key = SecretKey.load_file(tmp_path / "keys/alice.key")
+        assert client.cancel_transaction(key, payment.transaction).is_settled
+    advance_to_day(3)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        receipt = client.find_payment("member-0", uetr)
+    assert receipt
+    assert receipt.transaction.id == payment.transaction.id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it claims nothing after its expiry")
+def test_expired_transaction_renews_its_ids(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
+    genesis_path = tmp_path / "genesis.toml"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
     with (
         run_devnet(binary, tmp_path, 1, ("--id-retention-days=2",)),
         Client(genesis_path) as client,

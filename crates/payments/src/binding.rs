@@ -142,7 +142,7 @@ impl<'a> Binding<'a> {
     }
 
     /// Returns the key of the holder at `member`, or else that of a new binding.
-    pub(crate) fn select_digest_key(&self, member: ValidatorIndex) -> Result<Option<DigestKey>> {
+    pub fn select_digest_key(&self, member: ValidatorIndex) -> Result<Option<DigestKey>> {
         match self.digest_keys.get(&member) {
             Some(&key) => Ok(key),
             None => Ok(Some(
@@ -416,7 +416,7 @@ fn parse_row_date(payment: &Payment) -> Option<Day> {
         .ok()
 }
 
-fn find_subject(transaction: &Transaction) -> Option<&str> {
+pub(crate) fn find_subject(transaction: &Transaction) -> Option<&str> {
     let is_void = matches!(transaction.get_body().operation, Operation::Void { .. });
     let subject = str::from_utf8(transaction.get_remittance()).ok();
     subject.filter(|_| is_void || legacy::is_reservation(transaction))

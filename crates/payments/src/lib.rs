@@ -20,7 +20,7 @@ pub use accounts::{Accounts, NamedRows, Payer, PayerError, check_settlement_acco
 pub use agent::{Agent, Delivery, Finding, Inquiry, Mismatch, OutgoingMessage, StoredPayment};
 pub use binding::{Binding, BindingState};
 pub use kind::PaymentKind;
-pub use marker::RowsMarker;
+pub use marker::{MarkerConflict, RowsMarker};
 pub use payment::{Attempt, Payment, Transfer, UnresolvedTransfer};
 pub use plan::{FileOptions, Plan};
 pub use row::{PlannedRow, RowStatus};

@@ -2,20 +2,37 @@
 //!
 //! Such a file shares no id with its first run. So that run also claims the keyed digest of its rows, with one `Void`
 //! at each paying member, and a file with ids and no batch id looks up the digest that its rows have without them.
+//!
+//! A client without that digest key cannot derive the id. So the run also claims a *key record*, whose id depends only
+//! on the public transfers of the rows, and whose text names the key. Each further key takes the next index.
 
 use anyhow::Result;
 use vatrena_payload::{DigestKey, Keyring};
 use vatrena_payment_file::{
     CSV_DATE_ATTRIBUTE, ReasonCode, SETTLEMENT_DATE_ATTRIBUTE, sort_date_parts,
 };
-use vatrena_types::{Day, Digest, PaymentDetails, ValidatorIndex};
+use vatrena_types::{Day, Digest, PaymentDetails, Reference, ValidatorIndex, encode};
 
-use crate::binding::{combine_digests, derive_reference, hash_payment};
-use crate::{Binding, Payment, Plan};
+use crate::binding::{combine_digests, derive_reference, find_subject, hash_payment};
+use crate::{Binding, BindingState, Payment, Plan};
 
-/// The digest of the rows of a CSV file without their ids, and of a `MarkerDate`.
+/// The digests of a CSV file. Each also covers a `MarkerDate`.
 #[derive(Clone, Copy)]
-pub struct RowsMarker(Digest);
+pub struct RowsMarker {
+    /// Covers the rows without their ids.
+    rows_digest: Digest,
+    /// Covers only the payers, payees, currencies and amounts, which every member reads.
+    transfers_digest: Digest,
+}
+
+/// Why a file without a batch id may repeat a batch.
+#[derive(Clone, Copy)]
+pub enum MarkerConflict {
+    /// A batch had its rows.
+    SameRows,
+    /// A batch had its transfers, and the keyring lacks the key that would compare the other fields.
+    UnknownKey,
+}
 
 /// What a marker states of the `--business-date` of its run. Only two different dates show a new period.
 #[derive(Clone, Copy)]
@@ -46,16 +63,20 @@ impl RowsMarker {
 
     fn list_markers(plan: &Plan, dates: &[MarkerDate]) -> Vec<Self> {
         let rows_digest = combine_digests(plan.rows.iter().map(|row| hash_content(&row.payment)));
+        let transfers_digest =
+            combine_digests(plan.rows.iter().map(|row| hash_transfer(&row.payment)));
         let create_marker = |date: &MarkerDate| {
             let date = match *date {
                 MarkerDate::Absent => None,
                 MarkerDate::Any => Some(None),
                 MarkerDate::Equal(date) => Some(Some(date)),
             };
-            Self(Digest::hash_value(
-                "vatrena/7/payment-file/marker",
-                &(rows_digest, date),
-            ))
+            let add_date =
+                |digest| Digest::hash_value("vatrena/7/payment-file/marker", &(digest, date));
+            Self {
+                rows_digest: add_date(rows_digest),
+                transfers_digest: add_date(transfers_digest),
+            }
         };
         dates.iter().map(create_marker).collect()
     }
@@ -88,28 +109,71 @@ impl RowsMarker {
         member: ValidatorIndex,
         business_date: Option<Day>,
     ) -> Payment {
-        let details = PaymentDetails {
-            member,
-            reference: Some(derive_reference("rows", &self.0.0, key)),
-            business_date,
-            ..PaymentDetails::default()
-        };
-        Payment {
-            details: details.into(),
-            ..Payment::default()
-        }
+        let reference = derive_reference("rows", &self.rows_digest.0, key);
+        create_void_payment(reference, member, business_date)
     }
 
-    /// Defers every row of `plan`, whose marker is used.
-    pub fn defer_rows(plan: &mut Plan) {
-        let deferral = ReasonCode::TransactionNotSupported.with_message(
-            "a batch without ids had the rows of this file, and may have paid them; rerun it without the id column \
-             and with its --batch-id, or pass a new --batch-id if these are new payments",
-        );
+    /// Returns the id of the key record with `index` at `member`, without a text.
+    pub fn create_key_record(
+        self,
+        index: u32,
+        member: ValidatorIndex,
+        business_date: Option<Day>,
+    ) -> Payment {
+        let reference = derive_reference("keys", &encode(&(self.transfers_digest, index)), None);
+        create_void_payment(reference, member, business_date)
+    }
+}
+
+impl<'a> BindingState<'a> {
+    /// Returns the fingerprint of the digest key that the holder of a key record names, if that is readable.
+    pub fn find_fingerprint(&self) -> Option<&'a str> {
+        match self {
+            Self::Held(holder) => find_subject(&holder.transaction),
+            Self::Unbound | Self::Unreadable => None,
+        }
+    }
+}
+
+impl MarkerConflict {
+    /// Defers every row of `plan`.
+    pub fn defer_rows(self, plan: &mut Plan) {
+        let deferral = ReasonCode::TransactionNotSupported.with_message(match self {
+            Self::SameRows => {
+                "a batch without ids had the rows of this file, and may have paid them; rerun it without the id column \
+                 and with its --batch-id, or pass a new --batch-id if these are new payments"
+            }
+            Self::UnknownKey => {
+                "a batch without ids had the accounts and amounts of this file, and may have paid its rows under a digest \
+                 key that this client lacks; see `vatrena statement`, and pass a new --batch-id only if these are new payments"
+            }
+        });
         for row in &mut plan.rows {
             row.refusals.push(deferral.clone());
         }
     }
+}
+
+fn create_void_payment(
+    reference: Reference,
+    member: ValidatorIndex,
+    business_date: Option<Day>,
+) -> Payment {
+    let details = PaymentDetails {
+        member,
+        reference: Some(reference),
+        business_date,
+        ..PaymentDetails::default()
+    };
+    Payment {
+        details: details.into(),
+        ..Payment::default()
+    }
+}
+
+fn hash_transfer(payment: &Payment) -> Digest {
+    let transfer = (payment.transfer).map(|transfer| (transfer.payer, transfer.to_operation()));
+    Digest::hash_value("vatrena/7/payment-file/transfer", &transfer)
 }
 
 /// Returns the digest of a row without its ids, whatever the notation of its date.

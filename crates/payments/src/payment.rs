@@ -241,6 +241,24 @@ impl Payment {
         )
     }
 
+    /// Lists the further claims that protocol version 3 probes for the payment's UUIDs of another version than 4.
+    pub fn list_nonstandard_uuid_claims(&self) -> Vec<Claim> {
+        let (namespace, member) = (self.details.namespace, self.details.member);
+        let own_ids = Vec::from_iter(self.details.iter_ids());
+        let uuids = own_ids.iter().filter_map(|id| match normalize_id(id) {
+            PaymentId::Uetr(uuid) => (!uuid.is_standard()).then_some(uuid),
+            PaymentId::Reference(_) => None,
+        });
+        let ids = uuids.flat_map(|uuid| {
+            let references = uuid.list_references().map(PaymentId::Reference);
+            references.into_iter().chain([PaymentId::Uetr(uuid)])
+        });
+        Vec::from_iter(
+            ids.filter(|id| !own_ids.contains(id))
+                .map(|id| Claim::from_id(namespace, member, id)),
+        )
+    }
+
     /// Signs the transaction that pays, with the payload as it is. `key` is the payer's.
     pub fn sign_payment(
         &self,

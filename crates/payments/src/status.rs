@@ -87,6 +87,15 @@ impl Decision {
         if !receipt.proof.outcome.is_duplicate() {
             return Self::from_outcome(receipt);
         }
+        // A cancellation has no content to compare. It stands for the attempt with its ids and its date.
+        let is_cancelled_attempt = |holder: &&SettlementReceipt| {
+            find_void_reason(receipt) == Some(ReasonCode::CANCELLED)
+                && holder.is_holder_of(receipt, context.horizon)
+                && holder.transaction.has_same_identity(&receipt.transaction)
+        };
+        if let Some(holder) = holders.iter().find(is_cancelled_attempt) {
+            return Self::from_outcome(apply_resolution(holder, holders));
+        }
         let decision = Payment::from_transaction(&receipt.transaction)
             .compute_status(receipt, holders, context);
         decision.unwrap_or_else(|| {

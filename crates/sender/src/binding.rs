@@ -1,11 +1,11 @@
-//! Sends and looks up the `Void`s that name a CSV file: its binding and its marker.
+//! Sends and looks up the `Void`s that name a CSV file: its binding, its markers and their key records.
 
 use anyhow::{Context, Result};
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use vatrena_client::Settled;
 use vatrena_keys::SigningKey;
-use vatrena_payments::{Attempt, Binding, BindingState, Payment, Plan, RowsMarker};
-use vatrena_types::{AccountId, ReasonCode, Transaction, TransactionError};
+use vatrena_payments::{Attempt, Binding, BindingState, MarkerConflict, Payment, Plan, RowsMarker};
+use vatrena_types::{AccountId, Day, ReasonCode, Transaction, TransactionError, ValidatorIndex};
 
 use crate::accounts::AccountReader;
 use crate::{KeySource, SendError, Sender};
@@ -66,44 +66,111 @@ impl Sender {
         if is_read_only {
             return Ok(());
         }
-        let (markers, mut claims) = (binding.list_markers(plan), Vec::new());
+        let markers = binding.list_markers(plan);
+        let (mut claims, mut record_claims) = (Vec::new(), Vec::new());
         for (member, signer) in plan.list_member_signers() {
             let Some(signer) = signer else { continue };
             for marker in &markers {
                 let payment = marker.create_payment(binding, member, date)?;
                 let signer = (signer, &reader.keys[&signer]);
                 claims.push(async move { self.claim_name(&payment, signer).await });
+                if let Some(key) = binding.select_digest_key(member)? {
+                    let fingerprint = key.compute_fingerprint();
+                    record_claims.push(self.claim_key_record(
+                        *marker,
+                        fingerprint,
+                        member,
+                        date,
+                        signer,
+                    ));
+                }
             }
         }
-        try_join_all(claims).await?;
+        try_join(try_join_all(claims), try_join_all(record_claims)).await?;
         Ok(())
     }
 
+    /// Claims the first key record of `marker` that names no other key than `fingerprint`.
+    async fn claim_key_record(
+        &self,
+        marker: RowsMarker,
+        fingerprint: String,
+        member: ValidatorIndex,
+        date: Option<Day>,
+        signer: Signer<'_>,
+    ) -> Result<()> {
+        for index in 0.. {
+            let mut record = marker.create_key_record(index, member, date);
+            record.remittance = fingerprint.as_str().into();
+            let settled = self.claim_name(&record, signer).await?;
+            let state = BindingState::from_answer(&settled.receipt, &settled.holders);
+            // A record without a readable holder is a conflict under any key.
+            if (state.find_fingerprint()).is_none_or(|other| other == fingerprint) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a key record of `marker` is unreadable, or names a key that the keyring lacks.
+    async fn has_unknown_key(
+        &self,
+        marker: RowsMarker,
+        member: ValidatorIndex,
+        date: Option<Day>,
+        signer: Signer<'_>,
+    ) -> Result<bool, SendError> {
+        let keyring = self.client.get_group().get_keyring();
+        for index in 0.. {
+            let record = marker.create_key_record(index, member, date);
+            let Some(settled) = self.look_up_void(&record, Some(signer)).await? else {
+                break;
+            };
+            let fingerprint =
+                BindingState::from_answer(&settled.receipt, &settled.holders).find_fingerprint();
+            let mut keys = keyring.iter_digest_keys();
+            if !keys.any(|key| Some(key.compute_fingerprint().as_str()) == fingerprint) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Looks `markers` up at each member at which a row can be paid.
-    pub(crate) async fn is_marker_used(
+    pub(crate) async fn find_marker_conflict(
         &self,
         markers: &[RowsMarker],
         plan: &Plan,
         reader: &AccountReader<'_, impl KeySource>,
-    ) -> Result<bool> {
+    ) -> Result<Option<MarkerConflict>> {
         let date = plan.select_binding_date(
             self.get_genesis().get_rules(),
             self.client.get_ledger_time_ms(),
         );
         for (member, signer) in plan.list_member_signers() {
-            let signer = signer.map(|signer| (signer, &reader.keys[&signer]));
+            let Some(signer) = signer.filter(|_| !markers.is_empty()) else {
+                continue;
+            };
+            let signer = (signer, &reader.keys[&signer]);
             let keyring = self.client.get_group().get_keyring();
             let payments = Vec::from_iter(
                 markers
                     .iter()
                     .flat_map(|marker| marker.list_payments(keyring, member, date)),
             );
-            let lookups = (payments.iter()).map(|payment| self.look_up_void(payment, signer));
-            if signer.is_some() && try_join_all(lookups).await?.iter().any(Option::is_some) {
-                return Ok(true);
+            let lookups = (payments.iter()).map(|payment| self.look_up_void(payment, Some(signer)));
+            let key_checks =
+                (markers.iter()).map(|&marker| self.has_unknown_key(marker, member, date, signer));
+            let (answers, key_results) =
+                try_join(try_join_all(lookups), try_join_all(key_checks)).await?;
+            if answers.iter().any(Option::is_some) {
+                return Ok(Some(MarkerConflict::SameRows));
+            }
+            if key_results.contains(&true) {
+                return Ok(Some(MarkerConflict::UnknownKey));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     async fn claim_name(&self, payment: &Payment, signer: Signer<'_>) -> Result<Settled> {

@@ -192,8 +192,8 @@ impl Sender {
             }
         };
         let markers = RowsMarker::list_conflicting(plan);
-        if !markers.is_empty() && self.is_marker_used(&markers, plan, reader).await? {
-            RowsMarker::defer_rows(plan);
+        if let Some(conflict) = self.find_marker_conflict(&markers, plan, reader).await? {
+            conflict.defer_rows(plan);
         }
         if let Some(binding) = &mut binding {
             // An invalid file must not bind its batch id, which its correction needs.

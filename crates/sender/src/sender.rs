@@ -308,7 +308,14 @@ impl Sender {
         payment: &Payment,
         key: Option<&impl MessageSigner>,
     ) -> Result<Option<Decision>, SendError> {
-        (self.look_up_claims(payment, payment.iter_claims().collect(), key)).await
+        let mut claims = Vec::from_iter(payment.iter_claims());
+        // The payer's key authorizes only the lookups of the payment's own claims.
+        if self.get_genesis().get_rules().has_version_3()
+            && (self.client.get_group()).can_read_member(payment.details.member)
+        {
+            claims.extend(payment.list_nonstandard_uuid_claims());
+        }
+        self.look_up_claims(payment, claims, key).await
     }
 
     /// Returns the status of `payment` by the receipts of `claims`.

@@ -134,12 +134,21 @@ def list_payment_ids(payment_id: uuid.UUID | str) -> list[uuid.UUID | str]:
     """Return the ids that `payment_id` may denote: text may be a UETR, or a reference."""
     check_type("payment_id", payment_id, uuid.UUID | str)
     if isinstance(payment_id, uuid.UUID):
-        return [payment_id]
+        return [payment_id, *_list_uuid_references(payment_id)]
     texts = dict.fromkeys([payment_id, _normalize_text(payment_id)])
     ids: list[uuid.UUID | str] = [
         text for text in texts if "Cc" not in map(unicodedata.category, text)
     ]
     try:
-        return [uuid.UUID(payment_id.strip()), *ids]
+        value = uuid.UUID(payment_id.strip())
     except ValueError:
         return ids
+    return list(dict.fromkeys([value, *ids, *_list_uuid_references(value)]))
+
+
+def _list_uuid_references(value: uuid.UUID) -> list[str]:
+    """Return the common encodings of a UUID that is claimed as text: any but one of version 4."""
+    if value.version == 4:
+        return []
+    texts = [str(value), value.hex, f"{{{value}}}"]
+    return [*texts, *map(str.upper, texts), value.urn]

@@ -178,6 +178,8 @@ class SettlementCalls(SigningCalls):
         answer = find_first_claim(self._pool, claims)
         if answer is None:
             return None
+        if attempt := answer.find_cancelled_attempt():
+            answer = Answer(attempt)
         if answer.own.proof.outcome.is_duplicate():
             result = self._compute_status(answer.own.transaction, answer)
         else:

@@ -83,6 +83,12 @@ class Answer:
             and not _list_ids(transaction).isdisjoint(self.list_used_ids())
         )
 
+    def find_cancelled_attempt(self) -> SettlementReceipt | None:
+        """If the own transaction is a cancellation, return the holder with its ids and its date."""
+        own = self.own.transaction
+        attempts = (each for each in self.holders if is_own_transaction(own, each.transaction))
+        return next(attempts, None) if is_cancellation(own) else None
+
     def check_relations(self, submitted: Transaction, horizon: date) -> None:
         if not is_own_transaction(submitted, self.own.transaction):
             raise VerificationError(f"the settlement is not for {submitted.list_claims()[0]}")

@@ -167,7 +167,7 @@ fn describe_absence(
     let omits_members = claims.len() < session.genesis.validators.len()
         && arguments.member.is_none()
         && arguments.payer.is_none();
-    let cause = match &claims[0] {
+    let mut cause = match &claims[0] {
         Claim::Sequence { payer, sequence } => {
             format!("no transaction of {payer} has used sequence {sequence} so far")
         }
@@ -179,6 +179,11 @@ fn describe_absence(
         ),
         claim => format!("no payment that this client may read has used {claim} {period}"),
     };
+    let uuid = (arguments.uetr).or_else(|| arguments.reference.as_ref()?.normal.parse_uuid());
+    if uuid.is_some_and(|uuid| !uuid.is_standard()) {
+        cause += "; a UUID of another version than 4 that was sent in an uncommon encoding, such as mixed case, \
+                  is found only in that encoding";
+    }
     let object =
         serde_json::json!({ "status": "unknown", "height": null, "sequence": arguments.sequence });
     (Exit::Unknown, format!("unknown: {cause}"), object)

@@ -284,6 +284,80 @@ fn a_batch_whose_rows_gain_ids_is_paid_again_only_under_another_date() {
 }
 
 #[test]
+fn a_batch_whose_rows_gain_ids_is_not_paid_again_without_its_digest_key() {
+    let mut network = Network::start_small();
+    let keyring_name = "keys/member-0.keyring";
+    let first_keyring = network.devnet.read_file(keyring_name);
+    let pay_batch = |network: &Network, text: &str| {
+        let rows = format!("payer,payee,amount,remittance\nalice,bob,1,{text}");
+        (network.pay_text(&rows, &format!("--batch-id {text}"))).assert_exit(0);
+    };
+    let pay_with_id = |network: &Network, amount: u64, text: &str, options: &str| {
+        let header = "payment_id,payer,payee,amount,remittance";
+        let rows = format!("{header}\nID-{amount}{text},alice,bob,{amount},{text}");
+        network.pay_text(&rows, options)
+    };
+    pay_batch(&network, "January");
+    // The digest key shows that the remittance differs.
+    pay_with_id(&network, 1, "February", "").assert_exit(0);
+
+    std::fs::remove_file(network.devnet.get_directory().join(keyring_name)).unwrap();
+    (network
+        .devnet
+        .run_command("member new-encryption-key --member member-0"))
+    .assert_exit(0);
+    (pay_with_id(&network, 1, "January", "").assert_exit(1)).assert_contains("digest key");
+    pay_with_id(&network, 2, "January", "").assert_exit(0);
+    pay_with_id(&network, 1, "March", "--batch-id March").assert_exit(0);
+    pay_batch(&network, "April");
+
+    // The first keyring lacks the digest key of the second batch with these transfers.
+    network.devnet.write_file(keyring_name, first_keyring);
+    (pay_with_id(&network, 1, "April", "").assert_exit(1)).assert_contains("digest key");
+    network.assert_credits(&[("bob", 6)]);
+}
+
+/// Pays a UUID of version 7 as `first_encoding`, and expects a dry run and a lookup to find it in lower case.
+fn assert_uuid_is_found(first_encoding: &str) {
+    let network = Network::start_small();
+    let format_rows =
+        |id: &str| format!("payer,payee,amount,payment_id,date\nalice,bob,1,{id},2024-01-07");
+    (network.pay_text(&format_rows(first_encoding), "")).assert_exit(0);
+    let id = first_encoding.to_lowercase();
+    let lookup = (network.devnet).run_command(&format!("lookup --payer alice --reference {id}"));
+    assert_eq!(lookup.exit_code, Some(0), "the lookup misses the UUID");
+    (network.pay_text(&format_rows(&id), "--dry-run")).assert_contains("1 settled");
+}
+
+#[test]
+fn a_dry_run_finds_a_uuid_that_was_paid_in_upper_case() {
+    assert_uuid_is_found("01941F29-7C00-7A3B-8C4D-01234567890B");
+}
+
+#[test]
+#[should_panic(expected = "the lookup misses the UUID")]
+fn a_lookup_finds_a_uuid_that_was_paid_in_mixed_case() {
+    assert_uuid_is_found("01941f29-7c00-7a3b-8c4d-01234567890B");
+}
+
+#[test]
+fn a_lookup_finds_a_payment_that_was_renewed_after_its_deadline() {
+    let mut devnet = crate::Devnet::start_with_retention(1, 2);
+    let (today, uetr) = (devnet.get_today(), crate::SHARED_UETR);
+    let payment = format!(
+        "{PAYMENT} --uetr {uetr} --business-date {today} --deadline {}T00:00:00Z",
+        today.add_days(2)
+    );
+    devnet.run_command(&payment).assert_exit(0);
+    devnet.advance_days(2);
+    devnet.run_command(&payment).assert_exit(0);
+    devnet.advance_days(1);
+    (devnet.run_command(&format!("lookup --uetr {uetr}")))
+        .assert_exit(0)
+        .assert_contains("settled");
+}
+
+#[test]
 fn an_id_with_an_invisible_character_is_not_paid() {
     let mut network = Network::start_small();
     let devnet = &network.devnet;
