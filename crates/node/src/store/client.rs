@@ -8,23 +8,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
     local::LocalFileSystem,
     path::Path as ObjectPath,
     prefix::PrefixStore,
 };
-use serde::Deserialize;
 use tokio::runtime::Runtime;
 use vatrena_network::LinkBudget;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{ObjectClient, PutMode, read_bounded_text};
+use vatrena_storage::{ObjectClient, PutMode};
 
 use super::{
     config::{S3_SCHEME, StoreConfig},
+    credentials::FileCredentials,
     http::PacedHttpClient,
 };
 
@@ -34,13 +34,6 @@ const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 const WORKER_THREAD_COUNT: usize = 2;
 /// Bounds the threads that a hung file system can keep.
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Credentials {
-    access_key_id: String,
-    secret_access_key: String,
-}
 
 pub(super) struct StoreClient {
     location: String,
@@ -152,19 +145,8 @@ fn build_s3_store(
 ) -> Result<AmazonS3> {
     let mut builder = match &config.credentials_file {
         Some(path) => {
-            let path = node_directory.join(path);
-            let text = read_bounded_text(&path)
-                .with_context(|| format!("cannot read {}", path.display()))?;
-            // The parser's message would quote the secret.
-            let credentials: Credentials = toml::from_str(&text).ok().with_context(|| {
-                format!(
-                    "{} must be TOML with the two strings access_key_id and secret_access_key",
-                    path.display()
-                )
-            })?;
-            AmazonS3Builder::new()
-                .with_access_key_id(credentials.access_key_id)
-                .with_secret_access_key(credentials.secret_access_key)
+            let credentials = FileCredentials::new(node_directory.join(path))?;
+            AmazonS3Builder::new().with_credentials(Arc::new(credentials))
         }
         None => AmazonS3Builder::from_env(),
     };
@@ -181,6 +163,8 @@ fn build_s3_store(
     };
     Ok(builder
         .with_bucket_name(bucket)
+        // A bucket with a default Object Lock retention refuses a `PUT` without a checksum.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig {
             max_retries: 2,
             retry_timeout: BASE_TIMEOUT / 2,

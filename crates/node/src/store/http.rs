@@ -9,12 +9,12 @@ use std::{
 
 use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
-use hyper::{Uri, rt};
+use hyper::{Method, Uri, rt};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_timeout::TimeoutConnector;
 use hyper_util::{
     client::legacy::{Client, connect},
-    rt::{TokioExecutor, TokioIo},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
 };
 use object_store::{
     ClientOptions,
@@ -33,13 +33,18 @@ const STORE_KEY: ClientKey = ClientKey {
     credential: 0,
 };
 
+type PooledClient = Client<TimeoutConnector<HttpsConnector<PacedConnector>>, HttpRequestBody>;
+
 #[derive(Clone, Debug)]
-pub(super) struct PacedHttpClient(
-    Client<TimeoutConnector<HttpsConnector<PacedConnector>>, HttpRequestBody>,
-);
+pub(super) struct PacedHttpClient {
+    default_client: PooledClient,
+    /// Has no read timeout, since a store may answer only when it has stored or forwarded the whole object.
+    upload_client: PooledClient,
+}
 
 impl PacedHttpClient {
-    /// A request fails when no byte has moved for `idle_timeout`.
+    /// A request fails when no byte has moved for `idle_timeout`. The exception is the wait for the response to an upload,
+    /// which the caller must bound.
     pub fn new(
         budget: LinkBudget,
         window_bytes: Option<usize>,
@@ -57,15 +62,25 @@ impl PacedHttpClient {
             .with_tls_config(tls_config)
             .https_or_http()
             .enable_http1();
-        let mut connector = TimeoutConnector::new(builder.wrap_connector(PacedConnector {
+        let connector = builder.wrap_connector(PacedConnector {
             budget,
             window_bytes,
-        }));
-        connector.set_connect_timeout(Some(idle_timeout));
-        connector.set_read_timeout(Some(idle_timeout));
-        connector.set_write_timeout(Some(idle_timeout));
-        connector.set_reset_reader_on_write(true);
-        Ok(Self(Client::builder(TokioExecutor::new()).build(connector)))
+        });
+        let create_client = |read_timeout| {
+            let mut connector = TimeoutConnector::new(connector.clone());
+            connector.set_connect_timeout(Some(idle_timeout));
+            connector.set_read_timeout(read_timeout);
+            connector.set_write_timeout(Some(idle_timeout));
+            connector.set_reset_reader_on_write(true);
+            Client::builder(TokioExecutor::new())
+                .pool_timer(TokioTimer::new())
+                .pool_idle_timeout(idle_timeout)
+                .build(connector)
+        };
+        Ok(Self {
+            default_client: create_client(Some(idle_timeout)),
+            upload_client: create_client(None),
+        })
     }
 }
 
@@ -78,8 +93,15 @@ impl HttpConnector for PacedHttpClient {
 #[async_trait::async_trait]
 impl HttpService for PacedHttpClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // `is_empty` of `object_store` 0.14 is inverted for a `PutPayload`.
+        let is_upload = request.method() == Method::PUT && request.body().content_length() > 0;
+        let client = if is_upload {
+            &self.upload_client
+        } else {
+            &self.default_client
+        };
         // Every request of a node may be repeated.
-        let response = self.0.request(request).await.map_err(|error| {
+        let response = client.request(request).await.map_err(|error| {
             let message = format!("{:#}", anyhow::Error::new(error));
             HttpError::new(HttpErrorKind::Request, io::Error::other(message))
         })?;

@@ -2,6 +2,7 @@
 
 mod client;
 mod config;
+mod credentials;
 mod full_disk;
 mod http;
 mod old_disk;

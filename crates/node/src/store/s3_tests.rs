@@ -1,11 +1,11 @@
-//! The S3 client against servers on loopback, with static credentials.
+//! The S3 client against servers on loopback, with credentials from a file.
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
 
 use axum::http::{HeaderMap, Request, StatusCode, header};
 use bytes::Bytes;
-use object_store::client::HttpService;
-use tokio::net::TcpListener;
+use object_store::{PutPayload, client::HttpService};
+use tokio::net::{TcpListener, TcpSocket};
 use vatrena_network::LinkBudget;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{ObjectClient, PutMode};
@@ -50,7 +50,6 @@ fn upload_object(client: &StoreClient) -> std::io::Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "a bucket with Object Lock has refused the upload")]
 async fn an_upload_has_the_checksum_that_object_lock_requires() {
     let endpoint = start_server(|headers| async move {
         let mut names = headers.keys().map(|name| name.as_str());
@@ -66,7 +65,6 @@ async fn an_upload_has_the_checksum_that_object_lock_requires() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the client still signs with the deactivated key")]
 async fn the_client_uses_a_rotated_key_after_a_refusal() {
     let endpoint = start_server(|headers| async move {
         let authorization = headers[header::AUTHORIZATION].to_str().unwrap();
@@ -83,11 +81,14 @@ async fn the_client_uses_a_rotated_key_after_a_refusal() {
     upload_object(&client)
         .or_else(|_| upload_object(&client))
         .expect("the client still signs with the deactivated key");
+    fs::write(directory.path().join("s3.toml"), "access_key_id = 'trunc").unwrap();
+    upload_object(&client).expect("a truncated file has replaced the last valid key");
+    fs::remove_file(directory.path().join("s3.toml")).unwrap();
+    upload_object(&client).expect("an absent file has replaced the last valid key");
 }
 
 /// The caller's timeout, which grows with the size of the object, bounds the wait for the response.
 #[tokio::test]
-#[should_panic(expected = "the idle timeout has ended the wait for the response to a PUT")]
 async fn the_idle_timeout_does_not_apply_while_a_proxy_forwards_an_upload() {
     const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
     // The client runs on this thread between the sleeps, so its timer expires first under any load.
@@ -97,9 +98,38 @@ async fn the_idle_timeout_does_not_apply_while_a_proxy_forwards_an_upload() {
         }
         StatusCode::OK
     });
-    let request = Request::put(url.await).body(vec![7_u8; 1 << 20].into());
+    // The S3 client passes its objects as a `PutPayload`.
+    let request = Request::put(url.await).body(PutPayload::from(vec![7_u8; 1 << 20]).into());
     let client = PacedHttpClient::new(LinkBudget::default(), None, IDLE_TIMEOUT).unwrap();
     let response = (client.call(request.unwrap()).await)
         .expect("the idle timeout has ended the wait for the response to a PUT");
     assert_eq!(response.status(), StatusCode::OK);
+}
+
+#[tokio::test]
+async fn the_idle_timeout_ends_a_download_or_an_unread_upload_when_the_store_hangs() {
+    // The kernel accepts the connections, and nothing reads them. With the default receive buffer, it keeps accepting bytes for over a minute.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4 << 10).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(2).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let idle_timeout = Duration::from_millis(200);
+    let client = PacedHttpClient::new(LinkBudget::default(), None, idle_timeout).unwrap();
+    for (builder, size_bytes) in [(Request::get(&url), 0), (Request::put(&url), 16 << 20)] {
+        let request = builder.body(vec![0_u8; size_bytes].into()).unwrap();
+        tokio::time::timeout(Duration::from_secs(60), client.call(request))
+            .await
+            .expect("the idle timeout has not ended the request")
+            .unwrap_err();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_upload_times_out_when_the_store_receives_it_and_never_answers() {
+    let endpoint = start_server(|_| std::future::pending());
+    let directory = tempfile::tempdir().unwrap();
+    write_credentials(directory.path(), "node");
+    let error = upload_object(&create_client(directory.path(), endpoint.await)).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::TimedOut);
 }
