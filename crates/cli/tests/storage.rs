@@ -96,6 +96,10 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
     cluster.start_node(DAMAGED);
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
+    // A node that starts from a snapshot serves before it has the blocks below it.
+    cluster.wait_for_report(DAMAGED, "its whole log", |report| {
+        report.missing_heights.is_none()
+    });
     cluster.assert_passes_audit(DAMAGED);
     cluster.assert_passes_audit("validator-1");
 
