@@ -7,13 +7,13 @@ This index groups the records by cause. The groups are model-labelled, from each
 
 | Cause | Records |
 |---|---|
-| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 102 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 82 |
+| [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 103 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 83 |
 | [Input was misread](#input-was-misread) | 47 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 35 |
-| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 40 |
-| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 54 |
-| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 30 |
+| [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 41 |
+| [The state of an archive was inferred from visible files or failed reads](#the-state-of-an-archive-was-inferred-from-visible-files-or-failed-reads) | 58 |
+| [Damage was missed, forgotten or repaired wrongly](#damage-was-missed-forgotten-or-repaired-wrongly) | 31 |
 | [An answer was trusted without a quorum or a proof of freshness](#an-answer-was-trusted-without-a-quorum-or-a-proof-of-freshness) | 28 |
 | [Wall clocks and block timestamps were assumed to agree](#wall-clocks-and-block-timestamps-were-assumed-to-agree) | 9 |
 | [A change counted on a validator that could not serve](#a-change-counted-on-a-validator-that-could-not-serve) | 15 |
@@ -33,6 +33,7 @@ A client concluded from lookups, reservations and markers whether a payment was 
 - [With id retention, a batch id lapsed before the ids of its rows](bug-batch-id-lapses-before-rows.md)
 - [With retention, a payer's marker was forgotten before its batch](bug-batch-marker-forgotten-early.md)
 - [A batch that gained an id column was paid again](bug-batch-that-gains-ids-is-paid-again.md)
+- [After a lost keyring, a batch that gained an id column was paid again](bug-batch-with-added-ids-paid-again-after-lost-keyring.md)
 - [A batch that gained an id column was still paid again after it was saved again](bug-batch-with-added-ids-still-paid-again.md)
 - [A UUID of 32 digits in braces was paid again as a UETR](bug-braced-unhyphenated-uuid-paid-twice.md)
 - [The cancellation of another payment rejected a paid transfer](bug-cancellation-overrides-marker.md)
@@ -169,6 +170,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [The refusal of a file listed paid rows as having too long a sequence](bug-long-sequence-advice-for-paid-rows.md)
 - [The advice for a long sequence paid a row twice](bug-long-sequence-advice-with-delayed-attempt.md)
 - [`lookup` denied a payment inside the period that it stated](bug-lookup-overstates-extended-window.md)
+- [Lookups missed a UUID of version 7 in another encoding](bug-lookups-miss-uuid-in-other-encoding.md)
 - [After a lost keyring, correct returns were rejected](bug-lost-keyring-stops-gateway-and-rejects-returns.md)
 - [A marked or settled transaction was reported as `RJCT` when its resending was refused](bug-marked-attempt-reported-rjct.md)
 - [After a BIC had moved, a return paid its new owner](bug-moved-bic-returns-other-payment.md)
@@ -316,6 +318,7 @@ See [protocol versions](../protocol-versions.md).
 [A recovery by decision](../recovery-by-decision.md) replaced it in 0.6.0.
 
 - [After a recovery, a node deletes blocks that its store lacks](bug-apply-evicts-blocks-that-the-store-lacks.md)
+- [After a recovery, a node deletes its intact copy of a partly evicted segment](bug-apply-evicts-intact-part-of-straddling-segment.md)
 - [`apply` accepts a node whose unreported blocks are in its store](bug-apply-ignores-unreported-blocks-in-the-store.md)
 - [`recovery apply` needs the retired `node.key`](bug-apply-needs-retired-key-file.md)
 - [`recovery apply --dir` removes the later changes from an exported genesis file](bug-apply-removes-later-changes.md)
@@ -360,6 +363,7 @@ See [protocol versions](../protocol-versions.md).
 
 [The manifest](../manifest.md) records it since 0.6.0. Other faults of archiving are here too.
 
+- [After a recovery, the refill of a store fills the disk and stops](bug-adoption-blocks-refill-of-store.md)
 - [`archive` wrote below the mount point of an unmounted archive](bug-archive-below-unmounted-archive.md)
 - [The archive check ignored every link above a gap](bug-archive-check-stops-at-gap.md)
 - [`archive` could not free space on a full disk](bug-archive-fails-on-full-disk.md)
@@ -408,8 +412,11 @@ See [protocol versions](../protocol-versions.md).
 - [The loss of a node's only archived file counted as an unmounted archive](bug-shared-archive-only-file-unrepaired.md)
 - [Old disks fork the chain if their stores are slow](bug-slow-store-lets-old-disks-fork.md)
 - [Today's statement failed while the archives were unmounted](bug-statement-needs-old-archive.md)
+- [A segment was uploaded for ever if the store took over 10 s to answer](bug-store-buffered-upload-never-commits.md)
 - [The documented directory store is read-only under the shipped service file](bug-store-directory-read-only-in-service.md)
 - [A late checkpoint of the previous process stops the uploads](bug-store-late-checkpoint-stops-uploads.md)
+- [A bucket with a default Object Lock retention could not be used](bug-store-object-lock-refused.md)
+- [A node kept its old S3 key after a rotation](bug-store-rotated-credentials-ignored.md)
 - [After a recovery, a throttled store passes an old disk](bug-throttled-store-passes-old-disk.md)
 - [An unmounted archive made damaged result records count as repaired](bug-unmounted-archive-clears-damaged-results.md)
 - [A rebuild of the sequence index filled the disk while the archive was unmounted](bug-unmounted-archive-index-rebuild-fills-disk.md)
@@ -428,6 +435,7 @@ See [protocol versions](../protocol-versions.md).
 - [A damaged index entry was repaired only from a peer](bug-inner-index-entry-needs-peer.md)
 - [A damaged last index entry halted a ledger of one validator](bug-last-index-entry-halts-single-validator.md)
 - [A restarted validator serves no client for an eighth of its lease](bug-lease-renewal-after-restart.md)
+- [A lookup withheld a payment that a resending after its deadline had renewed](bug-lookup-after-deadline-renewal-is-withheld.md)
 - [A lost segment of results was repaired at 37 to 50 records a second](bug-lost-results-segment-slow-repair.md)
 - [With little free space, one corrupt batch stopped the rebuild of the feed index](bug-low-disk-feed-index-not-rebuilt.md)
 - [A rewrite of the manifest forgets which segments are compacted](bug-manifest-forgets-compacted-segments.md)
