@@ -31,12 +31,21 @@ impl StoreOwner {
         store: &RemoteStore,
         newest: Option<&Checkpoint>,
     ) -> Result<Option<Self>> {
-        let recorded: Option<Self> = store.read_replaceable_value(OBJECT_NAME)?;
+        let has_used_store = store.store_id.lock().is_some();
+        // A checkpoint identifies a validator, but no follower.
+        let is_writer =
+            self.member.is_some() && newest.is_some_and(|newest| newest.member == self.member);
+        let recorded: Option<Self> =
+            match store.read_with_retry(|| store.read_object(OBJECT_NAME, None))? {
+                Ok(contents) => store.decode_value(OBJECT_NAME, &contents)?,
+                Err(error) if error.is_corruption() || has_used_store || is_writer => None,
+                Err(error) => return Err(error),
+            };
         let other_member = match recorded {
             Some(owner) if owner.key == self.key => None,
             Some(owner) if owner.member.is_some() && owner.member == self.member => None,
             Some(owner) => Some(owner.member),
-            None if store.store_id.lock().is_some() => None,
+            None if has_used_store => None,
             None => (newest.map(|newest| newest.member)).filter(|member| *member != self.member),
         };
         match other_member {

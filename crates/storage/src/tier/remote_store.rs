@@ -295,15 +295,6 @@ impl RemoteStore {
         }
     }
 
-    /// Reads an object that is one Borsh value, as [`Self::read_replaceable`] does. Returns `None` if it is damaged
-    /// or missing.
-    pub fn read_replaceable_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
-        match self.read_replaceable(name, || self.read_object(name, None)) {
-            Err(error) if error.is_corruption() => Ok(None),
-            result => self.decode_value(name, &result?),
-        }
-    }
-
     pub fn read_by_digest(&self, name: &str, digest: Digest) -> Result<Bytes> {
         let contents = self.read_object(name, None)?;
         match hash_object(&contents) == digest {

@@ -264,6 +264,33 @@ fn only_the_owner_writes_to_a_store_or_restores_it() {
 }
 
 #[test]
+fn a_failed_read_of_the_owner_admits_no_other_node() {
+    let blocks = create_chain(0);
+    let [validator, follower] =
+        [Some(ValidatorIndex(0)), None].map(|member| create_owner(member, "node"));
+    for (owner, newcomer, is_accepted) in [
+        (follower, create_owner(None, "other"), false),
+        (validator, create_owner(None, "other"), false),
+        (validator, validator, true),
+    ] {
+        let store = Arc::<MemoryStore>::default();
+        Worker::start(&create_disk(&blocks[..4]), &store, owner)
+            .unwrap()
+            .run_rounds(20);
+        (store.unreadable_objects.lock()).insert("owner".to_owned(), ErrorKind::Other);
+        let objects = store.objects.lock().clone();
+        let report = Worker::start(&create_disk(&blocks), &store, newcomer)
+            .unwrap()
+            .run_rounds(20);
+        assert_eq!(
+            (report.failure.is_none(), *store.objects.lock() != objects),
+            (is_accepted, is_accepted),
+            "{owner:?} and {newcomer:?}"
+        );
+    }
+}
+
+#[test]
 fn a_validator_takes_over_copies_of_the_disk_and_the_store_of_a_follower() {
     let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());
     let disk = create_disk(&blocks[..8]);
