@@ -12,3 +12,4 @@
 
 **Cost.** Blocks above the suspect height still stay until the check ends, so the disk must hold those that are finalized during the refill.
 Evicting them too needs the height up to which the store's segments precede the recovery, which the manifest does not record.
+The expected failure `later_blocks_are_evicted_while_an_adopted_segment_awaits_its_repair` shows this. The fix to try: record that height in `adopted_height`, keep only the files with a record between the suspect height and it, and evict as usual.

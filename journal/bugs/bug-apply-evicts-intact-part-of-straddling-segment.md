@@ -3,7 +3,6 @@
 **Found by** a model that wrote none of the code.
 
 **Symptom.** An old disk had evicted the first blocks of a segment, and had the others. The store's copy of one of those was damaged. After `recovery apply`, the node deleted the only intact copy. No release had this bug.
-The tester's run with real processes passed, because a header file that was not yet deleted had the segment's first block. The test below shows the fault.
 
 **Cause.** The node read an adopted segment back only if the disk had its first header.
 

@@ -780,3 +780,32 @@ fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
         decision.agreed.height
     );
 }
+
+/// A known issue: the evicted height stays constant until every adopted segment is checked or repaired.
+#[test]
+#[should_panic(expected = "no later block is evicted with has_lost_segment = true")]
+fn later_blocks_are_evicted_while_an_adopted_segment_awaits_its_repair() {
+    let chain = create_chain(44);
+    for has_lost_segment in [false, true] {
+        let mut nodes = create_nodes(0);
+        nodes[1].write_blocks(&chain[1..=24], true);
+        nodes[0].write_blocks(&chain[1..=4], true);
+        nodes[0].seal_blocks(&chain[4], false);
+        let old_disk = nodes[0].files.disk.copy_disk(0);
+        nodes[0].write_blocks(&chain[5..=24], true);
+        nodes[0].seal_blocks(&chain[24], false);
+        nodes[0].files.disk = old_disk;
+        (nodes[0].store.objects.lock()).retain(|name, _| {
+            !(has_lost_segment && name.starts_with("log/") && parse_heights(name).contains(&12))
+        });
+        let (decision, _) =
+            decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+        nodes[0].apply_decision(&decision).unwrap();
+        nodes[0].write_blocks(&chain[25..], true);
+        nodes[0].seal_blocks(&chain[44], true);
+        assert!(
+            nodes[0].start_node().log.get_evicted_cursor().height > 24,
+            "no later block is evicted with has_lost_segment = {has_lost_segment}"
+        );
+    }
+}
