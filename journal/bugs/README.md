@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 103 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 83 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 85 |
 | [Input was misread](#input-was-misread) | 47 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 35 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 41 |
@@ -209,10 +209,12 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [After a stall, `pay` signed the wrong member](bug-stall-signs-wrong-member.md)
 - [A new statement leaves the pages of an earlier one beside it](bug-statement-keeps-page-of-earlier-run.md)
 - [A status request by UETR got the status of an incoming payment](bug-status-request-by-uetr-selects-incoming-payment.md)
+- [A status request about a settled return got the rejection of the bank's own one](bug-status-request-for-incoming-return-gets-own-void.md)
 - [A status request about a settled return got `NOOR` if it quoted the UETR](bug-status-request-for-return-with-uetr-is-not-received.md)
 - [A creditor bank's pacs.028 got the status of an unrelated payment](bug-status-request-ignores-instructed-agent.md)
 - [A status request about a lost payment got the status of an incoming one](bug-status-request-selects-incoming-payment.md)
 - [An `InstdAgt` hid the rejection of an invalid payment](bug-status-request-with-instructed-agent-hides-rejection.md)
+- [A status request about an incoming payment got the rejection of the bank's own one](bug-status-request-with-own-creditor-agent-gets-own-void.md)
 - [A status request about returns got the `ACSC` of payments](bug-status-request-with-two-groups-selects-payment.md)
 - [An outage of the object stores made the gateway reject a valid return](bug-store-outage-rejects-return.md)
 - [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)

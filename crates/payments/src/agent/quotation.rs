@@ -187,7 +187,6 @@ impl Agent<'_> {
     fn check_void_owner(self, inquiry: &Inquiry) -> Result<(), Mismatch> {
         let agents = &inquiry.reference.agents;
         let receivers = match inquiry.namespace {
-            IdNamespace::Payment if inquiry.owners.len() == 1 => &[][..],
             IdNamespace::Payment | IdNamespace::Recall => &agents.creditor,
             _ => &agents.debtor,
         };
@@ -202,6 +201,13 @@ impl Agent<'_> {
                 let mut members =
                     members.chain(name.and_then(|name| self.genesis.find_member(&name)));
                 members.next() == Some(self.member)
+            }
+            // The UETR may be that of a payment whose follow-up another bank has sent.
+            false
+                if quotes_original_uetr(&inquiry.reference, inquiry.namespace)
+                    && inquiry.reference.ids.uetr.is_some() =>
+            {
+                false
             }
             false => {
                 // A status request is about the bank's own transaction, unless that of its `InstdAgt` fits too.

@@ -145,6 +145,55 @@ fn a_status_request_with_an_instructed_agent_selects_an_own_void() {
     );
 }
 
+#[test]
+fn a_status_request_that_names_the_bank_as_creditor_agent_selects_no_own_void() {
+    let mut banks = Banks::new();
+    let invalid = Fields {
+        amount: "5.001".into(),
+        ..Fields::create_payment("T1")
+    };
+    assert_eq!(
+        banks.post_message(0, &invalid.format_transfer()),
+        "RJCT AM12"
+    );
+    let quotation = Fields {
+        transaction_id: "T1".into(),
+        creditor_agent: BICS[0].into(),
+        ..Fields::default()
+    };
+    let request = quotation.format_status_request("");
+    assert_eq!(banks.post_message(0, &request), "PDNG NARR");
+}
+
+#[test]
+fn a_status_request_about_a_follow_up_selects_no_own_void_by_an_unconfirmed_uetr() {
+    let mut banks = Banks::new();
+    let payment = Fields {
+        uetr: UETR.into(),
+        ..Fields::create_payment("T1")
+    };
+    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+    let invalid_return = payment.format_return("R1", "").replace(">1.00<", ">1.001<");
+    assert_eq!(banks.post_message(1, &invalid_return), "RJCT AM12");
+    let group = "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+    for (uetr, creditor_agent, expected) in [
+        ("", "", "RJCT AM12"),
+        (OTHER_UETR, "", "PDNG NARR"),
+        (UETR, BICS[1], "RJCT AM12"),
+    ] {
+        let quotation = Fields {
+            transaction_id: "R1".into(),
+            uetr: uetr.into(),
+            creditor_agent: creditor_agent.into(),
+            ..Fields::default()
+        };
+        let request = quotation
+            .format_status_request("")
+            .replace("<TxInf>", group);
+        assert_eq!(banks.post_message(1, &request), expected, "{request}");
+    }
+}
+
 /// A known issue: the incoming payment does not show its debtor's bank, so no quoted agent rules it out.
 #[test]
 #[should_panic(expected = "the onward payment is not selected")]
