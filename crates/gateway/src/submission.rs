@@ -351,10 +351,13 @@ impl Submission<'_> {
         let sender = &self.gateway.sender;
         match sender.look_up_current_claim(claim).await {
             Ok(None) => Ok(Finding::Absent),
-            Ok(Some(settled)) => Ok(Finding::Found(StoredPayment {
-                decision: sender.decide_stored_transaction(&settled),
-                receipt: settled.receipt,
-            })),
+            Ok(Some(settled)) => {
+                let decision = sender.decide_stored_transaction(&settled);
+                Ok(Finding::Found(StoredPayment::from_lookup(
+                    settled.receipt,
+                    decision,
+                )))
+            }
             Err(error) if error.is_outside_scope() => Ok(Finding::Foreign),
             Err(error) => Err(error.into()),
         }

@@ -341,7 +341,7 @@ fn apply_resolution<'a>(
     receipts.iter().find(is_own_resolution).unwrap_or(receipt)
 }
 
-fn find_void_reason(receipt: &SettlementReceipt) -> Option<ReasonCode> {
+pub(crate) fn find_void_reason(receipt: &SettlementReceipt) -> Option<ReasonCode> {
     match receipt.transaction.get_body().operation {
         Operation::Void { reason } => Some(reason),
         _ => receipt

@@ -4,6 +4,7 @@ use vatrena_payment_file::{MessageType, ReasonCode, Refusal};
 use vatrena_types::{Claim, Operation, Outcome, SettlementReceipt, Transaction, ValidatorIndex};
 
 use super::{Agent, Inquiry, Mismatch};
+use crate::status::find_void_reason;
 use crate::{Decision, Rejection, Status, Transfer};
 
 /// What the lookup of a claim, or the lookups of an inquiry, have shown.
@@ -51,6 +52,18 @@ pub struct StoredPayment {
 }
 
 impl StoredPayment {
+    /// `decision` is that of [`Decision::from_lookup`]. If it gives a cancellation the outcome of its holder, the
+    /// holder replaces `receipt`, so that a quotation is compared with the payment that has this outcome.
+    pub fn from_lookup(receipt: SettlementReceipt, decision: Decision) -> Self {
+        let has_holder_outcome = decision.status.is_own_outcome()
+            && find_void_reason(&receipt) == Some(vatrena_types::ReasonCode::CANCELLED);
+        let holder = decision.receipt.as_ref().filter(|_| has_holder_outcome);
+        Self {
+            receipt: holder.cloned().unwrap_or(receipt),
+            decision,
+        }
+    }
+
     /// A duplicate that has settled under other ids stands for that payment.
     pub fn into_holder(self) -> SettlementReceipt {
         let is_settled = self.decision.status == Status::Settled;

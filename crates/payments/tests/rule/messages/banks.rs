@@ -151,6 +151,18 @@ impl Banks {
         }
     }
 
+    /// Executes the `Void` that a client sends for `payment` after its deadline.
+    pub fn cancel_payment(&mut self, payment: &Payment) {
+        let reason = (vatrena_types::ReasonCode::CANCELLED, "");
+        let void = payment.sign_void(
+            payment.transfer.unwrap().payer,
+            reason,
+            self.create_attempt(),
+            &self.key,
+        );
+        self.execute_transaction(void.unwrap());
+    }
+
     /// Encrypts and executes `payment` without any check.
     pub fn submit_payment(&mut self, payment: &Payment) -> SettlementReceipt {
         let sealed = payment.replace_payload(PaymentDetails {

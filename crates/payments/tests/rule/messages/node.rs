@@ -253,9 +253,7 @@ impl Banks {
 
     pub fn find_payment(&self, claim: &Claim) -> Option<StoredPayment> {
         let (receipt, holders) = self.find_answer(claim)?;
-        Some(StoredPayment {
-            decision: Decision::from_lookup(&receipt, &holders, self.create_context(&receipt)),
-            receipt,
-        })
+        let decision = Decision::from_lookup(&receipt, &holders, self.create_context(&receipt));
+        Some(StoredPayment::from_lookup(receipt, decision))
     }
 }

@@ -41,6 +41,25 @@ fn a_request_that_may_mean_a_settled_holder_is_not_rejected_as_its_duplicate() {
 }
 
 #[test]
+fn a_request_is_compared_with_a_payment_whose_ids_a_cancellation_has_renewed() {
+    let mut banks = Banks::with_ledger(Some(1));
+    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+    let fields = Fields::create_payment("T1");
+    let payment = banks.plan_payment(0, &fields.format_transfer());
+    assert_eq!(banks.post_message(0, &fields.format_transfer()), "ACSC");
+    banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+    banks.cancel_payment(&payment);
+    banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+    let other = Fields {
+        amount: "7.00".into(),
+        ..fields.clone()
+    };
+    let statuses = [fields, other]
+        .map(|quotation| banks.post_message(0, &quotation.format_status_request("")));
+    assert_eq!(statuses, ["ACSC", "PDNG AM09"]);
+}
+
+#[test]
 fn a_resending_after_a_move_of_its_creditor_agent_does_not_reject_a_settled_payment() {
     let payment = Fields {
         creditor_agent: MOVED_BIC.into(),
