@@ -8,7 +8,7 @@ This index groups the records by cause. The groups are model-labelled, from each
 | Cause | Records |
 |---|---|
 | [Payment identity was inferred by the client](#payment-identity-was-inferred-by-the-client) | 103 |
-| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 85 |
+| [A status did not follow from a proof](#a-status-did-not-follow-from-a-proof) | 86 |
 | [Input was misread](#input-was-misread) | 47 |
 | [Data or programs of an earlier release were overlooked](#data-or-programs-of-an-earlier-release-were-overlooked) | 35 |
 | [The manual recovery kept or removed the wrong files](#the-manual-recovery-kept-or-removed-the-wrong-files) | 41 |
@@ -217,6 +217,7 @@ A client reported an outcome that no receipt showed, or never reached one. See [
 - [A status request about an incoming payment got the rejection of the bank's own one](bug-status-request-with-own-creditor-agent-gets-own-void.md)
 - [A status request about returns got the `ACSC` of payments](bug-status-request-with-two-groups-selects-payment.md)
 - [An outage of the object stores made the gateway reject a valid return](bug-store-outage-rejects-return.md)
+- [A failed read of `owner` lets a follower take another follower's store](bug-throttled-owner-admits-other-follower.md)
 - [After a BIC moved to another member, a settled transaction was reported as rejected](bug-transferred-bic-settled-reported-rjct.md)
 - [An undated payment matched any quoted date](bug-undated-holder-matches-any-date.md)
 - [The repetition of a settled payment with an added UETR was reported as expired](bug-until-final-expired-for-settled-id.md)
