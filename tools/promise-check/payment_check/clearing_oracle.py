@@ -265,10 +265,19 @@ class _PaymentCheck:
         is_recall = message_type is MessageType.RECALL
         receiver = transfer.creditor_bank if is_recall else transfer.debtor_bank
         statuses = collections.defaultdict[tuple[str, Item], set[str]](set)
-        for exchange in self._list_exchanges(message_type):
-            if exchange.bank in self._list_parties():
-                statuses[exchange.bank, exchange.request].add(exchange.status)
-        self._check_promise(all(len(item) == 1 for item in statuses.values()), "one status")
+        parties = self._list_parties()
+        exchanges = [item for item in self._list_exchanges(message_type) if item.bank in parties]
+        for exchange in exchanges:
+            statuses[exchange.bank, exchange.request].add(exchange.status)
+        # A lying node may disclose the proof that correct ones deny to a concurrent copy.
+        is_unchanged = all(
+            later.status == final.status
+            or (later.status == "PDNG" and later.start_time < final.end_time)
+            for final in exchanges
+            for later in exchanges
+            if final.status != "PDNG" and (later.bank, later.request) == (final.bank, final.request)
+        )
+        self._check_promise(is_unchanged, "one status")
         # The creditor's bank cannot read a payment that never reached it, so it has no proof.
         is_unreadable = not is_recall and not self._list_deliveries(MessageType.PAYMENT)
         is_final = all("PDNG" not in item for item in statuses.values())

@@ -39,6 +39,11 @@ def settle_every_return(record: ClearingRecord) -> None:
     record.exchanges += [replace(item, status="ACSC") for item in returns]
 
 
+def withdraw_return_status(record: ClearingRecord) -> None:
+    exchange = find_settlement(record, MessageType.RETURN)
+    record.exchanges.append(replace(exchange, status="PDNG", start_time=exchange.end_time))
+
+
 def deliver_twice(record: ClearingRecord) -> None:
     record.banks[BANK].inbox *= 2
 
@@ -74,6 +79,7 @@ def test_true_record_has_no_violation(clearing_record: ClearingRecord) -> None:
         (settle_other_payload, "content"),
         (remove_answers, "decision"),
         (settle_every_return, "return"),
+        (withdraw_return_status, "one status"),
         (deliver_twice, "delivery"),
         (alter_deliveries, "content"),
         (remove_partitions, "inbox"),
