@@ -82,6 +82,7 @@ def main() -> None:
     if not arguments.from_snapshot:
         for name in ("results", "snapshots", "feed-index", "sequence-index"):
             shutil.rmtree(arguments.directory / "data" / name, ignore_errors=True)
+        (arguments.directory / "data" / "verified-blocks").unlink(missing_ok=True)
     config = tomllib.loads((arguments.directory / "node.toml").read_text())
     command = [arguments.program, "node", "--dir", arguments.directory]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:

@@ -128,6 +128,7 @@ pub fn start_thread(
                 };
                 for checked in &batches {
                     report_forgeries(&bulk, &chunk.block, checked);
+                    (executor.shared.verified_blocks).add_batch(chunk.block.height, checked);
                 }
                 executor.execute_batches(&chunk.block, batches, &mut certified_outcomes);
             }

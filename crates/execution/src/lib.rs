@@ -38,6 +38,7 @@ mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod verified_blocks;
 mod volume;
 
 use std::{
@@ -68,7 +69,10 @@ pub use self::{
     resolutions::ReserveReader,
     settlements::{LookupError, Settlements},
 };
-use self::{executor::Backlog, snapshot::SnapshotVersions, state::CertifiedState};
+use self::{
+    executor::Backlog, snapshot::SnapshotVersions, state::CertifiedState,
+    verified_blocks::VerifiedBlocks,
+};
 
 /// The backlog bounds the items of the queues that follow the executor, and accounts for their heap
 /// memory. This capacity is far above that bound, so a full queue stops the node.
@@ -90,6 +94,7 @@ struct Shared {
     balance_samples: Option<balance_samples::SampleFile>,
     assertions: QueueSender<AssertionInput>,
     results: ResultStore,
+    verified_blocks: VerifiedBlocks,
     backlog: Backlog,
     is_snapshot_requested: AtomicBool,
     /// See [`Settlements::needs_result_records`].
@@ -181,6 +186,11 @@ pub fn start_threads(
         .ok(),
         assertions: assertions.sender,
         results,
+        verified_blocks: VerifiedBlocks::read_file(
+            &context.directory.get_verified_blocks_path(),
+            &context.log,
+            height,
+        ),
         backlog: Backlog::default(),
         is_snapshot_requested: AtomicBool::new(false),
         needs_result_records: AtomicBool::new(false),
@@ -210,6 +220,7 @@ pub fn start_threads(
     let chunks = reader::start_thread(context, &shared, height + 1)?;
     let snapshots = snapshot::start_thread(context, &shared)?;
     indexer::start_threads(context, &shared)?;
+    verified_blocks::start_thread(context, &shared)?;
     state::start_thread(
         context,
         &shared,

@@ -124,6 +124,7 @@ fn send_block(
         return Ok(false);
     };
     let claims = BlockClaims::from_header(&context.get_genesis(), &header);
+    let is_verified = shared.verified_blocks.is_block_valid(height);
     let (mut outcomes, mut sent_count) = (None, 0);
     let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
         let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());
@@ -149,7 +150,7 @@ fn send_block(
         });
         let chunk = Chunk {
             block: header.clone(),
-            signature_checks: workers.checker.start_checks(&batches),
+            signature_checks: workers.checker.start_checks(&batches, is_verified),
             batches,
             id_check,
             ends_block,

@@ -92,6 +92,11 @@ impl NodeDirectory {
         self.get_data_directory().join(SNAPSHOT_DIRECTORY)
     }
 
+    /// The file with the blocks whose signatures this node has verified.
+    pub fn get_verified_blocks_path(&self) -> PathBuf {
+        self.get_data_directory().join("verified-blocks")
+    }
+
     pub fn get_sequence_index_directory(&self) -> PathBuf {
         self.get_data_directory().join(SEQUENCE_INDEX_DIRECTORY)
     }

@@ -1,5 +1,7 @@
 //! Ordered transactions with invalid signatures.
 
+use std::fs;
+
 use vatrena_types::{Height, Outcome, PaymentDetails, Transaction, testing::parse_account};
 
 use super::{
@@ -85,12 +87,12 @@ fn forged_transaction_claims_nothing_and_moves_nothing_also_in_a_replay() {
     }
 }
 
-#[test]
-fn stored_result_does_not_replace_the_check_of_a_signature() {
+/// Returns a stopped cluster whose nodes have all taken a forgery for verified, so that a quorum has certified
+/// its settlement. Only a replay that verifies it again leaves the payer's balance unchanged.
+fn create_cluster_with_settled_forgery() -> Cluster {
     let mut cluster = Cluster::with_payment_ids(3, None);
     let forgery = forge_signature(&cluster.network.sign_payment("alice", 1, "bob", 1));
     cluster.append_block(vec![(0, vec![forgery])]);
-    // Every node skips the check, so a quorum certifies that the forgery has settled.
     cluster.marks_batches_verified = true;
     cluster.start_nodes(0..3);
     cluster.run_until_complete();
@@ -98,16 +100,48 @@ fn stored_result_does_not_replace_the_check_of_a_signature() {
     let outcomes = Vec::from_iter(block.unwrap().unwrap().iter_outcomes());
     assert_eq!(outcomes, [Outcome::Settled]);
     cluster.stop_nodes().unwrap();
-
     cluster.marks_batches_verified = false;
+    cluster
+}
+
+/// Starts node 0, and returns the payer's balance after the first block.
+fn replay_first_block(cluster: &mut Cluster) -> u64 {
     cluster.start_nodes([0]);
     cluster.run_until(|cluster| cluster.get_node(0).executed_height.get() == 1);
-    let settlements = &cluster.get_node(0).settlements;
-    let balance = settlements.read_ledger(|ledger| {
+    cluster.get_node(0).settlements.read_ledger(|ledger| {
         let (_, payer) = ledger.find_account(&parse_account("alice")).unwrap();
-        payer.balance
-    });
-    assert_eq!(balance as u64, OPENING_BALANCE);
+        payer.balance as u64
+    })
+}
+
+#[test]
+fn stored_result_does_not_replace_the_check_of_a_signature() {
+    let mut cluster = create_cluster_with_settled_forgery();
+    // The node now has what it would have after fetching the result from a peer.
+    fs::remove_file(cluster.get_directory(0).get_verified_blocks_path()).unwrap();
+    assert_eq!(replay_first_block(&mut cluster), OPENING_BALANCE);
     cluster.run_until(|cluster| cluster.get_node(0).supervisor.is_stopping());
     assert!(crate::is_divergence(&cluster.stop_nodes().unwrap_err()));
+}
+
+#[test]
+fn replay_does_not_repeat_the_own_check_of_a_signature() {
+    let mut cluster = create_cluster_with_settled_forgery();
+    assert_eq!(replay_first_block(&mut cluster), OPENING_BALANCE - 1);
+}
+
+#[test]
+fn verified_blocks_of_another_log_do_not_replace_the_check_of_a_signature() {
+    let mut other = Cluster::with_payment_ids(3, None);
+    let payment = other.network.sign_payment("alice", 1, "bob", 1);
+    other.append_block(vec![(0, vec![payment])]);
+    other.start_nodes(0..3);
+    other.run_until_complete();
+    other.stop_nodes().unwrap();
+
+    let mut cluster = create_cluster_with_settled_forgery();
+    let [source, destination] =
+        [&other, &cluster].map(|cluster| cluster.get_directory(0).get_verified_blocks_path());
+    fs::copy(source, destination).unwrap();
+    assert_eq!(replay_first_block(&mut cluster), OPENING_BALANCE);
 }
