@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use vatrena_api::ApiReport;
+use vatrena_consensus::IDLE_BLOCK_INTERVAL;
 use vatrena_runtime::QueueStatistics;
 use vatrena_types::{Digest, Height, PublicKey, ValidatorIndex};
 
@@ -238,14 +239,21 @@ impl StatusReport {
             .finalized
             .timestamp_ms
             .saturating_sub(self.executed.timestamp_ms);
-        wait_ms > timeout_ms || (wait_ms > 0 && lag_ms > timeout_ms && !self.is_entering_epoch)
+        wait_ms > timeout_ms || (wait_ms > 0 && lag_ms > timeout_ms && !self.is_at_start_of_log())
+    }
+
+    /// Returns whether every validator is still starting. The first lease of a new network follows its first
+    /// blocks, and an idle leader proposes this many within the progress timeout.
+    fn is_at_start_of_log(&self) -> bool {
+        let block_count = self.get_progress_timeout_ms() / IDLE_BLOCK_INTERVAL.as_millis() as u64;
+        self.is_entering_epoch || (1..=block_count).contains(&self.finalized.height.0)
     }
 
     /// Returns whether this node could help to certify a new payment's result now.
     pub fn can_certify_results(&self) -> bool {
         // A node whose index has a gap executes an id only after a quorum of others has certified it.
         let is_restoring = self.api.is_catching_up || self.index.missing_block_count > 0;
-        !self.is_lagging() && (!is_restoring || self.is_entering_epoch)
+        !self.is_lagging() && (!is_restoring || self.is_at_start_of_log())
     }
 
     /// Returns what the validator at `index`, which may be this one, reports about itself.

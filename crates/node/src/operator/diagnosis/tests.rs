@@ -511,3 +511,16 @@ fn control_link_that_delivers_nothing_is_reported_before_it_is_closed() {
     report.control.as_mut().unwrap().links[1].silence_ms = 2 * report.delta_ms + 1;
     assert_eq!([1, 2].map(|index| report.is_linked(index)), [false, true]);
 }
+
+#[test]
+fn first_blocks_of_a_network_are_no_lag() {
+    let mut report = create_report(4);
+    // The first lease follows the first result certificate, and the genesis state has no timestamp.
+    report.api.is_catching_up = true;
+    report.finalized.timestamp_ms = 1_800_000_000_000;
+    report.waits.execution_ms = 1;
+    for (height, expected) in [(1, true), (4, true), (5, false)] {
+        report.finalized.height = vatrena_types::Height(height);
+        assert_eq!(report.can_certify_results(), expected, "height {height}");
+    }
+}
