@@ -8,6 +8,7 @@ use std::time::Duration;
 use vatrena_types::{Digest, PublicKey, SecretKey};
 
 use crate::budget::ReceiveLimit;
+use crate::flow_relay::FlowRelay;
 use crate::frame::{MAX_BULK_FRAME_BYTES, PRIORITY_COUNT};
 use crate::tls::Identity;
 use crate::usage::UsageMeter;
@@ -100,6 +101,8 @@ pub struct MeshConfig {
     pub receive_limit: Option<ReceiveLimit>,
     /// Counts the frame bytes of this mesh, and has the budget that handshakes and bulk frames share with clients.
     pub usage_meter: UsageMeter,
+    /// Shared by the two meshes of a validator. Without it, grants travel only on the bulk plane.
+    pub flow_relay: Option<FlowRelay>,
     /// Time from the TCP connection to the end of authentication.
     pub handshake_timeout: Duration,
     /// A probe accompanies the first write after this interval, or is sent alone after twice
@@ -116,7 +119,7 @@ pub struct MeshConfig {
 }
 
 /// A release keeps the highest version of its predecessor, so that the two can connect.
-const TRANSPORT_VERSIONS: RangeInclusive<u8> = 1..=1;
+const TRANSPORT_VERSIONS: RangeInclusive<u8> = 1..=2;
 /// Expedited Forwarding (RFC 3246).
 const CONTROL_DSCP: u8 = 46;
 /// [`MeshConfig::turn_budget_bytes`] of the control plane.
@@ -159,6 +162,7 @@ impl MeshConfig {
             max_excess_input_bytes: 2 << 20,
             receive_limit: None,
             usage_meter: UsageMeter::default(),
+            flow_relay: None,
             handshake_timeout: Duration::from_secs(30),
             probe_interval: Duration::from_millis(500),
             idle_timeout: Duration::from_secs(15),

@@ -23,6 +23,7 @@ mod connection;
 mod connector;
 mod decoder;
 mod error;
+mod flow_relay;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -52,6 +53,7 @@ pub use config::{
     CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, MeshConfig, PeerConfig, Plane,
 };
 pub use error::{BindError, SendError};
+pub use flow_relay::FlowRelay;
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
 pub use link_budget::{

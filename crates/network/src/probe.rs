@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use crate::clock::Clock;
+use crate::frame::PRIORITY_COUNT;
 use crate::grant::FlowReport;
 use crate::rate_control::{DelaySample, QueueingDelay};
 
@@ -20,7 +21,8 @@ const MAX_DRIFT_PPM: i128 = 200;
 /// Probes that are answered at once, so that a new connection has an estimate after one round trip.
 const IMMEDIATE_REPLY_COUNT: u32 = 2;
 
-/// Little-endian: four times of 64 bits, and two tags, three grants and the backlog flags of 32.
+/// Little-endian: four times of 64 bits, and two tags, three grants and a last word of 32. That word has
+/// the backlog flags in its lowest bits, and the report's timestamp above them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Probe {
     sent_at_us: u64,
@@ -51,7 +53,9 @@ impl Probe {
             })
         });
         let flags = (self.flow.has_backlog.into_iter().rev())
-            .fold(0, |flags, flag| flags << 1 | u32::from(flag));
+            .fold(self.flow.timestamp_ms, |flags, flag| {
+                flags << 1 | u32::from(flag)
+            });
         let words = [self.tag, self.echo_tag, total, repair, catch_up, flags];
         let mut bytes = [0; PROBE_BYTES];
         let (time_bytes, word_bytes) = bytes.split_at_mut(size_of_val(&times));
@@ -75,6 +79,7 @@ impl Probe {
             flow: FlowReport {
                 grant: std::array::from_fn(get_grant),
                 has_backlog: std::array::from_fn(|index| get_word(5) >> index & 1 == 1),
+                timestamp_ms: get_word(5) >> PRIORITY_COUNT,
             },
         }
     }
@@ -309,6 +314,7 @@ mod tests {
         let flow = FlowReport {
             grant: [None, Some(5 << 30), Some(1 << 10)],
             has_backlog: [true, true, false],
+            timestamp_ms: (1 << 29) - 2,
         };
         let probe = Prober::default().create_probe(now, Clock::new(now), flow);
         assert_eq!(Probe::decode(probe.encode()), probe);

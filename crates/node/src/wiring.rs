@@ -12,7 +12,7 @@ use vatrena_api::{
 use vatrena_execution::{
     AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues, Settlements,
 };
-use vatrena_network::{LinkBudget, UsageMeter};
+use vatrena_network::{FlowRelay, LinkBudget, UsageMeter};
 use vatrena_replica::Membership;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, SharedWatch, Supervisor, watch::create_watch};
 use vatrena_storage::{BatchWriter, DiskBudget, FinalizedLog, LogGap, Recovered};
@@ -127,6 +127,7 @@ pub(crate) fn start_subsystems(
         status.clone(),
     )?;
     let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
+    let flow_relay = FlowRelay::default();
 
     let planned_stop = PlannedStop {
         drain: Arc::default(),
@@ -183,6 +184,7 @@ pub(crate) fn start_subsystems(
         },
         finality: finality.clone(),
         bulk_usage: bulk_usage.clone(),
+        flow_relay: flow_relay.clone(),
         waker: Arc::default(),
         status: status.clone(),
     };
@@ -228,6 +230,7 @@ pub(crate) fn start_subsystems(
             connected_count: connected_count_writer,
             round_trip: round_trip_writer,
             usage: bulk_usage,
+            flow_relay,
         },
         (stores.batch_writer, stores.recovered),
         hooks.bulk,

@@ -145,9 +145,9 @@ impl Mesh {
     fn install_connection(&mut self, stream: Authenticated, now: Instant) {
         let peer = stream.peer;
         self.connection_limiters[peer].consume_tokens(self.shared.clock.get_elapsed(now), 1);
-        let alpn_name = stream.tls.alpn_protocol();
-        self.peers[peer].statistics.transport_version = alpn_name.and_then(<[u8]>::last).copied();
-        self.peers[peer].connection = Some(Connection::new(stream, now, &self.shared));
+        let connection = Connection::new(stream, now, &self.shared);
+        self.peers[peer].statistics.transport_version = Some(connection.transport_version);
+        self.peers[peer].connection = Some(connection);
         self.is_allocation_due = true;
         self.peers[peer].statistics.connection_count += 1;
         self.pending_events.push(Event::Connected(peer));

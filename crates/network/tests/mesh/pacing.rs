@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use vatrena_network::{Event, Priority};
+use vatrena_network::{Event, FlowRelay, Plane, Priority};
 
 use crate::support::*;
 
@@ -107,4 +107,55 @@ fn flooding_peer_leaves_another_its_equal_share_of_the_ingress() {
     let max_bytes = (start.elapsed() + Duration::from_millis(250)).as_secs_f64() * 4.0 * MIB as f64;
     let new_bytes = get_sent_bytes(&nodes[1], 0) - flooded_bytes;
     assert!((new_bytes as f64) < max_bytes, "{new_bytes}");
+}
+
+/// Returns the bulk meshes of `count` validators, followed by their control meshes.
+fn start_validators(count: usize, max_version: u8, ingress_rate: u64) -> Vec<Node> {
+    let relays: Vec<_> = (0..count).map(|_| FlowRelay::default()).collect();
+    let start_plane = |plane| {
+        let mut nodes = start_nodes(count, |index, config, _| {
+            config.plane = plane;
+            config.transport_versions = 1..=if index == 0 { max_version } else { 2 };
+            config.flow_relay = Some(relays[index].clone());
+            config.probe_interval = Duration::from_millis(20);
+        });
+        if plane == Plane::Bulk {
+            nodes[0].mesh.set_ingress_rates([Some(ingress_rate); 3]);
+        }
+        wait_until_connected(&mut nodes);
+        nodes
+    };
+    [Plane::Bulk, Plane::Control]
+        .into_iter()
+        .flat_map(start_plane)
+        .collect()
+}
+
+#[test]
+fn grant_overtakes_a_delayed_bulk_connection() {
+    let mut nodes = start_validators(2, 2, 0);
+    assert_eq!(nodes[1].mesh.get_transport_version(0), Some(2));
+    nodes[1].mesh.set_receive_paused(0, true);
+    nodes[0].mesh.set_ingress_rates([Some(64 * MIB); 3]);
+    let flows = [(1, 0, Priority::Live)];
+    saturate_until(&mut nodes, &flows, |nodes| {
+        get_sent_bytes(&nodes[1], 0) > 8 * MIB
+    });
+}
+
+#[test]
+fn grant_stays_on_the_bulk_connection_under_transport_version_1() {
+    let mut nodes = start_validators(2, 1, 0);
+    assert_eq!(nodes[1].mesh.get_transport_version(0), Some(1));
+    nodes[1].mesh.set_receive_paused(0, true);
+    nodes[0].mesh.set_ingress_rates([Some(64 * MIB); 3]);
+    let (flows, start) = ([(1, 0, Priority::Live)], Instant::now());
+    saturate_until(&mut nodes, &flows, |_| {
+        start.elapsed() > Duration::from_millis(300)
+    });
+    assert!(get_sent_bytes(&nodes[1], 0) < MIB);
+    nodes[1].mesh.set_receive_paused(0, false);
+    saturate_until(&mut nodes, &flows, |nodes| {
+        get_sent_bytes(&nodes[1], 0) > 8 * MIB
+    });
 }

@@ -123,6 +123,7 @@ fn create_mesh_config(
     let network_id = committee.derive_peer_network_id(committee.get_chain_id());
     MeshConfig {
         usage_meter: watches.usage.clone(),
+        flow_relay: Some(watches.flow_relay.clone()),
         wake_interval: context.config.get_wake_interval(&membership.genesis),
         ..MeshConfig::new_bulk(
             network_id,

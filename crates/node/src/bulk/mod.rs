@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use vatrena_api::OwnLane;
-use vatrena_network::{BulkShares, UsageMeter};
+use vatrena_network::{BulkShares, FlowRelay, UsageMeter};
 use vatrena_replica::{
     Membership,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput, PeerEvent},
@@ -63,6 +63,7 @@ pub(crate) struct BulkWatches {
     pub connected_count: WatchWriter<ConnectedValidatorCount>,
     pub round_trip: WatchWriter<BulkRoundTripMicros>,
     pub usage: UsageMeter,
+    pub flow_relay: FlowRelay,
 }
 
 impl BulkContext {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use vatrena_network::{BulkShares, UsageMeter, Waker};
+use vatrena_network::{BulkShares, FlowRelay, UsageMeter, Waker};
 use vatrena_replica::{
     Membership,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
@@ -29,6 +29,7 @@ pub(crate) struct ControlContext {
     pub finalized_height: WatchReader<FinalizedHeight>,
     pub finality: Arc<FinalityPublisher>,
     pub bulk_usage: UsageMeter,
+    pub flow_relay: FlowRelay,
     /// That of the latest mesh. The senders of `queues.control` call it.
     pub waker: Arc<Mutex<Option<Waker>>>,
     pub status: Arc<Status>,

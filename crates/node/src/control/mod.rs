@@ -138,6 +138,7 @@ fn create_mesh_config(context: &ControlContext, membership: &Membership) -> Mesh
         .collect();
     config.wake_interval = context.config.get_wake_interval(genesis);
     config.usage_meter = UsageMeter::with_link_budget(context.bulk_usage.get_link_budget().clone());
+    config.flow_relay = Some(context.flow_relay.clone());
     config
 }
 
