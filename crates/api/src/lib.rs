@@ -5,7 +5,7 @@
 //! api-N  ------------>  ingress  ---------------------------->  commits  ----------->  settlements
 //!  ^ |                     | refusals, replays                     | commit proofs          | settlement proofs
 //!  +-|---------------------+---------------------------------------+------------------------+
-//!    +-- reads, in turns --> api-read-N            api-monitor: revocations, quotas, disk
+//!    +-- reads, in turns --> api-read-N, api-store-N   api-monitor: revocations, quotas, disk
 //! ```
 //!
 //! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
@@ -59,7 +59,7 @@ use crate::{
         ingress_queue::IngressQueue,
         log_permits::LogPermits,
         own_batches::{CommittedBatches, SealedBatches},
-        read_pool::ReadPool,
+        read_pool::{ReadPool, ReadTier},
         recent_blocks::RecentBlocks,
         session::CertificateGroups,
     },
@@ -132,10 +132,18 @@ pub fn start_threads(
     for index in 0..READ_THREADS_PER_SHARD * config.api_threads {
         spawn_thread(&format!("api-read-{index}"), |api| {
             while !api.context.supervisor.is_stopping() {
-                api.read_pool.run_next_read(api);
+                api.read_pool.run_next_read(ReadTier::Local, api);
             }
             Ok(())
         })?;
+        if context.log.get_sealed_log().is_some() {
+            spawn_thread(&format!("api-store-{index}"), |api| {
+                while !api.context.supervisor.is_stopping() {
+                    api.read_pool.run_next_read(ReadTier::Store, api);
+                }
+                Ok(())
+            })?;
+        }
     }
     if membership.member.is_some() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;

@@ -19,7 +19,7 @@ use vatrena_replica::{
 use vatrena_runtime::{
     QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, stages::Stage,
 };
-use vatrena_storage::{FinalizedLog, ResultStore, StorageError};
+use vatrena_storage::{Deferral, FinalizedLog, ResultStore, StorageError, spawn_log_server};
 use vatrena_types::{Batch, BlockHeader, Height, PeerIndex, ValidatorIndex};
 
 use crate::{ExecutionContext, ExecutionQueues, Shared, state::StateInput};
@@ -86,13 +86,25 @@ pub fn start_threads(
 ) -> Result<()> {
     let mut membership = context.membership.clone();
     let config = Config::from(&*membership.take_value());
-    let (request_sender, requests) = context
-        .supervisor
-        .create_queue("result_requests", REQUEST_QUEUE_BYTES);
-    let (server_shared, bulk) = (shared.clone(), queues.bulk.clone());
-    context.spawn_thread("result-server", move |context| {
-        run_server(context, &server_shared.results, &requests, &bulk)
-    })?;
+    let (server_context, server_shared, bulk) =
+        (context.clone(), shared.clone(), queues.bulk.clone());
+    let request_sender = spawn_log_server(
+        (&context.supervisor, &context.log),
+        [
+            ("result-server", "result_requests"),
+            ("store-results", "evicted_result_requests"),
+        ],
+        REQUEST_QUEUE_BYTES,
+        move |requests, deferral| {
+            run_server(
+                &server_context,
+                &server_shared.results,
+                requests,
+                deferral,
+                &bulk,
+            )
+        },
+    )?;
     let mut thread = CertifierThread {
         shared: shared.clone(),
         membership,
@@ -220,6 +232,7 @@ fn run_server(
     context: &ExecutionContext,
     results: &ResultStore,
     requests: &QueueReceiver<(PeerIndex, Request)>,
+    deferral: &Deferral<(PeerIndex, Request)>,
     bulk: &QueueSender<BulkInput>,
 ) -> Result<()> {
     let mut server = ResultServer::default();
@@ -233,8 +246,13 @@ fn run_server(
         {
             server.handle_request(peer, request);
         }
-        if let Some(input) = server.serve_request(&StoredRecords(results))? {
-            push_bulk(bulk, input);
+        if let Some((peer, request)) = server.pop_request()
+            && let Some(response) = deferral.read_or_defer(
+                || request.create_response(peer, &StoredRecords(results)),
+                || ((peer, request.clone()), request.get_heap_bytes()),
+            )
+        {
+            push_bulk(bulk, response?);
         }
     }
     Ok(())

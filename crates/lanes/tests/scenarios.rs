@@ -8,9 +8,9 @@ use bytes::Bytes;
 use cluster::Cluster;
 use proptest::prelude::*;
 use vatrena_lanes::{
-    BatchRange, Cause, Input, LANE_QUOTA_BYTES, Message, Ticket, get_quota_charge,
+    Action, BatchRange, Cause, Input, LANE_QUOTA_BYTES, Message, Ticket, get_quota_charge,
 };
-use vatrena_types::{Batch, PeerIndex, ValidatorIndex};
+use vatrena_types::{Batch, BatchId, PeerIndex, ValidatorIndex};
 
 fn corrupt_body(bytes: &Bytes) -> Bytes {
     let mut altered = bytes.to_vec();
@@ -424,4 +424,29 @@ fn small_ancestors_are_fetched_in_long_ranges_before_the_lane_has_an_ordered_bat
     cluster.run_for_ms(3_000);
     assert_eq!(cluster.count_holders(tip), 4);
     assert!(fetch_count.get() <= 4, "{} requests", fetch_count.get());
+}
+
+#[test]
+fn unfinished_reads_of_evicted_batches_delay_no_read_of_a_local_one() {
+    let mut cluster = Cluster::new(4);
+    let evicted_tip = cluster.append_chain(0, None, 1, 1);
+    let local_tip = cluster.append_chain(0, Some(evicted_tip), 1, 1);
+    cluster.finalize_tips(&[local_tip]);
+    cluster.run_for_ms(500);
+    let (now, machine) = (cluster.now, &mut cluster.nodes[0].machine);
+    machine.set_evicted_heights(vec![evicted_tip.height, 0, 0, 0]);
+    let mut count_reads = |peer, tip: BatchId, range_count| {
+        let first_height = tip.height;
+        let range = BatchRange { tip, first_height };
+        let message = Message::Fetch {
+            ranges: Vec::from_iter((1..=range_count).map(|index| (Ticket(index), range))),
+            is_urgent: false,
+        };
+        machine.handle_input(now, Input::Message(PeerIndex(peer), message));
+        machine.handle_timers(now);
+        let actions = std::iter::from_fn(|| machine.poll_action());
+        (actions.filter(|action| matches!(action, Action::Read(_)))).count()
+    };
+    assert_eq!(count_reads(1, evicted_tip, 32), 8);
+    assert_eq!(count_reads(2, local_tip, 1), 1);
 }

@@ -4,7 +4,11 @@
 //! |---|---|
 //! | `chain` | Runs [`HeaderSync`] |
 //! | `chain-server` | Reads and encodes the blocks that peers ask for |
+//! | `store-headers` | The same, for the requests that need the object store |
+//! | `store-compare` | Reads the evicted blocks with which `chain` compares a response |
 //! | `chain-fsync` | Syncs the store, and then tells consensus which headers its log can drop |
+
+mod prefetch;
 
 use std::{
     collections::BTreeSet,
@@ -22,9 +26,12 @@ use vatrena_replica::{
     routing::{BulkInput, ChainInput, ControlInput, HeapSize},
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, SharedWatch, Supervisor};
-use vatrena_storage::{BlockStore, FinalizedLog, NodeDirectory, StorageError};
+use vatrena_storage::{
+    BlockStore, Deferral, FinalizedLog, NodeDirectory, StorageError, spawn_log_server,
+};
 use vatrena_types::{FinalizedBlock, Height, HeightSet, PeerIndex};
 
+use self::prefetch::PrefetchedHeaders;
 use crate::{finality::FinalityPublisher, fork::record_fork};
 
 const SMALL_QUEUE_BYTES: usize = 1 << 20;
@@ -74,6 +81,10 @@ impl HeaderStore for StoredHeaders {
         self.0.get_height_store().get_evicted_height()
     }
 
+    fn get_evicted_lane_heights(&self) -> Vec<u64> {
+        self.0.get_height_store().get_evicted_cursor().lane_heights
+    }
+
     fn get_contiguous_height(&self) -> Height {
         self.0.get_contiguous_height()
     }
@@ -95,7 +106,7 @@ struct ChainThread {
     finality: Arc<FinalityPublisher>,
 }
 
-/// Starts the three threads. Only a follower uses `finality`; on a validator, consensus does.
+/// Starts the threads. Only a follower uses `finality`; on a validator, consensus does.
 pub(crate) fn start_threads(
     context: ChainContext,
     queues: ChainQueues,
@@ -103,12 +114,7 @@ pub(crate) fn start_threads(
 ) -> Result<()> {
     let supervisor = context.supervisor.clone();
     let context = Arc::new(context);
-    let (server, requests) = supervisor.create_queue("header_requests", SMALL_QUEUE_BYTES);
-    let (server_context, bulk) = (context.clone(), queues.bulk.clone());
-    supervisor.spawn_thread("chain-server", move |_| {
-        run_server(&server_context, &requests, &bulk);
-        Ok(())
-    })?;
+    let server = start_server(&context, queues.bulk.clone())?;
     let (syncer, syncs) = supervisor.create_queue("header_syncs", SMALL_QUEUE_BYTES);
     let (store, control) = (
         context.log.get_block_store().clone(),
@@ -133,7 +139,7 @@ impl ChainThread {
             supervisor, log, ..
         } = &*self.context;
         let mut updates = self.context.membership.clone();
-        let mut store = StoredHeaders(log.get_block_store().clone());
+        let mut store = PrefetchedHeaders::start_thread(supervisor, log)?;
         let origin = Instant::now();
         let mut machine = {
             let Membership {
@@ -159,7 +165,10 @@ impl ChainThread {
             if let Some(membership) = updates.take_update() {
                 machine.enter_epoch(&membership);
             }
-            if let Some(input) = input {
+            if let Some(input) = input.and_then(|input| store.defer_input(&machine, input)) {
+                machine.handle_input(origin.elapsed(), input, &mut store)?;
+            }
+            if let Some(input) = store.pop_prefetched_input() {
                 machine.handle_input(origin.elapsed(), input, &mut store)?;
             }
             machine.handle_timers(origin.elapsed(), &store);
@@ -167,7 +176,7 @@ impl ChainThread {
                 self.perform_action(action)?;
             }
         }
-        Ok(store.0.sync_blocks()?)
+        Ok(log.get_block_store().sync_blocks()?)
     }
 
     fn perform_action(&self, action: Action) -> Result<()> {
@@ -191,9 +200,28 @@ impl ChainThread {
     }
 }
 
+/// Returns the queue of the peers' requests.
+fn start_server(
+    context: &Arc<ChainContext>,
+    bulk: QueueSender<BulkInput>,
+) -> Result<QueueSender<(PeerIndex, Request)>> {
+    let names = [
+        ("chain-server", "header_requests"),
+        ("store-headers", "evicted_header_requests"),
+    ];
+    let server_context = context.clone();
+    let serve_requests = move |requests: &_, deferral: &_| {
+        run_server(&server_context, requests, deferral, &bulk);
+        Ok(())
+    };
+    let node = (&context.supervisor, &*context.log);
+    spawn_log_server(node, names, SMALL_QUEUE_BYTES, serve_requests)
+}
+
 fn run_server(
     context: &ChainContext,
     requests: &QueueReceiver<(PeerIndex, Request)>,
+    deferral: &Deferral<(PeerIndex, Request)>,
     bulk: &QueueSender<BulkInput>,
 ) {
     let store = StoredHeaders(context.log.get_block_store().clone());
@@ -215,9 +243,11 @@ fn run_server(
             server.handle_request(now, peer, request);
         }
         let assembled_height = context.log.get_assembled_height();
-        for (peer, response) in
-            server.poll_responses(now, assembled_height, |height| store.get_block(height))
-        {
+        let read_blocks = |peer, request, heights| {
+            let blocks = Height::iter_range(heights).filter_map(|height| store.get_block(height));
+            deferral.read_or_defer(|| blocks.collect(), || ((peer, request), 0))
+        };
+        for (peer, response) in server.poll_with_reader(now, assembled_height, read_blocks) {
             push_bulk(bulk, response.address_to(peer));
         }
     }

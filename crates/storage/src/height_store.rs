@@ -24,7 +24,7 @@ use crate::record_log::{
 };
 use crate::recovery::Cut;
 use crate::segment_store::SegmentStore;
-use crate::{CHECKPOINT_FILE, DirectReader, SealedLog, SegmentMonitor};
+use crate::{CHECKPOINT_FILE, DirectReader, LogCursor, SealedLog, SegmentMonitor};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -260,6 +260,11 @@ impl HeightStore {
     /// Returns the height up to which only the object store need have the values.
     pub fn get_evicted_height(&self) -> Height {
         self.reader.segments.manifest.get_state().evicted.height
+    }
+
+    /// Returns the last block that only the object store need have.
+    pub fn get_evicted_cursor(&self) -> LogCursor {
+        self.reader.segments.get_evicted_cursor()
     }
 
     /// Takes note of an eviction that another store has committed.

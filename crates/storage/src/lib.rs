@@ -88,9 +88,10 @@ pub use segment::MAX_RECORD_BYTES;
 pub use segment_monitor::{SegmentMonitor, SegmentReport};
 pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
 pub use tier::{
-    ObjectClient, PutMode, RestoreSummary, SealedLog, StoreFork, StoreInspection, StoreOwner,
-    TierConfig, TierReport, TierWorker, UnreadableBlocks, initialize_store, inspect_store,
-    list_missing_segments, restore_node,
+    Deferral, ObjectClient, PutMode, RestoreSummary, SealedLog, ServerNames, StoreFork,
+    StoreInspection, StoreOwner, TierConfig, TierReport, TierWorker, UnreadableBlocks,
+    initialize_store, inspect_store, list_missing_segments, restore_node, spawn_log_server,
+    try_read_locally,
 };
 pub use wal::Wal;
 

@@ -19,6 +19,7 @@ use crate::record_table::append_entries;
 use crate::recovery::{Cut, finish_recoveries};
 use crate::segment::{Extent, Marker, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::tier::FileSummary;
+use crate::tier::is_read_deferred;
 use crate::{
     LogCursor, RecordKey, SEGMENT_DIRECTORY, SealedLog, archive, create_directory, migration,
     sync_directory,
@@ -110,8 +111,10 @@ impl SegmentStore {
             .get()
             .filter(|sealed_log| sealed_log.contains_record(key))
         {
-            Some(sealed_log) if self.is_evicted(key) => sealed_log.read_record(key),
-            Some(sealed_log) => sealed_log.read_record(key).or(Err(local_error)),
+            Some(sealed_log) => match sealed_log.read_record(key) {
+                Err(_) if !self.is_evicted(key) && !is_read_deferred() => Err(local_error),
+                result => result,
+            },
             None if self.is_evicted(key) => Err(StorageError::StoreUnavailable {
                 location: format!("of {}", self.manifest.get_data_directory().display()),
                 cause: "node.toml has no table [store]; a copy of another node's data/ needs a copy of that node's store".to_owned(),

@@ -4,6 +4,7 @@
 mod archive;
 mod disk;
 mod memory_store;
+mod restored_log;
 
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use vatrena_runtime::ports::PortReservation;
 pub use self::archive::{archive_segment, list_closed_segments};
 pub use self::disk::MemoryDisk;
 pub use self::memory_store::MemoryStore;
+pub use self::restored_log::create_restored_log;
 
 /// Bounds a hung test. It asserts nothing about speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

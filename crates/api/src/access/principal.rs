@@ -30,6 +30,8 @@ pub(crate) struct Member {
     pub active_count: AtomicUsize,
     pub absence_permits: AssertionPermits,
     pub feed_permits: AssertionPermits,
+    /// For the pages that start in an evicted block, which hold their permits while they wait for the object store.
+    pub evicted_feed_permits: AssertionPermits,
     pub head_permits: AssertionPermits,
     pub(super) quota: SubmitterQuota,
     pub(super) window_exemptions: Mutex<Exemptions>,

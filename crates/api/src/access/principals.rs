@@ -138,6 +138,7 @@ impl Principals {
                 active_count: 0.into(),
                 absence_permits: AssertionPermits::default(),
                 feed_permits: AssertionPermits::default(),
+                evicted_feed_permits: AssertionPermits::default(),
                 head_permits: AssertionPermits::default(),
                 quota: SubmitterQuota::create_for_member(member_count),
                 window_exemptions: Exemptions::create_for_windows().into(),

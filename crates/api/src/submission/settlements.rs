@@ -116,6 +116,7 @@ fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: Committ
 }
 
 /// A stored transaction whose answer depends on earlier ones. Its ticket bounds the queued lookups.
+#[derive(Clone)]
 enum Lookup {
     NoEffect(Transaction, Outcome),
     Duplicate(SettlementReceipt),

@@ -1,4 +1,4 @@
-//! The limits of a node whose store is slow or down, or whose index has a volume of its own.
+//! The limits of a node whose store is down, or whose index has a volume of its own.
 
 use std::fs;
 use std::path::Path;
@@ -9,7 +9,7 @@ use vatrena_node::operator::FindingCode;
 use vatrena_node::store::StoreConfig;
 
 use crate::harness::{Process, cluster::Cluster, wait_until};
-use crate::{FIRST, configure_stores, initialize_stores, pay_until_evicted, wait_for_finding};
+use crate::{FIRST, configure_stores, initialize_stores, wait_for_finding};
 
 fn create_with_directories(validator_count: u16) -> Cluster {
     let cluster = Cluster::create_stopped(validator_count);
@@ -32,44 +32,6 @@ fn measure_tree_bytes(path: &Path) -> u64 {
         Err(_) => (path.metadata()).map_or(0, |metadata| {
             512 * std::os::unix::fs::MetadataExt::blocks(&metadata)
         }),
-    }
-}
-
-#[test]
-#[should_panic(expected = "a balance has waited for the lookups of an evicted payment")]
-fn lookups_that_wait_for_the_store_delay_no_balance() {
-    const LOOKUP_COUNT: usize = 8;
-    let mut cluster = create_with_directories(1);
-    cluster.edit_config(FIRST, |config| {
-        (config.api_threads, config.batch_cache_mib) = (1, 1);
-    });
-    cluster.start_validators();
-    cluster
-        .run_command("pay --from alice --to bob --amount 1 --reference RENT")
-        .assert_exit(0);
-    pay_until_evicted(&mut cluster);
-    // Opening a FIFO blocks, so each read of a sealed segment takes the store's timeout of 10 s.
-    for path in cluster.list_files("store-validator-0/log/000000") {
-        if path.extension() == Some("segment".as_ref()) {
-            fs::remove_file(&path).unwrap();
-            assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
-        }
-    }
-    let mut answered_at = Instant::now();
-    let mut lookups = [(); LOOKUP_COUNT].map(|()| {
-        let arguments = "lookup --payer alice --reference RENT --timeout 15";
-        Process::spawn_command(&cluster.get_path(""), arguments)
-    });
-    while lookups.iter_mut().any(Process::is_running) {
-        let output = cluster.run_command("balance bob --timeout 3");
-        // The interval includes any pause of this process, which could otherwise hide the delay.
-        let interval = std::mem::replace(&mut answered_at, Instant::now()).elapsed();
-        assert!(
-            interval < Duration::from_secs(3),
-            "a balance has waited for the lookups of an evicted payment: {interval:?}, {}",
-            output.stderr
-        );
-        output.assert_exit(0);
     }
 }
 

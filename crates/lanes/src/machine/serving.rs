@@ -206,9 +206,16 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
+    /// Sets the height of each lane up to which a read of a batch waits for the object store.
+    pub fn set_evicted_heights(&mut self, lane_heights: Vec<u64>) {
+        self.evicted_heights = lane_heights;
+    }
+
     /// Returns the class in which a request starts. The uplink moves it on if it does not qualify.
     fn select_first_class(&self, id: BatchId, is_urgent: bool) -> Class {
-        if !is_urgent {
+        if self.evicted_heights.get(usize::from(id.lane)) >= Some(&id.height) {
+            Class::Evicted
+        } else if !is_urgent {
             Class::Spare
         } else if self.config.get_own_lane() == Some(id.lane) && id.height > self.own_entry.height {
             Class::OwnLane

@@ -100,12 +100,19 @@ pub(crate) fn start_threads(
     start_execution: impl FnOnce() -> Result<Settlements> + Send + 'static,
 ) -> Result<()> {
     let (supervisor, context) = (context.supervisor.clone(), Arc::new(context));
-    let (server, requests) = supervisor.create_queue("transfer_requests", REQUEST_QUEUE_BYTES);
     let settlements = Arc::new(OnceLock::new());
     let (server_context, server_settlements) = (context.clone(), settlements.clone());
-    supervisor.spawn_thread("transfer-server", move |_| {
-        server::run_server(&server_context, &requests, &server_settlements)
-    })?;
+    let server = vatrena_storage::spawn_log_server(
+        (&supervisor, &context.log),
+        [
+            ("transfer-server", "transfer_requests"),
+            ("store-transfer", "evicted_transfer_requests"),
+        ],
+        REQUEST_QUEUE_BYTES,
+        move |requests, deferral| {
+            server::run_server(&server_context, requests, deferral, &server_settlements)
+        },
+    )?;
     let is_undecided = context.log.get_gap() == LogGap::Undecided;
     let mut updates = context.membership.clone();
     let Membership {

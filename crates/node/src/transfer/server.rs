@@ -5,12 +5,13 @@ use std::{collections::VecDeque, sync::OnceLock};
 
 use anyhow::Result;
 use vatrena_execution::{Settlements, StoredRecords};
+use vatrena_replica::routing::BulkInput;
 use vatrena_replica::state_transfer::{
     MAX_PEER_REQUESTS,
     message::{Message, Offer, RecordAnswer, Request},
 };
 use vatrena_runtime::{QueueReceiver, STOP_CHECK_INTERVAL};
-use vatrena_storage::{LogGap, SnapshotSource};
+use vatrena_storage::{Deferral, LogGap, SnapshotSource};
 use vatrena_types::{PeerIndex, encode};
 
 use super::TransferContext;
@@ -18,6 +19,7 @@ use super::TransferContext;
 pub(super) fn run_server(
     context: &TransferContext,
     requests: &QueueReceiver<(PeerIndex, Request)>,
+    deferral: &Deferral<(PeerIndex, Request)>,
     settlements: &OnceLock<Settlements>,
 ) -> Result<()> {
     let mut snapshots = SnapshotSource::new(context.directory.get_snapshot_directory());
@@ -40,34 +42,44 @@ pub(super) fn run_server(
         let Some((peer, request)) = waiting.pop_front() else {
             continue;
         };
-        let answer = match request {
-            Request::Offers => match list_offers(context, &mut snapshots) {
-                Some(offers) => Message::Offers(encode(&offers).into()),
-                // Validators without data would otherwise wait for each other.
-                None if context.membership.get_value().peers[peer].is_source => {
-                    Message::Offers(encode(&Vec::<Offer>::new()).into())
-                }
-                None => continue,
-            },
-            Request::Chunk { height, index } => Message::Chunk {
-                height,
-                index,
-                chunk: snapshots.read_chunk(height, index),
-            },
-            Request::Records(range) => match settlements.get() {
-                Some(settlements) => {
-                    let store = StoredRecords(settlements.get_stores().0);
-                    for input in RecordAnswer::answer_request(&store, peer, range) {
-                        context.push_bulk(input);
-                    }
-                    continue;
-                }
-                None => RecordAnswer::Whole(Vec::new()).into_message(range.first_height),
-            },
-        };
-        context.push_bulk(answer.address_to(peer));
+        let answers = deferral.read_or_defer(
+            || answer_request(context, &mut snapshots, settlements.get(), (peer, request)),
+            || ((peer, request), 0),
+        );
+        (answers.into_iter().flatten()).for_each(|input| context.push_bulk(input));
     }
     Ok(())
+}
+
+fn answer_request(
+    context: &TransferContext,
+    snapshots: &mut SnapshotSource,
+    settlements: Option<&Settlements>,
+    (peer, request): (PeerIndex, Request),
+) -> Vec<BulkInput> {
+    let answer = match request {
+        Request::Offers => match list_offers(context, snapshots) {
+            Some(offers) => Message::Offers(encode(&offers).into()),
+            // Validators without data would otherwise wait for each other.
+            None if context.membership.get_value().peers[peer].is_source => {
+                Message::Offers(encode(&Vec::<Offer>::new()).into())
+            }
+            None => return Vec::new(),
+        },
+        Request::Chunk { height, index } => Message::Chunk {
+            height,
+            index,
+            chunk: snapshots.read_chunk(height, index),
+        },
+        Request::Records(range) => match settlements {
+            Some(settlements) => {
+                let store = StoredRecords(settlements.get_stores().0);
+                return Vec::from_iter(RecordAnswer::answer_request(&store, peer, range));
+            }
+            None => RecordAnswer::Whole(Vec::new()).into_message(range.first_height),
+        },
+    };
+    vec![answer.address_to(peer)]
 }
 
 /// Returns `None` while the node may yet download a snapshot, or cannot read the header of any of its own.

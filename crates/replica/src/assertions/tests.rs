@@ -183,7 +183,7 @@ fn push_request(queue: &mut WitnessQueue, peer: usize, request: Request, finaliz
 
 fn drain_heights(queue: &mut WitnessQueue, now: Duration) -> Vec<u64> {
     let queries = std::iter::from_fn(|| {
-        let (peer, query) = queue.pop_query(now)?;
+        let (peer, Request { query, .. }) = queue.pop_query(now)?;
         queue.charge_time(peer, Duration::from_millis(1));
         Some(query)
     });

@@ -122,8 +122,8 @@ impl WitnessQueue {
         }
     }
 
-    /// Returns the next query to answer, and the peer that asked. Call [`Self::charge_time`] after it.
-    pub fn pop_query(&mut self, now: Duration) -> Option<(PeerIndex, Query)> {
+    /// Returns the next request to answer, and the peer that asked. Call [`Self::charge_time`] after it.
+    pub fn pop_query(&mut self, now: Duration) -> Option<(PeerIndex, Request)> {
         loop {
             let peer = PeerIndex::iter_below(self.peers.len())
                 .filter(|&peer| !self.peers[peer].ready.is_empty())
@@ -133,7 +133,7 @@ impl WitnessQueue {
             let entry = queue.ready.pop_item().expect("the peer has a ready entry");
             queue.quota.release_slot(entry.request.requester);
             if now < entry.received_at + REQUEST_TIMEOUT {
-                return Some((peer, entry.request.query));
+                return Some((peer, entry.request));
             }
         }
     }

@@ -148,6 +148,7 @@ impl<L: Copy> BulkPlane<L> {
         self.actions.extend(self.deferred_reports.drain(..));
         if now >= self.next_scores_at {
             self.next_scores_at = now + SCORES_INTERVAL;
+            (self.lanes).set_evicted_heights(store.get_evicted_lane_heights());
             let event = PeerEvent::Scores(Arc::new(self.lanes.get_peer_scores().clone()), now);
             self.actions.extend([
                 Action::Chain(event.clone()),

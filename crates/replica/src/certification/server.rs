@@ -14,7 +14,7 @@ use super::{
 };
 use crate::routing::{BulkInput, HeapSize};
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Request {
     pub first_height: Height,
     pub block_count: u16,
@@ -50,14 +50,27 @@ impl ResultServer {
         &mut self,
         store: &S,
     ) -> Result<Option<BulkInput>, S::Error> {
-        let Some((peer, request)) = self.requests.pop_front() else {
-            return Ok(None);
-        };
+        let create_response = |(peer, request): (_, Request)| request.create_response(peer, store);
+        self.pop_request().map(create_response).transpose()
+    }
+
+    /// Removes the oldest request.
+    pub fn pop_request(&mut self) -> Option<(PeerIndex, Request)> {
+        self.requests.pop_front()
+    }
+}
+
+impl Request {
+    pub fn create_response<S: RecordStore>(
+        &self,
+        peer: PeerIndex,
+        store: &S,
+    ) -> Result<BulkInput, S::Error> {
         let response = BulkMessage::CertificateResponse {
-            certificates: read_certificates(store, request.first_height, request.block_count)?,
-            signatures: request.signatures,
+            certificates: read_certificates(store, self.first_height, self.block_count)?,
+            signatures: self.signatures.clone(),
         };
-        Ok(Some(response.address_to(peer)))
+        Ok(response.address_to(peer))
     }
 }
 

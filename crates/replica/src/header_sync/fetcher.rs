@@ -119,6 +119,12 @@ impl Fetcher {
         range.or(tail)
     }
 
+    /// Returns the heights of the outstanding range request of `peer`, if that has `request_id`.
+    pub fn find_range(&self, peer: PeerIndex, request_id: u64) -> Option<RangeInclusive<Height>> {
+        let request = self.sources[peer].range?.request;
+        (request.id == request_id).then(|| request.query.get_heights())
+    }
+
     /// Makes the next back-off of `peer` the shortest of `BACKOFFS`.
     pub fn reset_backoff(&mut self, peer: PeerIndex) {
         self.sources[peer].backoff = Duration::ZERO;

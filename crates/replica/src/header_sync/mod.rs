@@ -81,6 +81,11 @@ pub trait HeaderStore {
         Height(0)
     }
 
+    /// Returns the height of each lane up to which a read of a batch may wait for an object store.
+    fn get_evicted_lane_heights(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
     /// Returns the greatest `h` for which all heights above the base height and up to `h` are stored.
     fn get_contiguous_height(&self) -> Height;
 
@@ -227,6 +232,19 @@ impl HeaderSync {
         Ok(())
     }
 
+    /// If `input` answers an outstanding range request, returns the heights at which [`Self::handle_input`]
+    /// compares it with the store.
+    pub fn find_compared_heights(&self, input: &ChainInput) -> Option<RangeInclusive<Height>> {
+        let ChainInput::Peer(PeerEvent::Message(peer, payload)) = input else {
+            return None;
+        };
+        let Ok(Message::Response { request_id, .. }) = Message::decode(payload) else {
+            return None;
+        };
+        let (first, last) = self.fetcher.find_range(*peer, request_id)?.into_inner();
+        Some((first - 1).max(Height(1))..=last.saturating_add(1))
+    }
+
     /// Emits the requests and the sync that are due.
     pub fn handle_timers(&mut self, now: Duration, store: &impl HeaderStore) {
         let heights = store.get_heights();
@@ -317,10 +335,14 @@ impl HeaderSync {
         store: &mut S,
     ) -> Result<(), S::Error> {
         let height = header.height;
+        // No such height is a gap, and a peer must not make this thread wait for the object store.
+        if height <= store.get_evicted_height() {
+            return Ok(());
+        }
         let child = height
             .checked_add(1)
             .and_then(|height| store.get_block(height));
-        if height == 0 || child.is_none_or(|child| child.header.parent != header.get_hash()) {
+        if child.is_none_or(|child| child.header.parent != header.get_hash()) {
             return Ok(());
         }
         let block = FinalizedBlock {

@@ -2,7 +2,7 @@
 //!
 //! A peer has at most one waiting request of each kind; a newer one replaces it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use vatrena_flow::SUBSCRIPTION_TIMEOUT;
 use vatrena_types::{FinalizedBlock, Height, PeerIndex, encode};
@@ -29,6 +29,18 @@ struct Subscription {
     sent_height: Height,
     sent_at: Duration,
     expires_at: Duration,
+}
+
+impl Subscription {
+    /// Returns the request for the blocks that the peer has not been sent.
+    fn create_request(self) -> Request {
+        Request {
+            id: self.request_id,
+            query: Query::Subscription {
+                after_height: self.sent_height,
+            },
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -90,41 +102,56 @@ impl Server {
         assembled_height: Height,
         get_block: impl Fn(Height) -> Option<FinalizedBlock>,
     ) -> Vec<(PeerIndex, Message)> {
-        let (mut responses, chunk_length) = (Vec::new(), self.chunk_length);
-        let list_tail = |first_height: Height| {
-            let heights = assembled_height
-                .saturating_sub(chunk_length - 1)
-                .max(first_height)..=assembled_height;
-            let mut blocks: Vec<_> = Height::iter_range(heights).filter_map(&get_block).collect();
-            while blocks.pop_if(|block| block.certificate.is_none()).is_some() {}
-            blocks
-        };
+        self.poll_with_reader(now, assembled_height, |_, _, heights| {
+            Some(Height::iter_range(heights).filter_map(&get_block).collect())
+        })
+    }
+
+    /// Like [`Self::poll_responses`]. `read_blocks` returns the stored blocks at the heights that a peer's request
+    /// needs, or `None` if it has passed that request to another server.
+    pub fn poll_with_reader(
+        &mut self,
+        now: Duration,
+        assembled_height: Height,
+        read_blocks: impl Fn(PeerIndex, Request, RangeInclusive<Height>) -> Option<Vec<FinalizedBlock>>,
+    ) -> Vec<(PeerIndex, Message)> {
+        let (mut responses, max_offset) = (Vec::new(), self.chunk_length - 1);
         for (&peer, client) in &mut self.clients {
+            let list_tail = |request: Request| {
+                let first_height = (assembled_height.saturating_sub(max_offset))
+                    .max(*request.query.get_heights().start());
+                let mut blocks = read_blocks(peer, request, first_height..=assembled_height)?;
+                while blocks.pop_if(|block| block.certificate.is_none()).is_some() {}
+                Some(blocks)
+            };
             let mut send_blocks = |request_id: u64, blocks: Vec<FinalizedBlock>| {
                 let blocks = encode(&blocks).into();
                 responses.push((peer, Message::Response { request_id, blocks }));
             };
-            if let Some((request, expires_at)) = client.tail {
-                let blocks = list_tail(*request.query.get_heights().start());
-                if !blocks.is_empty() || expires_at <= now {
-                    client.tail = None;
-                    send_blocks(request.id, blocks);
+            if let Some((request, expires_at)) = client.tail.take()
+                && let Some(blocks) = list_tail(request)
+            {
+                match blocks.is_empty() && now < expires_at {
+                    true => client.tail = Some((request, expires_at)),
+                    false => send_blocks(request.id, blocks),
                 }
             }
-            client
-                .subscription
-                .take_if(|subscription| subscription.expires_at <= now);
-            if let Some(subscription) = &mut client.subscription {
-                let blocks = list_tail(subscription.sent_height.saturating_add(1));
+            if let Some(mut subscription) = client.subscription.take()
+                && now < subscription.expires_at
+                && let Some(blocks) = list_tail(subscription.create_request())
+            {
                 if let Some(last) = blocks.last() {
                     (subscription.sent_height, subscription.sent_at) = (last.header.height, now);
                     send_blocks(subscription.request_id, blocks);
                 }
+                client.subscription = Some(subscription);
             }
             if let Some(request) = client.range.take() {
-                let heights = Height::iter_range(request.query.get_heights())
-                    .take(self.chunk_length as usize);
-                send_blocks(request.id, heights.filter_map(&get_block).collect());
+                let (first_height, last_height) = request.query.get_heights().into_inner();
+                let last_height = last_height.min(first_height.saturating_add(max_offset));
+                if let Some(blocks) = read_blocks(peer, request, first_height..=last_height) {
+                    send_blocks(request.id, blocks);
+                }
             }
         }
         responses

@@ -18,6 +18,7 @@ mod backup;
 mod catalog;
 mod changes;
 mod checkpoint;
+mod deferral;
 mod evicted_run;
 mod eviction;
 mod inspection;
@@ -33,6 +34,8 @@ mod summary;
 mod worker;
 
 pub(crate) use self::checkpoint::TierState;
+pub(crate) use self::deferral::is_read_deferred;
+pub use self::deferral::{Deferral, ServerNames, spawn_log_server, try_read_locally};
 pub(crate) use self::evicted_run::RUN_PART_BYTES;
 pub use self::inspection::{StoreInspection, inspect_store, list_missing_segments};
 pub use self::listing::UnreadableBlocks;

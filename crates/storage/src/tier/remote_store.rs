@@ -13,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_types::Digest;
 
+use super::deferral::request_store_access;
 use crate::files::encode_checksummed;
 use crate::{Result, StorageError, decode_checksummed};
 
@@ -180,6 +181,9 @@ impl RemoteStore {
     /// An absent object is [`StorageError::Corrupt`] only if the store has its identity.
     pub fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
         self.get_failure().map_or(Ok(()), Err)?;
+        if !request_store_access() {
+            return Err(self.create_unavailable("this thread must not wait for it"));
+        }
         let create_error = |error| self.create_unavailable(format!("cannot read {name}: {error}"));
         match self.client.read_object(name, range.clone()) {
             Ok(contents) => return Ok(contents),

@@ -14,6 +14,7 @@ use vatrena_types::{Digest, FinalizedBlock, Height, ResultCertificate, decode};
 use super::catalog::{
     CATALOG_DIRECTORY, CatalogStore, Entry, SegmentName, SegmentRef, Target, truncate_entries,
 };
+use super::deferral::is_read_deferred;
 use super::evicted_run::RunCache;
 use super::remote_store::{ObjectClient, RemoteStore};
 use super::sealed_segment::{SIZE_BYTES, SegmentIndex, verify_segment};
@@ -122,7 +123,7 @@ impl SealedLog {
         let result = leaf
             .segment
             .and_then(|segment| self.read_from_segment(&segment, key));
-        if result.is_err() && was_available {
+        if result.is_err() && was_available && !is_read_deferred() {
             let mut failed_height = self.failed_height.lock();
             *failed_height = Some(
                 failed_height

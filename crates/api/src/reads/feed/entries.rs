@@ -14,6 +14,7 @@ use crate::{refusals::to_unavailable, state::ApiState};
 const TURN_BATCH_BYTES: usize = 2 << 20;
 
 /// The entries of a page while they are read.
+#[derive(Clone)]
 pub(super) struct PageBuilder {
     pub positions: Vec<FeedCursor>,
     /// Those of the blocks of `entries`.
