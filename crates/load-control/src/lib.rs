@@ -16,7 +16,7 @@ pub mod simulation;
 
 pub use admission::{
     AdmissionLimits, AdmissionWindow, LaneProgress, OVERLOAD_RETRY_AFTER, SETTLEMENT_DELAY,
-    TRANSACTION_OVERHEAD_BYTES,
+    TARGET_SETTLEMENT_DELAY, TRANSACTION_OVERHEAD_BYTES,
 };
 pub use failover::{
     Action, Attempts, Backlog, FailoverPolicy, NodeIndex, RELEASE_INTERVAL, Route, Stage,
