@@ -8,20 +8,21 @@
 //!
 //! While the link is overloaded, the receiver reads no peer faster than its grant.
 
+#[cfg(test)]
+mod simulation;
+
 use std::time::{Duration, Instant};
 
 use crate::clock::Clock;
 use crate::frame::{PRIORITY_COUNT, Priority};
 use crate::pacer::{Pacer, Rates};
-use crate::send_queue::SendQueue;
 
-/// The demand of a peer without a backlog is this multiple of its recent rate.
-const DEMAND_HEADROOM: f64 = 1.5;
-/// The same below the equal share, which that peer may use in any case. The headroom is lost to a peer
-/// with a backlog, so it must fit a link that is little faster than the ledger.
-const SMALL_DEMAND_HEADROOM: f64 = 1.125;
-/// The recent rate is the last measurement, or this share of the previous recent rate if higher.
-const RATE_DECAY: f64 = 0.8;
+/// The demand of a peer without a backlog is this multiple of its recent rate. The headroom is lost to a peer
+/// with a backlog, so there is none below the equal share, which a peer may use in any case.
+const DEMAND_HEADROOM: f64 = 1.25;
+/// The weight of the last measurement in the recent rate. That is a mean, since batches arrive in bursts, and
+/// the peaks of many senders add up to far more than they ever send together.
+const MEASUREMENT_WEIGHT: f64 = 0.5;
 /// Live frames may run this far ahead of the grant, so that a burst of batches does not wait. It
 /// also bounds the queue that all peers together can cause by starting at once. Frames that the
 /// grant covers within this time are no backlog.
@@ -114,7 +115,7 @@ impl IssuedGrant {
     pub(crate) fn measure_rates(&mut self, elapsed: Duration) {
         let byte_counts = std::mem::take(&mut self.unmeasured_bytes);
         for (rate, byte_count) in self.recent_bytes_per_second.iter_mut().zip(byte_counts) {
-            *rate = (byte_count as f64 / elapsed.as_secs_f64()).max(RATE_DECAY * *rate);
+            *rate += MEASUREMENT_WEIGHT * (byte_count as f64 / elapsed.as_secs_f64() - *rate);
         }
         self.has_recent_backlog = self.has_reported_backlog;
     }
@@ -127,7 +128,7 @@ impl IssuedGrant {
             let recent_rate = self.recent_bytes_per_second[index];
             let own_demand = match self.has_recent_backlog[index] {
                 true => f64::INFINITY,
-                false if recent_rate < self.equal_share => SMALL_DEMAND_HEADROOM * recent_rate,
+                false if recent_rate < self.equal_share => recent_rate,
                 false => DEMAND_HEADROOM * recent_rate,
             };
             let lower_grant = self.current.get(index + 1).copied().flatten();
@@ -161,9 +162,22 @@ impl IssuedGrant {
     }
 }
 
+/// Divides each of `ingress_rates` among `grants`.
+pub(crate) fn update_issued_grants(ingress_rates: Rates, grants: &mut [&mut IssuedGrant]) {
+    let equal_share = ingress_rates[0].unwrap_or(0) as f64 / grants.len() as f64;
+    (grants.iter_mut()).for_each(|grant| grant.equal_share = equal_share);
+    for (priority, total_rate) in Priority::ALL.into_iter().zip(ingress_rates).rev() {
+        let demands: Vec<_> = (grants.iter().map(|grant| grant.get_demands(priority))).collect();
+        let rates = total_rate.map(|total_rate| allocate_grants(total_rate as f64, &demands));
+        for (index, grant) in grants.iter_mut().enumerate() {
+            grant.set_rate(priority, rates.as_ref().map(|rates| rates[index]));
+        }
+    }
+}
+
 /// Divides `total_rate` among the peers. Each may use an equal share for any priority, so a peer that
 /// floods cannot displace another. The rest goes to the highest priority first, max-min fair.
-pub(crate) fn allocate_grants(total_rate: f64, demands: &[Demands]) -> Vec<f64> {
+fn allocate_grants(total_rate: f64, demands: &[Demands]) -> Vec<f64> {
     let equal_share = total_rate / demands.len() as f64;
     let mut rates: Vec<_> = (demands.iter().map(|[.., demand]| demand.min(equal_share))).collect();
     let mut remaining_rate = (total_rate - rates.iter().sum::<f64>()).max(0.0);
@@ -216,10 +230,14 @@ impl ReceivedGrant {
     }
 
     /// Returns whether the backlog of any priority has begun or ended.
-    pub(crate) fn update_backlog(&mut self, queue: &SendQueue, now: Instant) -> bool {
+    pub(crate) fn update_backlog(
+        &mut self,
+        queued_bytes: [usize; PRIORITY_COUNT],
+        now: Instant,
+    ) -> bool {
         self.applied_rates = self.rates;
         let has_backlog = Priority::ALL.map(|priority| {
-            let queued_bytes = queue.get_queued_bytes(priority);
+            let queued_bytes = queued_bytes[priority as usize];
             queued_bytes > 0
                 && self.pacer.get_resume_time(priority, now).is_some()
                 && queued_bytes > self.pacer.get_available_bytes(priority, now, LIVE_ADVANCE)
@@ -328,16 +346,10 @@ mod tests {
         let (mut sender, mut receiver) =
             (ReceivedGrant::new(Clock::new(now)), IssuedGrant::default());
         sender.set_rates([Some(3_000_000); PRIORITY_COUNT], now);
-        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], vatrena_types::Digest::ZERO);
-        queue
-            .push_frame(
-                Priority::Repair,
-                bytes::Bytes::from(vec![0; 4 << 20]).into(),
-            )
-            .unwrap();
-        assert!(!sender.update_backlog(&queue, now));
+        let queued_bytes = [0, 4 << 20, 0];
+        assert!(!sender.update_backlog(queued_bytes, now));
         sender.pacer.consume_bytes(Priority::Repair, now, 32 << 10);
-        assert!(sender.update_backlog(&queue, now));
+        assert!(sender.update_backlog(queued_bytes, now));
         assert!(receiver.record_backlog(sender.get_backlog_flags()));
         let mut demands = vec![[1e6; 3]; 63];
         demands[0] = receiver.get_demands(Priority::Repair);
@@ -353,9 +365,11 @@ mod tests {
                 equal_share: total_rate / rates.len() as f64,
                 ..IssuedGrant::default()
             };
-            grant.record_bytes([rate, 0, 0]);
-            grant.record_backlog([rate == rates[0], false, false]);
-            grant.measure_rates(Duration::from_secs(1));
+            for _ in 0..20 {
+                grant.record_bytes([rate, 0, 0]);
+                grant.record_backlog([rate == rates[0], false, false]);
+                grant.measure_rates(Duration::from_secs(1));
+            }
             grant.get_demands(Priority::Live)
         });
         let hot_rate = allocate_grants(total_rate, &demands)[0];
