@@ -31,9 +31,9 @@ use super::{
 };
 
 /// The memory of the executed blocks that wait for their certificates: 7 to 14 s at 150,000 transactions a second.
-const MAX_BACKLOG_BYTES: usize = 640 << 20;
-/// A changed account, and an estimate of the tree nodes that change with it.
-const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
+const MAX_BACKLOG_BYTES: usize = 896 << 20;
+/// Two versions of a changed account, and an estimate of the tree nodes that change with it.
+const BYTES_PER_CHANGE: usize = 2 * size_of::<AccountState>() + 256;
 /// The executor releases the ledger after the batch that reaches this many transactions, or 1 to 3 ms. At each
 /// release it may have to wait until the blocked readers have had a core.
 const LOCKED_TRANSACTION_COUNT: usize = 1_024;
@@ -309,7 +309,7 @@ impl Executor {
             if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
                 *size_bytes += changes
                     .iter()
-                    .map(|(_, leaf)| BYTES_PER_CHANGE + leaf.get_page_bytes())
+                    .map(|(_, leaf)| BYTES_PER_CHANGE + 2 * leaf.get_page_bytes())
                     .sum::<usize>();
             }
             self.shared

@@ -11,8 +11,8 @@
 //! A block is *executed*, then *certified* when its results have q signatures, then *complete* when
 //! its state, if it is a checkpoint, has q signatures too and its record is in the result store.
 //!
-//! The snapshot is the only cursor. It is written after every block up to its height is complete and
-//! synced, and execution resumes above it. So for every height that a validator has executed, it
+//! The snapshot with its increments is the only cursor. Each is written after every block up to its height is
+//! complete and synced, and execution resumes above it. So for every height that a validator has executed, it
 //! either stores the certificates or signs again, even if all validators crash at once.
 
 mod assertions;
@@ -27,6 +27,7 @@ mod feeds;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod id_lookups;
+mod increments;
 mod indexer;
 mod prefetcher;
 mod reader;
@@ -52,11 +53,13 @@ use std::{
 use anyhow::{Context as _, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use vatrena_ledger::{Ledger, StateTree, Workers};
+use vatrena_ledger::{Ledger, Workers};
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
-    NodeDirectory, ResultStore, feed_index::FeedIndex, sequence_index::SequenceIndex,
-    snapshot_store::load_snapshot,
+    NodeDirectory, ResultStore,
+    feed_index::FeedIndex,
+    sequence_index::SequenceIndex,
+    snapshot_store::{LoadedState, load_state},
 };
 use vatrena_types::{Genesis, Height};
 
@@ -82,7 +85,7 @@ const MAX_WORKER_COUNT: usize = 16;
 
 /// What the execution threads and the [`Settlements`] handles share.
 struct Shared {
-    /// The height of the snapshot from which execution has started.
+    /// The height of the snapshot or increment from which execution has started.
     resumed_height: Height,
 
     /// The newest executed state. The executor locks it for a few milliseconds at a time.
@@ -107,11 +110,25 @@ struct Shared {
     certified_state_height: watch::Sender<Height>,
 }
 
-/// Loads the newest valid snapshot, or else the opening accounts, and starts the execution threads.
+/// Loads the newest valid snapshot, or else the opening accounts, and its increments. Then starts the execution threads.
 pub fn start_threads(
     context: ExecutionContext,
     queues: ExecutionQueues,
     assertions: AssertionQueue,
+) -> Result<Settlements> {
+    start_with_increments(
+        context,
+        queues,
+        assertions,
+        increments::INTERVAL_TRANSACTIONS,
+    )
+}
+
+fn start_with_increments(
+    context: ExecutionContext,
+    queues: ExecutionQueues,
+    assertions: AssertionQueue,
+    increment_interval_transactions: u64,
 ) -> Result<Settlements> {
     let context = &Arc::new(context);
     let membership = context.membership.get_value();
@@ -126,20 +143,19 @@ pub fn start_threads(
         .attach_sealed_log(context.log.get_sealed_log());
     let snapshot_directory = context.directory.get_snapshot_directory();
     let workers = create_workers();
-    let snapshot = load_snapshot(
+    let LoadedState {
+        certificate,
+        mut ledger,
+        tree,
+        snapshot,
+        transaction_count,
+    } = load_state(
         &snapshot_directory,
         &membership.committee,
-        results.get_stored_height(),
+        results.get_max_resume_height(),
         &workers,
-    );
-    let (mut ledger, tree, certificate) = match snapshot {
-        Some(snapshot) => (snapshot.ledger, snapshot.tree, Some(snapshot.certificate)),
-        None => {
-            let ledger = load_genesis_ledger(&membership.genesis, &context.directory, &workers)?;
-            let tree = StateTree::build_tree(ledger.get_accounts(), &workers);
-            (ledger, tree, None)
-        }
-    };
+        || load_genesis_ledger(&membership.genesis, &context.directory, &workers),
+    )?;
     let (height, timestamp_ms) = certificate.as_ref().map_or((Height(0), 0), |certificate| {
         (
             certificate.statement.height,
@@ -149,6 +165,7 @@ pub fn start_threads(
     ledger.set_network(membership.genesis.find_epoch(height));
     tracing::info!(
         height = height.0,
+        snapshot_height = snapshot.map_or(0, |header| header.height.0),
         account_count = ledger.get_accounts().len(),
         "execution resumes"
     );
@@ -218,7 +235,8 @@ pub fn start_threads(
         queues.bulk.clone(),
     )?;
     let chunks = reader::start_thread(context, &shared, height + 1)?;
-    let snapshots = snapshot::start_thread(context, &shared)?;
+    let snapshots = snapshot::start_thread(context, &shared, snapshot, transaction_count)?;
+    let increments = increments::start_thread(context, &shared, increment_interval_transactions)?;
     indexer::start_threads(context, &shared)?;
     verified_blocks::start_thread(context, &shared)?;
     state::start_thread(
@@ -226,7 +244,7 @@ pub fn start_threads(
         &shared,
         state_receiver,
         certifier_sender.clone(),
-        snapshots,
+        (snapshots, increments),
     )?;
     let outputs = (queues.control.clone(), queues.bulk.clone());
     certification::start_threads(

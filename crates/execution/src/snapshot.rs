@@ -17,14 +17,16 @@ use vatrena_ledger::{AccountIndex, AccountState, AccountVersions, Ledger, MAX_CH
 use vatrena_storage::{
     SnapshotEncoder,
     disk::DiskPath,
-    snapshot_store::{SnapshotWriter, estimate_snapshot_bytes, free_snapshot_space},
+    snapshot_store::{
+        SnapshotWriter, estimate_snapshot_bytes, free_snapshot_space, remove_increments,
+    },
 };
-use vatrena_types::{Height, StateCertificate, merkle::MerklePath};
+use vatrena_types::{Day, Height, StateCertificate, StateHeader, merkle::MerklePath};
 
 use crate::{ExecutionContext, Shared, receive_item};
 
 /// A snapshot is due after this many transactions per account, so writing snapshots costs about 40
-/// bytes per transaction, and the replay takes a few times as long as loading the snapshot.
+/// bytes per transaction, and its increments are at most about twice its size.
 const INTERVAL_TRANSACTIONS_PER_ACCOUNT: u64 = 3;
 const MIN_INTERVAL_TRANSACTIONS: u64 = 1_000_000;
 /// Less is not worth a sync.
@@ -89,9 +91,16 @@ pub struct SnapshotScheduler {
     is_writing: Arc<AtomicBool>,
     last_height: Height,
     last_transaction_count: u64,
+    /// The transactions between the start of the last snapshot and that of the process.
+    carried_transaction_count: u64,
 }
 
 impl SnapshotScheduler {
+    /// Returns the transactions since the last snapshot began, given those since the start of the process.
+    pub fn count_since_snapshot(&self, transaction_count: u64) -> u64 {
+        self.carried_transaction_count + transaction_count - self.last_transaction_count
+    }
+
     /// Takes a snapshot of the newest complete checkpoint if one is due and the writer is idle.
     /// `transaction_count` counts the transactions from the start of the process up to the checkpoint.
     pub fn offer_state(
@@ -116,12 +125,13 @@ impl SnapshotScheduler {
             .height;
         let is_outdated = start_height > 0 && (self.last_height..height).contains(&start_height);
         let is_due = is_outdated
-            || transaction_count - self.last_transaction_count >= interval_transactions
+            || self.count_since_snapshot(transaction_count) >= interval_transactions
             || get_interval(height) > get_interval(self.last_height)
             || self.shared.is_snapshot_requested.load(Ordering::Relaxed);
         if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {
             (self.shared.is_snapshot_requested).store(false, Ordering::Relaxed);
             (self.last_height, self.last_transaction_count) = (height, transaction_count);
+            self.carried_transaction_count = 0;
             let first_indexes = (0..account_count).step_by(MAX_CHUNK_ACCOUNTS as usize);
             *self.shared.snapshot_versions.lock() = SnapshotVersions::new(account_count);
             let state = self.shared.certified_state.read();
@@ -134,9 +144,12 @@ impl SnapshotScheduler {
     }
 }
 
+/// `snapshot` is the loaded one, which began `carried_transaction_count` transactions before the resumed height.
 pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
+    snapshot: Option<StateHeader>,
+    carried_transaction_count: u64,
 ) -> Result<SnapshotScheduler> {
     let path = context.directory.get_snapshot_directory();
     // A node with an object store frees its space by eviction, which needs a new snapshot.
@@ -146,20 +159,21 @@ pub fn start_thread(
     };
     let (writer, snapshots) = crossbeam_channel::bounded(1);
     let (shared, is_writing) = (shared.clone(), Arc::new(AtomicBool::new(false)));
-    let last_height = shared.results.get_certified_height();
+    let last_height = snapshot.map_or(Height(0), |header| header.height);
     let scheduler = SnapshotScheduler {
         writer,
         shared: shared.clone(),
         is_writing: is_writing.clone(),
         last_height,
         last_transaction_count: 0,
+        carried_transaction_count,
     };
     context.metrics.snapshot_height.set(u64::from(last_height));
     context.spawn_thread("snapshot-writer", move |context| {
-        let mut previous_horizon = shared
-            .certified_state
-            .read()
-            .get_horizon(&context.get_genesis());
+        let find_horizon = |header: StateHeader| {
+            (context.get_genesis()).find_horizon(header.height, header.timestamp_ms)
+        };
+        let mut previous_horizon = snapshot.map_or(Day::MIN, find_horizon);
         while let Some(job) = receive_item(context, &snapshots) {
             let (header, is_written) = (
                 job.certificate.statement,
@@ -179,9 +193,8 @@ pub fn start_thread(
             shared.index.release_expired_entries(
                 context.get_genesis().find_holder_horizon(previous_horizon),
             );
-            previous_horizon = context
-                .get_genesis()
-                .find_horizon(header.height, header.timestamp_ms);
+            previous_horizon = find_horizon(header);
+            remove_increments(&directory, |height| height <= header.height)?;
             context
                 .metrics
                 .snapshot_height

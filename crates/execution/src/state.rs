@@ -17,9 +17,12 @@ use vatrena_ledger::{
 };
 use vatrena_replica::certification::Input;
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
+use vatrena_storage::snapshot_store::IncrementEnd;
 use vatrena_types::{AccountProof, BlockHeader, Day, Digest, StateCertificate, merkle::MerklePath};
 
-use super::{ExecutionContext, Shared, snapshot::SnapshotScheduler};
+use super::{
+    ExecutionContext, Shared, increments::IncrementScheduler, snapshot::SnapshotScheduler,
+};
 
 /// A smaller checkpoint takes under 50 ms on one thread. Unless hashing lags, that is no reason to wake the workers,
 /// which compete with the threads that vote.
@@ -123,9 +126,15 @@ impl Shared {
         state.tree.get_root()
     }
 
-    fn complete_checkpoint(&self, certificate: &Arc<StateCertificate>) {
+    fn complete_checkpoint(
+        &self,
+        certificate: &Arc<StateCertificate>,
+        changes: &Changes,
+        increments: &mut IncrementScheduler,
+    ) {
         let mut snapshot_versions = self.snapshot_versions.lock();
         let mut state = self.certified_state.write();
+        let earlier_count = state.count_accounts();
         let (undo, versions) = (
             state.undos.remove(0),
             self.ledger.write().release_checkpoint(),
@@ -134,6 +143,7 @@ impl Shared {
         drop(state);
         self.certified_state_height
             .send_replace(certificate.statement.height);
+        increments.add_checkpoint(changes, &versions, earlier_count);
         snapshot_versions.retain_versions(versions);
         drop(undo);
     }
@@ -144,7 +154,7 @@ pub fn start_thread(
     shared: &Arc<Shared>,
     inputs: QueueReceiver<StateInput>,
     certifier: QueueSender<Input>,
-    mut snapshots: SnapshotScheduler,
+    (mut snapshots, mut increments): (SnapshotScheduler, IncrementScheduler),
 ) -> Result<()> {
     let shared = shared.clone();
     context.spawn_thread("state-hasher", move |context| {
@@ -161,21 +171,28 @@ pub fn start_thread(
                     certifier.try_push(Input::StateHashed(create_state_header(&block, root)), 0)?;
                     incomplete_checkpoints.push_back((
                         root,
+                        changes,
                         transaction_count,
                         has_approved_change,
                     ));
                 }
                 Some(StateInput::Complete(certificate)) => {
-                    let (root, transaction_count, has_approved_change) = incomplete_checkpoints
-                        .pop_front()
-                        .expect("a checkpoint is hashed before it is complete");
+                    let (root, changes, transaction_count, has_approved_change) =
+                        incomplete_checkpoints
+                            .pop_front()
+                            .expect("a checkpoint is hashed before it is complete");
                     assert_eq!(
                         root, certificate.statement.accounts_root,
                         "checkpoints complete in order"
                     );
-                    shared.complete_checkpoint(&certificate);
+                    shared.complete_checkpoint(&certificate, &changes, &mut increments);
                     if !has_approved_change {
-                        snapshots.offer_state(context, certificate, transaction_count);
+                        snapshots.offer_state(context, certificate.clone(), transaction_count);
+                        let end = IncrementEnd {
+                            certificate,
+                            transaction_count: snapshots.count_since_snapshot(transaction_count),
+                        };
+                        increments.offer_state(end, transaction_count);
                     }
                 }
                 None => {}

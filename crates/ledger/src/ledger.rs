@@ -147,6 +147,11 @@ impl Ledger {
         &self.accounts
     }
 
+    /// Returns what [`Self::get_accounts`] does, without a copy.
+    pub fn into_accounts(self) -> Vec<AccountState> {
+        self.accounts
+    }
+
     #[inline]
     pub fn find_account(&self, id: &AccountId) -> Option<(AccountIndex, &AccountState)> {
         let is_match = |&index: &AccountIndex| self.accounts[index as usize].id == *id;

@@ -19,7 +19,7 @@ impl AccountVersions {
         self.indexes.into_iter().zip(self.accounts)
     }
 
-    fn iter_range(
+    pub fn iter_range(
         &self,
         range: Range<AccountIndex>,
     ) -> impl Iterator<Item = (AccountIndex, &AccountState)> {

@@ -98,7 +98,8 @@ impl DirectReader {
         if let Some(record) = stored.and_then(|location| self.read_record(records, location)) {
             return Some(record);
         }
-        let unflushed = index.get_unflushed(key);
+        // An erased entry names no record.
+        let unflushed = (index.get_unflushed(key)).and_then(|_| index.get_entry(key.0, key.1).ok());
         if let Some(record) = unflushed.and_then(|location| self.read_record(records, location)) {
             return Some(record);
         }

@@ -65,7 +65,7 @@ pub struct HeightStore {
     corrupt_heights: Mutex<BTreeSet<Height>>,
     /// The corrupt heights for which [`Self::request_repair`] was called.
     required_heights: Mutex<BTreeSet<Height>>,
-    /// The regions that the opening of a read-only store skipped, in the order of the log.
+    /// The regions that the opening skipped, in the order of the log.
     damage: Vec<Damage>,
     /// See [`Self::checkpoint_after_damage`].
     has_new_damage: AtomicBool,
@@ -103,6 +103,7 @@ impl HeightStore {
         if has_rebuilt_index {
             store.list_absent_as_damaged(&damage);
         }
+        store.damage = damage;
         if has_rebuilt_index || has_new_cut {
             store.sync_log(0)?;
         }
@@ -181,6 +182,11 @@ impl HeightStore {
         is_before_highest
             .then_some(())
             .ok_or_else(|| damage.to_error())
+    }
+
+    /// Returns whether the opening has skipped a damaged region or a missing segment, whose values are absent.
+    pub fn has_skipped_damage(&self) -> bool {
+        !self.damage.is_empty()
     }
 
     pub fn create_monitor(&self) -> SegmentMonitor {

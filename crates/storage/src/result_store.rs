@@ -74,8 +74,21 @@ impl ResultStore {
         &self.store
     }
 
-    /// Declares the blocks up to the snapshot at `height` certified.
+    /// Returns the greatest height at which execution may resume. It computes the records above that again.
+    /// Only damage explains an absent record below it, since the node may never have had the others.
+    pub fn get_max_resume_height(&self) -> Height {
+        let highest_height = self.store.get_heights().get_highest_height();
+        match self.store.has_skipped_damage() {
+            true => self.get_stored_height().max(highest_height),
+            false => self.get_stored_height(),
+        }
+    }
+
+    /// Declares the blocks up to the snapshot at `height` certified. Their records were synced before it, so an
+    /// absent one above the base height is damaged.
     pub fn resume_after(&self, height: Height) {
+        let base_height = self.store.get_base_height().unwrap_or_default();
+        self.store.list_lost_as_damaged(base_height + 1..=height);
         self.certified_height.send_replace(height);
     }
 

@@ -11,13 +11,19 @@ use crc_fast::{CrcAlgorithm, Digest};
 use vatrena_ledger::{AccountState, MAX_CHUNK_ACCOUNTS, StateTree};
 use vatrena_types::{Height, StateCertificate};
 
-pub use self::loader::{Snapshot, decode_snapshot, load_snapshot};
+pub use self::{
+    increments::{
+        AccountPatches, IncrementEnd, measure_increment_bytes, remove_increments, write_increment,
+    },
+    loader::{LoadedState, Snapshot, decode_snapshot, load_state},
+};
 use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::error::IoContext;
 use crate::{
     DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES, sync_directory,
 };
 
+mod increments;
 mod loader;
 
 /// Version 2 adds the members' records; a file of version 1 is a valid one without any. Version 3
@@ -97,6 +103,7 @@ pub(crate) fn set_aside_snapshots(directory: &DiskPath, kept_height: Height) -> 
     if !directory.try_exists().with_path("inspect", directory)? {
         return Ok(());
     }
+    remove_increments(directory, |height| height > kept_height)?;
     for path in [CURRENT_FILE, PREVIOUS_FILE].map(|name| directory.join(name)) {
         // An unreadable snapshot may become readable again.
         let height = read_height(&path).unwrap_or(Height::MAX);
@@ -190,7 +197,7 @@ fn verify_checksum(
 }
 
 /// Returns whether the disk has space for a snapshot of `size_bytes`. If it is short of space, this deletes
-/// the previous snapshot, which the new one would replace.
+/// the previous snapshot and then the increments, which the new one would replace.
 pub fn free_snapshot_space(directory: impl Into<DiskPath>, size_bytes: u64) -> Result<bool> {
     let directory = &directory.into();
     create_directory(directory)?;
@@ -205,7 +212,11 @@ pub fn free_snapshot_space(directory: impl Into<DiskPath>, size_bytes: u64) -> R
         }
         sync_directory(directory)?;
     }
-    Ok(size_bytes + MIN_REMAINING_BYTES <= measure_free()?)
+    let has_space = || anyhow::Ok(size_bytes + MIN_REMAINING_BYTES <= measure_free()?);
+    if !has_space()? {
+        remove_increments(directory, |_| true)?;
+    }
+    has_space()
 }
 
 /// Durably replaces the current snapshot with `contents`. It stops pausing once `is_urgent` returns true.
@@ -222,19 +233,25 @@ pub fn write_snapshot(
 /// Writes a snapshot in pieces.
 pub struct SnapshotWriter {
     directory: DiskPath,
+    temporary_path: DiskPath,
     file: Box<dyn DiskFile>,
     size_bytes: u64,
 }
 
 impl SnapshotWriter {
     pub fn create_file(directory: DiskPath) -> Result<Self> {
+        Self::create_temporary(directory, TEMPORARY_FILE)
+    }
+
+    fn create_temporary(directory: DiskPath, name: &str) -> Result<Self> {
         create_directory(&directory)?;
-        let path = directory.join(TEMPORARY_FILE);
+        let path = directory.join(name);
         let file = path
             .open_file(OpenMode::Truncate)
             .with_path("create", &path)?;
         Ok(Self {
             directory,
+            temporary_path: path,
             file,
             size_bytes: 0,
         })
@@ -249,7 +266,7 @@ impl SnapshotWriter {
         let has_space = size_bytes as u64 + MIN_REMAINING_BYTES <= free_bytes;
         if !has_space {
             // If it stays, the next snapshot truncates it.
-            _ = self.directory.join(TEMPORARY_FILE).remove_file();
+            _ = self.temporary_path.remove_file();
         }
         Ok(has_space)
     }
@@ -273,15 +290,19 @@ impl SnapshotWriter {
     }
 
     pub fn replace_current(self) -> Result<()> {
-        let [temporary, current, previous] =
-            [TEMPORARY_FILE, CURRENT_FILE, PREVIOUS_FILE].map(|name| self.directory.join(name));
+        let [current, previous] =
+            [CURRENT_FILE, PREVIOUS_FILE].map(|name| self.directory.join(name));
         // The scan may delete a corrupt snapshot at any time.
         let result = match current.rename_file(&previous) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         };
-        result
-            .and_then(|()| temporary.rename_file(&current))
+        result.with_context(|| self.describe_failure())?;
+        self.rename_file(CURRENT_FILE)
+    }
+
+    fn rename_file(self, name: &str) -> Result<()> {
+        (self.temporary_path.rename_file(&self.directory.join(name)))
             .with_context(|| self.describe_failure())?;
         Ok(sync_directory(&self.directory)?)
     }

@@ -58,6 +58,7 @@ pub struct Cluster {
     pub network: TestNetwork,
     pub blocks: Vec<(FinalizedBlock, Vec<Batch>)>,
     pub snapshot_interval_blocks: u64,
+    pub increment_interval_transactions: u64,
     /// The lowest timestamp of the next block.
     pub time_ms: u64,
     /// Whether a starting node has every batch in its cache, as if it had verified and sealed it.
@@ -126,6 +127,7 @@ impl Cluster {
             network,
             blocks: Vec::new(),
             snapshot_interval_blocks: 1 << 20,
+            increment_interval_transactions: u64::MAX,
             time_ms: 0,
             marks_batches_verified: false,
             control_filter: Box::new(|_, bytes| Some(bytes)),
@@ -290,10 +292,11 @@ impl Cluster {
             };
             let (sender, receiver) = supervisor.create_queue("assertions", QUEUE_BYTES);
             self.nodes[index] = Some(TestNode {
-                settlements: crate::start_threads(
+                settlements: crate::start_with_increments(
                     context,
                     queues,
                     AssertionQueue { sender, receiver },
+                    self.increment_interval_transactions,
                 )
                 .unwrap(),
                 supervisor,

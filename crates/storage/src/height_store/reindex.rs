@@ -28,10 +28,15 @@ impl HeightStore {
             (has_damaged_region || numbers.any(|&number| state.get_copy(number).is_some()))
                 .then_some(state.complete_height)
         });
-        let heights = self.get_heights();
-        for height in heights
-            .iter_gaps(complete_height.unwrap_or_default())
-            .flat_map(Height::iter_range)
+        self.list_lost_as_damaged(Height(1)..=complete_height.unwrap_or_default());
+    }
+
+    /// Makes the absent values among `heights`, which were all synced, count as damaged.
+    pub fn list_lost_as_damaged(&self, heights: RangeInclusive<Height>) {
+        let stored_heights = self.get_heights();
+        let gaps = stored_heights.iter_gaps(*heights.end());
+        for height in
+            gaps.flat_map(|gap| Height::iter_range(*gap.start().max(heights.start())..=*gap.end()))
         {
             self.index.erase_entry(0, height.0);
             self.heights.lock().insert_height(height);

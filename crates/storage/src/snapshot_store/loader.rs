@@ -6,13 +6,15 @@ use anyhow::{Context as _, Result, ensure};
 use borsh::BorshDeserialize;
 use crc_fast::{CrcAlgorithm, checksum_combine, crc32_iscsi};
 use vatrena_ledger::{AccountState, Ledger, StateTree, Workers};
-use vatrena_types::{Committee, Height, PublicKey, Role, StateCertificate, ValidatorIndex};
+use vatrena_types::{
+    Committee, Height, PublicKey, Role, StateCertificate, StateHeader, ValidatorIndex,
+};
 
 use super::{
     CHECKSUM_BYTES, CURRENT_FILE, FIRST_CHECKSUM_VERSION, FORMAT_VERSION, MAX_CERTIFICATE_BYTES,
-    PREVIOUS_FILE,
+    PREVIOUS_FILE, increments::IncrementChain, remove_increments,
 };
-use crate::disk::{DiskPath, OpenMode};
+use crate::disk::{DiskFile, DiskPath, OpenMode};
 use crate::snapshot_chunks::{ReadRange, read_range, read_table};
 
 /// No encoded account is shorter, so a damaged count cannot exhaust the memory.
@@ -28,34 +30,139 @@ pub struct Snapshot {
 /// The index and the file offset of an account, or of the end of the accounts.
 type Boundary = (u32, u64);
 
-/// Returns the newest valid snapshot at or below `max_height`.
-pub fn load_snapshot(
+/// The state from which execution resumes.
+pub struct LoadedState {
+    /// `None` at height 0.
+    pub certificate: Option<Arc<StateCertificate>>,
+    pub ledger: Ledger,
+    pub tree: StateTree,
+    /// The snapshot to which the increments were applied, or `None` for the state at height 0.
+    pub snapshot: Option<StateHeader>,
+    /// See [`IncrementEnd::transaction_count`](super::IncrementEnd::transaction_count).
+    pub transaction_count: u64,
+}
+
+struct Loader<'a> {
+    directory: &'a DiskPath,
+    committee: &'a Committee,
+    max_height: Height,
+    workers: &'a Workers,
+}
+
+/// Returns the newest valid state at or below `max_height`: a snapshot or else the result of `load_genesis`, with
+/// the increments that continue it. It deletes the other increments.
+pub fn load_state(
     directory: impl Into<DiskPath>,
     committee: &Committee,
     max_height: Height,
     workers: &Workers,
-) -> Option<Snapshot> {
+    load_genesis: impl Fn() -> Result<Ledger>,
+) -> Result<LoadedState> {
     let directory = &directory.into();
-    [CURRENT_FILE, PREVIOUS_FILE].into_iter().find_map(|name| {
+    let loader = Loader {
+        directory,
+        committee,
+        max_height,
+        workers,
+    };
+    let load_snapshot = |name| {
         let path = directory.join(name);
-        let snapshot = match path.open_file(OpenMode::Read) {
+        let state = match path.open_file(OpenMode::Read) {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
-            file => file.map_err(Into::into).and_then(|file| {
-                let read_file = |offset, length| read_range(&*file, offset, length);
-                read_snapshot(
-                    (&read_file, file.read_metadata()?.size_bytes),
-                    committee,
-                    max_height,
-                    workers,
-                )
-            }),
+            file => (file.map_err(Into::into)).and_then(|file| loader.load_snapshot(&*file)),
         };
-        snapshot
+        state
             .inspect_err(
                 |error| tracing::warn!(path = %path.display(), "ignoring the snapshot: {error:#}"),
             )
             .ok()
-    })
+    };
+    let state = ([CURRENT_FILE, PREVIOUS_FILE]
+        .into_iter()
+        .find_map(load_snapshot))
+    .map_or_else(|| loader.load_genesis(load_genesis), Ok)?;
+    let [snapshot_height, height] = [
+        state.snapshot,
+        state
+            .certificate
+            .as_ref()
+            .map(|certificate| certificate.statement),
+    ]
+    .map(|header| header.map_or(Height(0), |header| header.height));
+    remove_increments(directory, |last_height| {
+        last_height <= snapshot_height || last_height > height
+    })?;
+    Ok(state)
+}
+
+impl Loader<'_> {
+    fn load_snapshot(&self, file: &dyn DiskFile) -> Result<LoadedState> {
+        let read_file = |offset, length| read_range(file, offset, length);
+        let source: (ReadRange, _) = (&read_file, file.read_metadata()?.size_bytes);
+        let read_accounts = || read_snapshot(source, self.committee, self.max_height, self.workers);
+        let (mut certificate, mut accounts) = read_accounts()?;
+        let snapshot = Some(certificate.statement);
+        let chain = IncrementChain::select_files(
+            self.directory,
+            certificate.statement.height,
+            self.max_height,
+        );
+        if !chain.is_empty() {
+            if let Some(state) = self.apply_increments(snapshot, accounts, &chain) {
+                return Ok(state);
+            }
+            (certificate, accounts) = read_accounts()?;
+        }
+        Ok(verify_accounts(certificate, accounts, self.workers)?.into_state(snapshot, 0))
+    }
+
+    fn load_genesis(&self, load_genesis: impl Fn() -> Result<Ledger>) -> Result<LoadedState> {
+        let chain = IncrementChain::select_files(self.directory, Height(0), self.max_height);
+        if !chain.is_empty()
+            && let Some(state) =
+                self.apply_increments(None, load_genesis()?.into_accounts(), &chain)
+        {
+            return Ok(state);
+        }
+        let ledger = load_genesis()?;
+        Ok(LoadedState {
+            certificate: None,
+            tree: StateTree::build_tree(ledger.get_accounts(), self.workers),
+            ledger,
+            snapshot: None,
+            transaction_count: 0,
+        })
+    }
+
+    /// Returns `None` if `chain` yields no certified state from the `accounts` of `snapshot`.
+    fn apply_increments(
+        &self,
+        snapshot: Option<StateHeader>,
+        mut accounts: Vec<AccountState>,
+        chain: &IncrementChain,
+    ) -> Option<LoadedState> {
+        let end = chain
+            .apply_to(&mut accounts, self.committee, self.workers)
+            .transpose()?;
+        end.and_then(|end| {
+            let verified = verify_accounts(end.certificate, accounts, self.workers)?;
+            Ok(verified.into_state(snapshot, end.transaction_count))
+        })
+        .inspect_err(|error| tracing::warn!("ignoring the increments of the snapshot: {error:#}"))
+        .ok()
+    }
+}
+
+impl Snapshot {
+    fn into_state(self, snapshot: Option<StateHeader>, transaction_count: u64) -> LoadedState {
+        LoadedState {
+            certificate: Some(self.certificate),
+            ledger: self.ledger,
+            tree: self.tree,
+            snapshot,
+            transaction_count,
+        }
+    }
 }
 
 pub fn decode_snapshot(
@@ -69,20 +176,23 @@ pub fn decode_snapshot(
             .and_then(|bytes| bytes.get(..length));
         Ok(bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
     };
-    read_snapshot(
+    let workers = &Workers::default();
+    let (certificate, accounts) = read_snapshot(
         (&read_contents, contents.len() as u64),
         committee,
         max_height,
-        &Workers::default(),
-    )
+        workers,
+    )?;
+    verify_accounts(certificate, accounts, workers)
 }
 
+/// Verifies the certificate and the checksum, but not the accounts' root.
 fn read_snapshot(
     (read_file, size_bytes): (ReadRange, u64),
     committee: &Committee,
     max_height: Height,
     workers: &Workers,
-) -> Result<Snapshot> {
+) -> Result<(Arc<StateCertificate>, Vec<AccountState>)> {
     let prefix = read_file(0, size_bytes.min(MAX_CERTIFICATE_BYTES) as usize)?;
     let mut remainder = &prefix[..];
     let version = u8::deserialize(&mut remainder)?;
@@ -117,6 +227,14 @@ fn read_snapshot(
         let checksum = extend_checksum(checksum, crc32_iscsi(table), 0..table.len() as u64);
         ensure!(checksum.to_le_bytes() == stored, "it fails its checksum");
     }
+    Ok((certificate, accounts))
+}
+
+fn verify_accounts(
+    certificate: Arc<StateCertificate>,
+    accounts: Vec<AccountState>,
+    workers: &Workers,
+) -> Result<Snapshot> {
     let tree = StateTree::build_tree(&accounts, workers);
     ensure!(
         tree.get_root() == certificate.statement.accounts_root,

@@ -1,0 +1,268 @@
+//! Increments: the accounts that have changed between two checkpoints. They are a few percent of the log's size,
+//! so a restart applies them to its snapshot instead of replaying those blocks.
+//!
+//! An increment has the final value of everything that changed in its range of heights, so it applies to the state
+//! at any height of that range. It is derived data, and the loader verifies the result against its certificate.
+
+use std::{collections::hash_map::Entry, sync::Arc};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use vatrena_ledger::{AccountIndex, AccountState, Workers};
+use vatrena_types::{Committee, Height, SequenceSet, StateCertificate};
+
+use super::SnapshotWriter;
+use crate::{
+    create_directory, decode_checksummed, disk::DiskPath, error::IoContext,
+    files::encode_checksummed,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const FILE_PREFIX: &str = "increment-";
+const TEMPORARY_FILE: &str = "incomplete-increment";
+/// The loader has this many decoded increments in memory.
+const PARALLEL_FILE_COUNT: usize = 8;
+/// The increments take at most this fraction of the free space.
+const FREE_SPACE_DIVISOR: u64 = 4;
+
+/// The parts of an account that have changed, in ascending order of extent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Extent {
+    Balance,
+    Sequences,
+    Account,
+}
+
+impl Extent {
+    fn compare_accounts(earlier: &AccountState, account: &AccountState) -> Self {
+        let AccountState {
+            id,
+            role,
+            key,
+            balance: _,
+            credit_limit,
+            status,
+            sequences,
+        } = earlier;
+        if (id, role, key) != (&account.id, &account.role, &account.key)
+            || (credit_limit, status) != (&account.credit_limit, &account.status)
+        {
+            Self::Account
+        } else if *sequences != account.sequences {
+            Self::Sequences
+        } else {
+            Self::Balance
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Patch {
+    Balance(i64),
+    Sequences(i64, SequenceSet),
+    Account(Box<AccountState>),
+}
+
+impl Patch {
+    fn new(extent: Extent, account: &AccountState) -> Self {
+        match extent {
+            Extent::Balance => Self::Balance(account.balance),
+            Extent::Sequences => Self::Sequences(account.balance, account.sequences.clone()),
+            Extent::Account => Self::Account(account.clone().into()),
+        }
+    }
+
+    fn get_extent(&self) -> Extent {
+        match self {
+            Self::Balance(_) => Extent::Balance,
+            Self::Sequences(..) => Extent::Sequences,
+            Self::Account(_) => Extent::Account,
+        }
+    }
+
+    fn apply_to(self, accounts: &mut Vec<AccountState>, index: AccountIndex) -> Result<()> {
+        let is_next = index as usize == accounts.len();
+        match (self, accounts.get_mut(index as usize)) {
+            (Self::Balance(balance), Some(account)) => account.balance = balance,
+            (Self::Sequences(balance, sequences), Some(account)) => {
+                (account.balance, account.sequences) = (balance, sequences);
+            }
+            (Self::Account(changed), Some(account)) => *account = *changed,
+            (Self::Account(opened), None) if is_next => accounts.push(*opened),
+            (_, None) => bail!("an increment changes account {index}, which does not exist"),
+        }
+        Ok(())
+    }
+}
+
+/// The accounts that have changed since the last increment.
+#[derive(Default)]
+pub struct AccountPatches(HashMap<AccountIndex, Patch>);
+
+impl AccountPatches {
+    /// `earlier` is the account at the previous checkpoint, or `None` if it was opened since.
+    pub fn add_change(
+        &mut self,
+        index: AccountIndex,
+        earlier: Option<&AccountState>,
+        account: &AccountState,
+    ) {
+        let extent = earlier.map_or(Extent::Account, |earlier| {
+            Extent::compare_accounts(earlier, account)
+        });
+        match self.0.entry(index) {
+            Entry::Occupied(mut entry) => {
+                entry.insert(Patch::new(extent.max(entry.get().get_extent()), account));
+            }
+            Entry::Vacant(entry) => _ = entry.insert(Patch::new(extent, account)),
+        }
+    }
+}
+
+/// The checkpoint at which an increment ends.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct IncrementEnd {
+    pub certificate: Arc<StateCertificate>,
+    /// The transactions since the start of the last snapshot, from which the next one is due.
+    pub transaction_count: u64,
+}
+
+/// The patches are in ascending order of index.
+type Contents = (IncrementEnd, Vec<(AccountIndex, Patch)>);
+
+struct IncrementFile {
+    /// The changes are those above this height.
+    base_height: Height,
+    last_height: Height,
+    path: DiskPath,
+}
+
+impl IncrementFile {
+    fn parse_name(path: DiskPath) -> Option<Self> {
+        let heights = path.file_name()?.to_str()?.strip_prefix(FILE_PREFIX)?;
+        let (base_height, last_height) = heights.split_once('-')?;
+        Some(Self {
+            base_height: base_height.parse().ok()?,
+            last_height: last_height.parse().ok()?,
+            path,
+        })
+    }
+
+    fn read_contents(&self, committee: &Committee) -> Result<Contents> {
+        let bytes = self.path.read_file(u64::from(u32::MAX))?;
+        let contents: Contents = decode_checksummed(&self.path, &bytes, FORMAT_VERSION)?;
+        let certificate = &contents.0.certificate;
+        certificate.verify_quorum(committee)?;
+        let height = certificate.statement.height;
+        ensure!(height == self.last_height, "it ends at height {height}");
+        Ok(contents)
+    }
+}
+
+/// Returns the increments in ascending order of their last height.
+fn list_files(directory: &DiskPath) -> Vec<IncrementFile> {
+    let paths = directory.list_directory().into_iter().flatten();
+    let mut files = Vec::from_iter(paths.filter_map(IncrementFile::parse_name));
+    files.sort_by_key(|file| (file.last_height, file.base_height));
+    files
+}
+
+/// Returns the size of all increments.
+pub fn measure_increment_bytes(directory: &DiskPath) -> u64 {
+    let files = list_files(directory).into_iter();
+    (files.flat_map(|file| file.path.read_metadata()))
+        .map(|metadata| metadata.size_bytes)
+        .sum()
+}
+
+/// Deletes the increments whose last height `is_obsolete`.
+pub fn remove_increments(
+    directory: &DiskPath,
+    is_obsolete: impl Fn(Height) -> bool,
+) -> crate::Result<()> {
+    for file in list_files(directory) {
+        if is_obsolete(file.last_height) {
+            file.path.remove_file().with_path("delete", &file.path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Durably writes the `patches` of the checkpoints above `base_height`. It stops pausing once `is_urgent` returns true.
+pub fn write_increment(
+    directory: &DiskPath,
+    base_height: Height,
+    end: IncrementEnd,
+    patches: AccountPatches,
+    is_urgent: impl Fn() -> bool,
+) -> Result<()> {
+    let name = format!(
+        "{FILE_PREFIX}{base_height}-{}",
+        end.certificate.statement.height
+    );
+    let mut patches = Vec::from_iter(patches.0);
+    patches.sort_unstable_by_key(|(index, _)| *index);
+    let bytes = encode_checksummed(FORMAT_VERSION, &(end, patches));
+    create_directory(directory)?;
+    let total_bytes = measure_increment_bytes(directory) + bytes.len() as u64;
+    let free_bytes =
+        (directory.measure_free_bytes()).with_path("measure the free space of", directory)?;
+    ensure!(
+        total_bytes <= free_bytes / FREE_SPACE_DIVISOR,
+        "the increments would take {total_bytes} bytes, and only {free_bytes} are free"
+    );
+    let mut writer = SnapshotWriter::create_temporary(directory.clone(), TEMPORARY_FILE)?;
+    writer.append_bytes(&bytes, is_urgent)?;
+    writer.rename_file(&name)
+}
+
+/// The increments that continue a state without a gap.
+pub(super) struct IncrementChain(Vec<IncrementFile>);
+
+impl IncrementChain {
+    /// Selects those from the state at `height` up to `max_height`.
+    pub fn select_files(directory: &DiskPath, mut height: Height, max_height: Height) -> Self {
+        let mut files = list_files(directory);
+        files.retain(|file| {
+            let is_next = (file.base_height..file.last_height).contains(&height)
+                && file.last_height <= max_height;
+            if is_next {
+                height = file.last_height;
+            }
+            is_next
+        });
+        Self(files)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Applies the increments before the first unreadable one, and returns the end of the last.
+    pub fn apply_to(
+        &self,
+        accounts: &mut Vec<AccountState>,
+        committee: &Committee,
+        workers: &Workers,
+    ) -> Result<Option<IncrementEnd>> {
+        let mut last_end = None;
+        for files in self.0.chunks(PARALLEL_FILE_COUNT) {
+            let results = workers.map_parts(files, |file| {
+                (file.read_contents(committee))
+                    .with_context(|| format!("cannot use {}", file.path.display()))
+            });
+            for result in results {
+                let Ok((end, patches)) = result.inspect_err(|error| tracing::warn!("{error:#}"))
+                else {
+                    return Ok(last_end);
+                };
+                for (index, patch) in patches {
+                    patch.apply_to(accounts, index)?;
+                }
+                last_end = Some(end);
+            }
+        }
+        Ok(last_end)
+    }
+}
