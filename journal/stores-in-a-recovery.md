@@ -47,6 +47,5 @@ with one request per catalog of 32 segments. After a crash between a checkpoint 
 
 ## What stays open
 
-- An old disk may have unassembled blocks below the last one that it lacks. If the store has lost one of those, the recovery does not use the disk's copy. `decide` lists the chain as abandoned.
-  Indexing those batches in `apply` needs the lane count of an epoch that the node may not know. The test is `unassembled_block_of_an_old_disk_replaces_a_lost_segment`.
+- The check for an old disk skips a damaged segment that no intact checkpoint lists, if the network has had a recovery. Its name does not show whether that recovery has abandoned it, and counting it would make an intact disk look old at every start.
 - Only a read or a sample finds a flipped bit in a sealed segment. So `inspect` counts such a segment as intact below `--verify-gib`. That can keep a block that nobody can serve, but abandons none.

@@ -10,6 +10,7 @@
 
 **Test.** `refill_of_adopted_segments_frees_the_files_of_the_rewritten_ones` in `crates/node/tests/recovery/stores.rs`.
 
-**Cost.** Blocks above the suspect height still stay until the check ends, so the disk must hold those that are finalized during the refill.
-Evicting them too needs the height up to which the store's segments precede the recovery, which the manifest does not record.
-The expected failure `later_blocks_are_evicted_while_an_adopted_segment_awaits_its_repair` shows this. The fix to try: record that height in `adopted_height`, keep only the files with a record between the suspect height and it, and evict as usual.
+A first version still evicted no block above the suspect height until the check had ended. Now `apply` records the store's last block in `adopted_height`, and eviction keeps only the files with a record between the suspect height and that block.
+`later_blocks_are_evicted_while_an_adopted_segment_awaits_its_repair` tests this.
+
+**Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** `ProtectSystem=strict` in `deploy/vatrena.service` makes everything but `/var/lib/vatrena` read-only, and no file mentioned `ReadWritePaths`.
 
-**Fix.** The unit has a commented `ReadWritePaths` line, and [the manual](../../docs/object-store.md) says when to set it. The unit cannot know the store's path.
+**Fix.** The unit makes `/mnt/store`, the manual's location, writable if it exists. For any other directory, the error of a read-only file system names `ReadWritePaths`.
 
-**Test.** None, since only text has changed. systemd itself was not run.
+**Test.** `the_service_file_lets_the_node_write_to_the_documented_directory` in crates/node/src/store/client.rs. systemd itself was not run.
 
-**Cost.** None.
+**Cost.** The service may write below `/mnt/store`, as far as its user's permissions allow.

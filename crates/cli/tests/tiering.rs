@@ -432,9 +432,11 @@ fn validator_whose_volume_filled_during_an_outage_evicts_at_its_next_start() {
         ["store-validator-0", "unmounted"].map(|name| cluster.get_path(name));
     fs::rename(&mounted, &unmounted).unwrap();
     // The volume exists only in this namespace, so one script has all starts. The filler takes its last
-    // bytes, and the second start fails, since the store is still down.
+    // bytes, which ends the first. The second start fails, since the store is still down.
     let script = "mv validator-0/data seed && mkdir validator-0/data && mount -t tmpfs -o size=40m tmpfs validator-0/data \
-        && cp -a seed/. validator-0/data || exit; setpriv --pdeathsig KILL \"$@\" 2> first.log; \
+        && cp -a seed/. validator-0/data || exit; \
+        setpriv --pdeathsig KILL sh -c 'until [ -f fill ]; do sleep 0.1; done; cat /dev/zero > validator-0/data/first-filler' & \
+        setpriv --pdeathsig KILL \"$@\" 2> first.log; \
         cat /dev/zero > validator-0/data/filler; setpriv --pdeathsig KILL \"$@\"; touch exited; \
         while [ -d unmounted ]; do sleep 0.1; done; exec \"$@\"";
     let mut command = std::process::Command::new("unshare");
@@ -444,8 +446,16 @@ fn validator_whose_volume_filled_during_an_outage_evicts_at_its_next_start() {
         .current_dir(cluster.get_path(""));
     let process = Process::spawn_prepared(&cluster.get_path(""), command);
     cluster.processes.insert(FIRST.to_owned(), process);
+    // These payments take 51 MB.
+    (0..32).for_each(|_| cluster.send_payments(200));
+    wait_for_finding(&cluster, FindingCode::DiskSpace, true);
+    assert!(
+        !cluster.get_path("exited").exists(),
+        "the peers' batches have filled the volume"
+    );
+    fs::write(cluster.get_path("fill"), "").unwrap();
     wait_until("the volume is full", || {
-        cluster.send_payments(200);
+        cluster.send_payments(10);
         cluster.get_path("exited").exists()
     });
     let output = fs::read_to_string(cluster.get_path("first.log")).unwrap();

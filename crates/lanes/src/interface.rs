@@ -105,6 +105,8 @@ pub enum Input<L> {
     PacedRates(PacedRates),
     /// Initially unlimited.
     DiskSpace(DiskSpace),
+    /// While it is true, the node requests and stores no batch of a peer. It still serves its batches.
+    DiskFull(bool),
     /// The largest quota of a member, in bytes per second. Initially unlimited.
     MemberQuota(u64),
     /// Whether the send queue to the peer is too long to add batches.

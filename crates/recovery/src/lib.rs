@@ -16,6 +16,6 @@ pub use decide::{ChainSummary, DecisionError, decide_recovery, decide_without_un
 pub use decision::{Decision, NodePlan};
 pub use records::MAX_KEPT_BLOCKS;
 pub use report::{
-    BlockCertificate, ChainHashes, MemberDirectory, MemberKeys, Omission, Report,
+    AbsentStores, BlockCertificate, ChainHashes, MemberDirectory, MemberKeys, Omission, Report,
     iter_sample_heights, list_batches,
 };

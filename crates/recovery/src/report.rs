@@ -50,6 +50,31 @@ pub struct MemberDirectory {
     pub directory_id: Digest,
 }
 
+/// Whether a node lacks the segments of its headers, its batches and its results.
+pub type AbsentStores = [bool; 3];
+
+impl MemberDirectory {
+    /// Returns the directory as a report names it. A decision thus shows which stores the report lacked.
+    pub fn bind_absent_stores(self, absent: AbsentStores) -> Self {
+        let directory_id = match absent.contains(&true) {
+            true => Digest::hash_value("vatrena/6/partial-directory", &(self.directory_id, absent)),
+            false => self.directory_id,
+        };
+        Self {
+            directory_id,
+            ..self
+        }
+    }
+}
+
+impl crate::Decision {
+    /// Returns the stores that the report of `member` lacked, or `None` if the decision has no such report.
+    pub fn find_reported_stores(&self, member: MemberDirectory) -> Option<AbsentStores> {
+        let mut subsets = (0..8).map(|mask| [1, 2, 4].map(|bit| mask & bit != 0));
+        subsets.find(|&absent| self.members.contains(&member.bind_absent_stores(absent)))
+    }
+}
+
 /// The directory of a validator whose own files may lack the change that has put its key in force.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MemberKeys {

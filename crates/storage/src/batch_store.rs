@@ -34,7 +34,7 @@ use crate::record_log::{
 };
 use crate::recovery::Cut;
 use crate::segment_store::SegmentStore;
-use crate::{CHECKPOINT_FILE, DirectReader, LogCursor, LogGap, RecordKey, SealedLog};
+use crate::{CHECKPOINT_FILE, DirectReader, LanePosition, LogCursor, LogGap, RecordKey, SealedLog};
 
 /// Version 2 puts the index's number of interleaved lanes before the [`Checkpoint`]. Version 3 has the same
 /// layout. It stops the releases without a manifest, to which the archived segments would seem lost.
@@ -313,6 +313,7 @@ struct Shared {
     gap: Mutex<LogGap>,
     cuts: Vec<Cut>,
     first_damage: Option<StorageError>,
+    has_checkpoint: bool,
 }
 
 impl Shared {
@@ -322,8 +323,10 @@ impl Shared {
     ) -> Result<(Self, Recovered, Position)> {
         let directory = &segments.get_store_directory();
         let gap = LogGap::read_file(directory)?;
-        let (index, checkpoint) = read_plausible_checkpoint(&segments, lane_count, &gap)?
-            .map_or_else(|| create_empty_checkpoint(&segments, lane_count), Ok)?;
+        let stored = read_plausible_checkpoint(&segments, lane_count, &gap)?;
+        let has_checkpoint = stored.is_some();
+        let (index, checkpoint) =
+            stored.map_or_else(|| create_empty_checkpoint(&segments, lane_count), Ok)?;
         let Checkpoint {
             replay_from,
             assembled_height,
@@ -338,6 +341,7 @@ impl Shared {
             assembled_lane_heights: Mutex::new(lane_heights.clone()),
             gap: Mutex::new(gap),
             first_damage: None,
+            has_checkpoint,
         };
         let mut recovered = Recovered {
             assembled_height,
@@ -484,10 +488,34 @@ pub struct BatchReader {
 
 impl BatchReader {
     /// Like [`BatchWriter::mark_ordered`], for a thread that must not wait for the writer's sync.
-    pub(crate) fn mark_ordered(&self, lane: ValidatorIndex, lane_height: u64, location: Location) {
+    pub fn mark_ordered(&self, lane: ValidatorIndex, lane_height: u64, location: Location) {
         self.shared
             .index
             .insert_entry(lane.into(), lane_height, location);
+    }
+
+    /// Returns whether the store was opened from a checkpoint, which defines the layout of its index.
+    pub fn has_checkpoint(&self) -> bool {
+        self.shared.has_checkpoint
+    }
+
+    /// Durably writes index entries of ordered batches. It requires [`Self::has_checkpoint`], and no writer may exist.
+    pub fn write_entries(
+        &self,
+        entries: impl Iterator<Item = (LanePosition, Location)>,
+    ) -> Result<()> {
+        let index = LocationIndex::new(
+            &self.shared.directory,
+            self.shared.index.get_interleaved_count(),
+        );
+        index.set_stream_count(self.get_assembled_lane_heights().len());
+        entries.for_each(|((lane, height), location)| {
+            index.insert_entry(lane.into(), height, location)
+        });
+        index.flush_entries(Position {
+            segment: u32::MAX,
+            offset: 0,
+        })
     }
 
     /// Returns whether the disk has the ordered batch and its index entry intact. If not,

@@ -10,13 +10,25 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use crate::disk::{Disk, DiskFile, DiskPath, FileMetadata, LockMode, OpenMode, SystemDisk};
-use crate::node_directory::BATCHES_DIRECTORY;
+use crate::node_directory::{
+    BATCHES_DIRECTORY, BLOCKS_DIRECTORY, FEED_INDEX_DIRECTORY, LOG_DIRECTORIES, RESULTS_DIRECTORY,
+    SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY,
+};
 use crate::{RepairPriority, SEGMENT_DIRECTORY};
 
 /// The free space at which payments are refused, unless `min_free_disk_mib` is set: this many
 /// bytes, or this fraction of a small budget. It takes what other validators still order.
 const DEFAULT_MIN_FREE_BYTES: u64 = 2 << 30;
 const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
+/// The directories that grow with payments, beginning with that of the batches.
+const GROWING_DIRECTORIES: [&str; 6] = [
+    BATCHES_DIRECTORY,
+    BLOCKS_DIRECTORY,
+    RESULTS_DIRECTORY,
+    SEQUENCE_INDEX_DIRECTORY,
+    FEED_INDEX_DIRECTORY,
+    SNAPSHOT_DIRECTORY,
+];
 /// The margin covers the rest of a requested block, and other writes.
 const MAX_REPAIR_MARGIN_BYTES: u64 = 256 << 20;
 
@@ -101,6 +113,57 @@ impl DiskBudget {
             volume.free_bytes.min(self.get_unused_bytes()),
             self.min_free_bytes,
         ))
+    }
+
+    /// Returns each other volume than that of the batches, with the first of its directories that grows with payments.
+    /// `min_free_disk_mib` applies to it too, unless that exceeds its size.
+    #[expect(clippy::disallowed_methods, reason = "a `Disk` reports no device")]
+    pub fn measure_other_volumes(&self) -> Vec<(PathBuf, DiskSpace)> {
+        let (mut devices, mut volumes) = (Vec::new(), Vec::new());
+        for name in GROWING_DIRECTORIES {
+            let path = self.data_directory.join(name);
+            // The stores report a file system that fails.
+            let Ok(device) = path.metadata().map(|metadata| metadata.dev()) else {
+                continue;
+            };
+            if name != BATCHES_DIRECTORY
+                && !devices.contains(&device)
+                && let Ok(volume) = DiskSpace::measure_volume(&path)
+            {
+                let min_free_bytes =
+                    (self.min_free_bytes).filter(|&bytes| bytes < volume.total_bytes);
+                volumes.push((
+                    path,
+                    DiskSpace::new(volume.total_bytes, volume.free_bytes, min_free_bytes),
+                ));
+            }
+            devices.push(device);
+        }
+        volumes
+    }
+
+    /// Returns the space by which the log is evicted. It has none free while a separate volume of the headers or the
+    /// results nears its limit.
+    pub fn measure_eviction_space(&self) -> io::Result<DiskSpace> {
+        let mut space = self.measure_space()?;
+        for (path, volume) in self.measure_other_volumes() {
+            if LOG_DIRECTORIES.iter().any(|name| path.ends_with(name))
+                && volume.get_repair_bytes(RepairPriority::Optional) == 0
+            {
+                space.free_bytes = 0;
+            }
+        }
+        Ok(space)
+    }
+
+    /// Returns whether the budget or any volume has less than half of its `min_free_bytes` free.
+    pub fn is_exhausted(&self) -> bool {
+        let other_volumes = self
+            .measure_other_volumes()
+            .into_iter()
+            .map(|(_, space)| space);
+        let mut volumes = other_volumes.chain(self.measure_space());
+        volumes.any(|space| space.free_bytes <= space.min_free_bytes / 2)
     }
 
     /// Returns the space that a backfill or an optional repair may take, or 0 if that is unknown. The old log

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crc_fast::crc32_iscsi;
 use parking_lot::Mutex;
 
-use crate::disk::{DiskPath, OpenMode};
+use crate::disk::{DiskPath, OpenMode, write_over_bad_sectors};
 use crate::error::{IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::files::sync_directory;
@@ -30,7 +30,7 @@ use crate::record_log::{Location, Position};
 const FORMAT_VERSION: u32 = 1;
 pub(crate) const ENTRY_BYTES: usize = 20;
 const PAGE_BYTES: u64 = 4096;
-const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
+pub(crate) const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
 /// Per stream and file.
 const STREAM_PAGE_COUNT: u64 = 4096;
 const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * STREAM_PAGE_COUNT;
@@ -248,8 +248,7 @@ impl LocationIndex {
             .open_file(OpenMode::WriteOrCreate)
             .with_path("open", &path)?;
         for run in runs {
-            file.write_all_at(&run.bytes, run.offset)
-                .with_path("write", &path)?;
+            write_over_bad_sectors(&*file, &run.bytes, run.offset).with_path("write", &path)?;
         }
         file.sync_data().with_path("sync", &path)?;
         if is_new {

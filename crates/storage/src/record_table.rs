@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use crc_fast::crc32_iscsi;
 
-use crate::disk::{DiskPath, OpenMode};
+use crate::disk::{DiskPath, OpenMode, write_over_bad_sectors};
 use crate::error::{IoContext, Result};
 use crate::segment::{Extent, Marker, copy_array, iter_page_parts};
 use crate::sync_directory;
@@ -48,8 +48,7 @@ pub(crate) fn append_entries(path: &DiskPath, marker: Marker, extents: &[Extent]
         .with_path("open", path)?;
     let size_bytes = file.read_metadata().with_path("inspect", path)?.size_bytes;
     let offset = size_bytes.next_multiple_of(ENTRY_BYTES as u64);
-    file.write_all_at(&Vec::from_iter(entries), offset)
-        .with_path("write", path)?;
+    write_over_bad_sectors(&*file, &Vec::from_iter(entries), offset).with_path("write", path)?;
     file.sync_data().with_path("sync", path)?;
     match size_bytes {
         0 => sync_directory(path.get_parent()),

@@ -18,10 +18,15 @@ pub struct MemoryStore {
     pub refuses_deletions: bool,
     pub call_count: AtomicUsize,
     pub deletion_count: AtomicUsize,
+    /// The total number of names that listings have returned.
+    pub listed_count: AtomicUsize,
     /// The call after this many further ones times out.
     pub timeout_countdown: Mutex<Option<usize>>,
     /// Each read of one of these objects fails in that way, until the object is written again.
     pub unreadable_objects: Mutex<BTreeMap<String, ErrorKind>>,
+    /// Each read of an object with this prefix fails, except the first one after its write.
+    pub unreadable_prefix: Mutex<Option<&'static str>>,
+    pub last_written_name: Mutex<Option<String>>,
     /// At the next write of an object with this prefix, the volume is unmounted: that write and all objects go to
     /// an empty mount point, until [`Self::mount_volume`].
     pub unmounting_prefix: Mutex<Option<&'static str>>,
@@ -84,12 +89,18 @@ impl ObjectClient for MemoryStore {
         let length =
             contents.len() - usize::from(self.truncates_segments && name.starts_with("log/"));
         self.unreadable_objects.lock().remove(name);
+        *self.last_written_name.lock() = Some(name.to_owned());
         objects.insert(name.to_owned(), contents.slice(..length));
         Ok(())
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         self.count_call()?;
+        if (self.unreadable_prefix.lock()).is_some_and(|prefix| name.starts_with(prefix))
+            && self.last_written_name.lock().take().as_deref() != Some(name)
+        {
+            return Err(io::Error::other("503 SlowDown"));
+        }
         if let Some(&kind) = self.unreadable_objects.lock().get(name) {
             return Err(kind.into());
         }
@@ -106,7 +117,15 @@ impl ObjectClient for MemoryStore {
     }
 
     fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
-        self.count_call().map(|()| self.list_names(directory))
+        self.list_objects_after(directory, "")
+    }
+
+    fn list_objects_after(&self, directory: &str, offset: &str) -> io::Result<Vec<String>> {
+        self.count_call()?;
+        let mut names = self.list_names(directory);
+        names.retain(|name| name.as_str() > offset);
+        self.listed_count.fetch_add(names.len(), Relaxed);
+        Ok(names)
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {

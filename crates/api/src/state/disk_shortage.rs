@@ -6,7 +6,7 @@ use std::sync::atomic::{
 };
 
 use parking_lot::Mutex;
-use vatrena_storage::{DiskBudget, DiskSpace};
+use vatrena_storage::DiskBudget;
 
 /// Why the disk has no room for payments, if it has none.
 pub(crate) struct DiskShortage {
@@ -35,21 +35,25 @@ impl DiskShortage {
 
     pub fn measure_free_space(&self, budget: &DiskBudget) {
         // The stores report a file system that fails.
-        let Ok(DiskSpace {
-            free_bytes,
-            min_free_bytes,
-            ..
-        }) = budget.measure_space()
-        else {
+        let Ok(space) = budget.measure_space() else {
             return;
         };
-        self.usable_bytes
-            .store(free_bytes.saturating_sub(min_free_bytes), Release);
-        *self.reason.lock() = (free_bytes < min_free_bytes).then(|| {
+        self.usable_bytes.store(space.get_usable_bytes(), Release);
+        // Clients read the message, so it has no full path.
+        let other_volumes = budget
+            .measure_other_volumes()
+            .into_iter()
+            .map(|(path, space)| {
+                let name = path.file_name().unwrap_or_default();
+                (format!("the volume of {}/", name.display()), space)
+            });
+        let mut volumes = std::iter::once(("the disk".to_owned(), space)).chain(other_volumes);
+        let full_volume = volumes.find(|(_, space)| space.free_bytes < space.min_free_bytes);
+        *self.reason.lock() = full_volume.map(|(name, space)| {
             format!(
-                "the disk is nearly full: {} MiB are free, and min_free_disk_mib is {}",
-                free_bytes >> 20,
-                min_free_bytes >> 20
+                "{name} is nearly full: {} MiB are free, and min_free_disk_mib is {}",
+                space.free_bytes >> 20,
+                space.min_free_bytes >> 20
             )
         });
     }

@@ -66,7 +66,7 @@ pub enum Command {
         /// The genesis file of a client or a verifier, which then refuses the receipts of abandoned blocks
         #[arg(long, value_name = "FILE", conflicts_with_all = ["dir", "abandon_unreported"])]
         genesis: Option<PathBuf>,
-        /// Apply the decision although the node has finalized blocks that were in no report
+        /// Apply the decision although the node has finalized blocks that were in no report, or has lost a directory of its log since its report
         #[arg(long)]
         abandon_unreported: bool,
         /// The decision's file
@@ -262,7 +262,7 @@ fn apply_to_node(directory: &Path, decision: Decision, abandons_unreported: bool
     print_decision(&decision)?;
     if application != Application::Repeated
         && keys.is_some()
-        && member.is_none_or(|member| !decision.members.contains(&member))
+        && member.is_none_or(|member| decision.find_reported_stores(member).is_none())
     {
         print_line(
             "no report was of this directory, so its validator starts as after a lost disk, and waits for the others",

@@ -3,7 +3,6 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use vatrena_node::operator::FindingCode;
 use vatrena_node::store::StoreConfig;
@@ -36,13 +35,12 @@ fn measure_tree_bytes(path: &Path) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "data/ exceeds disk_budget_mib")]
 fn the_disk_budget_bounds_the_data_directory_while_the_store_is_down() {
     const MAX_GROWTH_MIB: u64 = 4;
     let mut cluster = create_with_directories(3);
     let [mounted, unmounted] =
         ["store-validator-0", "unmounted"].map(|name| cluster.get_path(name));
-    fs::rename(mounted, unmounted).unwrap();
+    fs::rename(&mounted, &unmounted).unwrap();
     cluster.start_validators();
     wait_for_finding(&cluster, FindingCode::StoreUnavailable, true);
     // This file stands for the blocks of a long outage.
@@ -55,20 +53,29 @@ fn the_disk_budget_bounds_the_data_directory_while_the_store_is_down() {
 
     // These payments take 8 MB.
     cluster.send_payments(1_000);
-    let deadline = Instant::now() + Duration::from_secs(45);
-    wait_until("the node has had time to fetch the batches", || {
-        let growth_mib = measure_tree_bytes(&data_directory).saturating_sub(initial_bytes) >> 20;
-        assert!(
-            growth_mib <= MAX_GROWTH_MIB,
-            "data/ exceeds disk_budget_mib by {growth_mib} MiB, expected at most {MAX_GROWTH_MIB}"
-        );
-        Instant::now() > deadline
+    let height = (cluster.wait_for_report("validator-1", "its height", |_| true))
+        .finalized
+        .height;
+    cluster.wait_for_report(FIRST, "the blocks of the payments", |report| {
+        report.finalized.height >= height
+    });
+    // Later blocks give a node that ignores its budget the time to fetch the batches.
+    (0..3).for_each(|_| cluster.send_payments(1));
+    let growth_mib = measure_tree_bytes(&data_directory).saturating_sub(initial_bytes) >> 20;
+    assert!(
+        growth_mib <= MAX_GROWTH_MIB,
+        "data/ exceeds disk_budget_mib by {growth_mib} MiB, expected at most {MAX_GROWTH_MIB}"
+    );
+
+    // The node continues without a restart, although the filler leaves it no space.
+    fs::rename(unmounted, mounted).unwrap();
+    cluster.wait_for_report(FIRST, "the batches of the payments", |report| {
+        report.assembled.height >= height
     });
 }
 
 #[test]
 #[ignore = "needs a user namespace"]
-#[should_panic(expected = "payments settle while the index volume is below min_free_disk_mib")]
 fn a_nearly_full_index_volume_makes_the_node_refuse_payments() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.edit_config(FIRST, |config| config.min_free_disk_mib = Some(32));
@@ -85,15 +92,14 @@ fn a_nearly_full_index_volume_makes_the_node_refuse_payments() {
     cluster.wait_for_report(FIRST, "its start", |_| true);
     cluster.run_command("balance bob").assert_exit(0);
 
-    let deadline = Instant::now() + Duration::from_secs(2);
+    cluster.wait_for_report(FIRST, "its refusal", |report| {
+        let refusal = report.api.submission_refusal.as_ref();
+        refusal.is_some_and(|message| message.contains("sequence-index"))
+    });
+    wait_for_finding(&cluster, FindingCode::DiskSpace, true);
     wait_until("a payment is refused", || {
-        let is_overdue = Instant::now() > deadline;
-        let output =
-            cluster.run_command("pay --from alice --to bob --amount 1 --timeout 10 --json");
-        assert!(
-            !(is_overdue && output.exit_code == Some(0)),
-            "payments settle while the index volume is below min_free_disk_mib"
-        );
+        let output = cluster.run_command("pay --from alice --to bob --amount 1 --timeout 3 --json");
+        assert_ne!(output.exit_code, Some(0));
         format!("{}{}", output.stdout, output.stderr).contains("nearly full")
     });
     cluster.run_command("balance bob").assert_exit(0);

@@ -22,7 +22,7 @@ use vatrena_runtime::{
     stages::Stage,
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
-use vatrena_storage::{BatchWriter, LocalSegmentMeter, Location};
+use vatrena_storage::{BatchWriter, LocalSegmentMeter, Location, TierReport};
 use vatrena_types::{BlockHeader, MemberStatus, PeerIndex, SignedBatchHeader};
 
 use super::{
@@ -453,6 +453,10 @@ impl Driver {
             };
             self.plane.handle_input(now, Input::DiskSpace(space));
         }
+        let is_store_behind =
+            (self.context.status.store.lock().as_ref()).is_some_and(TierReport::is_store_behind);
+        let is_disk_full = is_store_behind && self.context.log.get_disk_budget().is_exhausted();
+        self.plane.handle_input(now, Input::DiskFull(is_disk_full));
         if let Some(rate) = find_largest_quota(&self.context.config, &self.membership.genesis) {
             self.plane.handle_input(now, Input::MemberQuota(rate));
         }

@@ -80,6 +80,13 @@ impl Repairer<'_> {
             })
     }
 
+    /// Returns whether the batches of the block at `height` may be fetched before the node needs them.
+    fn can_prefetch(&self, height: Height) -> bool {
+        let log = &self.context.log;
+        height > log.get_evicted_cursor().height
+            || !(log.get_sealed_log()).is_some_and(|sealed_log| sealed_log.is_repair_buffer_full())
+    }
+
     /// Starts to search the segments for one unindexed batch whose request has timed out.
     fn start_search(&mut self) {
         let reader = self.context.log.get_batch_reader();
@@ -124,9 +131,15 @@ impl Repairer<'_> {
             if !self.requested.contains_key(&(lane, lane_height))
                 && self.has_disk_space(priority)
                 && let Some((next_height, entry)) = log.find_ordering_block((lane, lane_height))
+                && (priority > RepairPriority::Optional || self.can_prefetch(next_height))
             {
                 if is_corrupt(log, (lane, lane_height)) {
                     self.request_batches(lane, &entry, is_corrupt);
+                    // A paused scan of evicted blocks must not delay the repair of local ones.
+                    let is_waiting = (self.scan.as_ref())
+                        .is_some_and(|scan| !self.can_prefetch(scan.next_height));
+                    self.scan
+                        .take_if(|_| is_waiting && next_height > log.get_evicted_cursor().height);
                     self.scan.get_or_insert(Scan {
                         next_height,
                         intact_count: 0,
@@ -154,7 +167,8 @@ impl Repairer<'_> {
     fn advance_scan(&mut self) {
         let log = &self.context.log;
         for _ in 0..MAX_BLOCKS_PER_STEP {
-            let has_room = self.scan.is_some()
+            let has_room = (self.scan.as_ref())
+                .is_some_and(|scan| self.can_prefetch(scan.next_height))
                 && self.requested.len() < MAX_REQUESTED_BATCHES
                 && self.has_disk_space(RepairPriority::Optional);
             let Some(mut scan) = self.scan.take_if(|_| has_room) else {

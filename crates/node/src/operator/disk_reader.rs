@@ -1,7 +1,10 @@
 //! The parts of the status that are read from the data directory. A read can fail or block for ever,
 //! which is a finding and must not hide the others.
 
-use std::{io::ErrorKind, os::unix::fs::MetadataExt, path::Path, sync::Weak, time::Duration};
+use std::{
+    collections::BTreeMap, io::ErrorKind, os::unix::fs::MetadataExt, path::Path, sync::Weak,
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result};
 use tokio::sync::{mpsc, oneshot};
@@ -108,7 +111,10 @@ fn list_low_space_volumes(context: &OperatorContext) -> Result<Vec<String>> {
     let data_directory = context.directory.get_data_directory();
     let describe_error = |path: &Path| format!("cannot inspect {}", path.display());
     let entries = (data_directory.read_dir()).with_context(|| describe_error(&data_directory))?;
-    let mut paths = vec![context.directory.get_batches_directory(), data_directory];
+    let growing_volumes =
+        BTreeMap::from_iter(context.log.get_disk_budget().measure_other_volumes());
+    let mut paths = vec![context.directory.get_batches_directory()];
+    paths.extend(growing_volumes.keys().cloned().chain([data_directory]));
     for entry in entries {
         paths.push(entry?.path());
     }
@@ -120,9 +126,13 @@ fn list_low_space_volumes(context: &OperatorContext) -> Result<Vec<String>> {
             result => result.with_context(|| describe_error(&path))?.dev(),
         };
         if !devices.is_empty() && !devices.contains(&device) {
-            // `min_free_disk_mib` describes the volume of the batches, which may be much larger.
-            let space =
-                DiskSpace::measure_volume(&path).with_context(|| describe_failure(&path))?;
+            // `min_free_disk_mib` does not apply to a volume that payments do not fill.
+            let space = match growing_volumes.get(&path) {
+                Some(&space) => space,
+                None => {
+                    DiskSpace::measure_volume(&path).with_context(|| describe_failure(&path))?
+                }
+            };
             if space.free_bytes < compute_warning_bytes(space, None) {
                 let available_mib = space.free_bytes >> 20;
                 volumes.push(format!("{} ({available_mib} MiB left)", path.display()));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::{VoteCertificate, WalRecord};
-use vatrena_recovery::{Decision, MemberDirectory, NodePlan};
+use vatrena_recovery::{AbsentStores, Decision, MemberDirectory, NodePlan};
 use vatrena_storage::{
     BlockStore, DirectoryLock, LogCursor, NodeDirectory, RecoveryPlan, Wal, commit_recovery,
     create_directory, disk::DiskPath, read_checksummed, sync_directory, write_atomically,
@@ -19,7 +19,9 @@ use vatrena_types::{
 };
 
 use super::{
-    BACKUP_PREFIX, FILE_VERSION, NodeFiles, StoppedNode, StoredDecision, read_wal_records,
+    BACKUP_PREFIX, FILE_VERSION, NodeFiles, StoppedNode, StoredDecision,
+    coverage::describe_new_absences,
+    read_wal_records,
     stored_log::{StoredLog, ignore_corruption},
 };
 use crate::{epochs::CHANGES_FILE_VERSION, fork};
@@ -35,7 +37,8 @@ pub enum Application {
 }
 
 /// Applies `decision` to `node`, which is that of `member`. Unless `abandons_unreported`, it
-/// refuses a node with blocks that the decision abandons without the members' knowledge.
+/// refuses a node with blocks that the decision abandons without the members' knowledge, and one that lacks a
+/// directory of its log unless its report did too.
 pub fn apply_decision(
     node: &StoppedNode,
     member: Option<MemberDirectory>,
@@ -71,9 +74,14 @@ pub fn apply_decision(
         return Ok(Application::Repeated);
     }
     let _lock = DirectoryLock::acquire_exclusive(&files.0)?;
-    let kept = prepare_log(node, &genesis, &decision, abandons_unreported)?;
-    let has_reported = member.is_some_and(|member| decision.members.contains(&member));
-    store_decision(&files, decision, has_reported)?;
+    let reported_absences = member.and_then(|member| decision.find_reported_stores(member));
+    let kept = prepare_log(
+        node,
+        &genesis,
+        (&decision, reported_absences.unwrap_or_default()),
+        abandons_unreported,
+    )?;
+    store_decision(&files, decision, reported_absences.is_some())?;
     Ok(Application::KeptUpTo(kept.height))
 }
 
@@ -81,7 +89,7 @@ pub fn apply_decision(
 fn prepare_log(
     node: &StoppedNode,
     genesis: &Genesis,
-    decision: &Decision,
+    (decision, reported_absences): (&Decision, AbsentStores),
     abandons_unreported: bool,
 ) -> Result<LogCursor> {
     let files = NodeFiles(node.directory.clone());
@@ -100,21 +108,30 @@ fn prepare_log(
                 .is_some_and(|store| store.get_recovery_number() >= last_number)
         })
         .and_then(|fork| fork.blocks.last());
+    // The node's report may have had what an unmounted volume hides now, and a commit would set that aside.
+    let mut refusals = describe_new_absences(&files, reported_absences)?;
+    if plan.has_unreported_blocks
+        || forked_end.is_some_and(|block| !decision.is_reported(&block.header))
+    {
+        refusals.push(
+            "this node or its store has finalized blocks that no report had, and that the decision abandons; if the \
+             network has not continued, inspect every node and decide again"
+                .to_owned(),
+        );
+    }
     ensure!(
-        abandons_unreported
-            || !(plan.has_unreported_blocks
-                || forked_end.is_some_and(|block| !decision.is_reported(&block.header))),
-        "this node or its store has finalized blocks that no report had, and that the decision abandons; nothing was \
-         changed. If the network has not continued, inspect every node and decide again. Otherwise pass \
-         --abandon-unreported"
+        abandons_unreported || refusals.is_empty(),
+        "{}. Otherwise pass --abandon-unreported; nothing was changed",
+        refusals.join(", and ")
     );
+    let kept = plan.kept.as_ref().map(LogCursor::from).unwrap_or_default();
+    log.store_adopted_entries(&kept)?;
     if let Some(store) = store.filter(|_| log.forked_store.is_none()) {
         store.adopt_blocks(
             files.get_path(NodeDirectory::get_data_directory),
             log.adopted.as_ref(),
         )?;
     }
-    let kept = plan.kept.as_ref().map(LogCursor::from).unwrap_or_default();
     write_kept_block(&files, decision, &kept)?;
     Ok(kept)
 }
@@ -345,7 +362,7 @@ fn copy_to_backup(files: &NodeFiles, suffix: &str, path: &DiskPath) -> Result<()
         if path.try_exists()? {
             create_directory(&directory)?;
             if !backup_path.try_exists()? {
-                write_atomically(&backup_path, &path.read_file(u32::MAX.into())?)?;
+                write_atomically(&backup_path, &path.read_intact_pages()?)?;
             }
             // A killed attempt may have left either name unsynced.
             sync_directory(&directory)?;

@@ -1,7 +1,9 @@
 //! The parts of a [`Report`] on what a node has outside its own chain, or has lost.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
-use vatrena_recovery::{BlockCertificate, Omission, Report};
+use vatrena_recovery::{AbsentStores, BlockCertificate, Omission, Report};
 use vatrena_storage::{Manifest, NodeDirectory, StoreInspection, has_segments};
 use vatrena_types::Height;
 
@@ -14,34 +16,58 @@ fn add_omission(report: &mut Report, last_height: Height, description: String) {
     });
 }
 
+/// In the order of [`AbsentStores`].
+const STORE_PATHS: [fn(&NodeDirectory) -> PathBuf; 3] = [
+    NodeDirectory::get_blocks_directory,
+    NodeDirectory::get_batches_directory,
+    NodeDirectory::get_results_directory,
+];
+
+/// Returns the stores of the log that the manifest lists, and that have no segment.
+fn find_absent_stores(files: &NodeFiles) -> Result<AbsentStores> {
+    let manifest = Manifest::open(files.get_path(NodeDirectory::get_data_directory))?;
+    let mut absent = AbsentStores::default();
+    for (is_absent, select_path) in absent.iter_mut().zip(STORE_PATHS) {
+        let path = files.get_path(select_path);
+        *is_absent = manifest.lists_store(&path) && !has_segments(&path)?;
+    }
+    Ok(absent)
+}
+
+fn describe_absent_store(files: &NodeFiles, index: usize) -> String {
+    format!(
+        "the segments of {} are missing; if that is a volume, mount it",
+        files.get_path(STORE_PATHS[index]).display()
+    )
+}
+
+/// Describes each store of the log that is absent now, and not in `reported`.
+pub(super) fn describe_new_absences(
+    files: &NodeFiles,
+    reported: AbsentStores,
+) -> Result<Vec<String>> {
+    let absent = find_absent_stores(files)?;
+    let indexes = (0..absent.len()).filter(|&index| absent[index] && !reported[index]);
+    Ok(indexes
+        .map(|index| describe_absent_store(files, index))
+        .collect())
+}
+
 pub(super) fn add_disk_omissions(
     report: &mut Report,
     files: &NodeFiles,
     log: &StoredLog,
 ) -> Result<()> {
-    let manifest = Manifest::open(files.get_path(NodeDirectory::get_data_directory))?;
     let highest_height =
         (report.headers.iter().map(|header| header.height)).fold(log.highest_height, Height::max);
-    for (path, last_height) in [
-        (
-            files.get_path(NodeDirectory::get_blocks_directory),
-            Height::MAX,
-        ),
-        (
-            files.get_path(NodeDirectory::get_batches_directory),
-            highest_height,
-        ),
-        (
-            files.get_path(NodeDirectory::get_results_directory),
-            highest_height,
-        ),
-    ] {
-        if manifest.lists_store(&path) && !has_segments(&path)? {
-            let description = format!(
-                "the segments of {} are missing; if that is a volume, mount it",
-                path.display()
-            );
-            add_omission(report, last_height, description);
+    let absent = find_absent_stores(files)?;
+    report.member = (report.member).map(|member| member.bind_absent_stores(absent));
+    for (index, last_height) in [Height::MAX, highest_height, highest_height]
+        .into_iter()
+        .enumerate()
+    {
+        if absent[index] {
+            add_omission(report, last_height, describe_absent_store(files, index));
         }
     }
     if log.highest_height > 0 && report.highest_hash.is_none() {

@@ -10,11 +10,12 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use vatrena_recovery::list_batches;
 use vatrena_storage::{
-    BatchReader, BatchSearch, BatchStore, BlockStore, LogCursor, LogGap, Manifest, NodeDirectory,
-    RecordKey, SealedLog, StorageError, StoreInspection,
+    BatchReader, BatchSearch, BatchStore, BlockStore, LanePosition, Location, LogCursor, LogGap,
+    Manifest, NodeDirectory, RecordKey, SealedLog, StorageError, StoreInspection,
 };
 use vatrena_types::{
-    BatchHeader, BlockHeader, FinalizedBlock, Height, HeightSet, MAX_VALIDATORS, ValidatorIndex,
+    BatchHeader, BatchId, BlockHeader, Digest, FinalizedBlock, Height, HeightSet, MAX_VALIDATORS,
+    SignedBatchHeader, ValidatorIndex,
 };
 
 use super::NodeFiles;
@@ -35,6 +36,8 @@ pub(super) struct StoredLog {
     pub gap: LogGap,
     /// The last block that only the store has, if the manifest does not count that as evicted yet.
     pub adopted: Option<LogCursor>,
+    /// The unassembled batches that blocks up to `adopted` order. The store may have lost its copies of them.
+    adopted_entries: Vec<(LanePosition, Location)>,
     /// Set if the store has another chain than the disk. The other fields then describe only the disk's.
     pub forked_store: Option<ForkedStore>,
     pub highest_height: Height,
@@ -91,17 +94,22 @@ impl StoredLog {
             unassembled_batches: Vec::new(),
             gap: LogGap::read_file(files.get_path(NodeDirectory::get_batches_directory))?,
             adopted: None,
+            adopted_entries: Vec::new(),
             forked_store: None,
             highest_height: Height(0),
             own_height: Height(0),
             searched_records: RefCell::default(),
         };
+        let mut locations = BTreeMap::new();
         if let Some((reader, recovered)) = batches {
             let unassembled = recovered
                 .pending
                 .into_iter()
                 .chain(reader.list_quarantined());
-            log.unassembled_batches = unassembled.map(|(signed, _)| signed.header).collect();
+            for (SignedBatchHeader { header, .. }, location) in unassembled {
+                locations.insert(header.compute_id(), (header.parent, location));
+                log.unassembled_batches.push(header);
+            }
             log.assembled = LogCursor {
                 height: recovered.assembled_height,
                 lane_heights: recovered.lane_heights,
@@ -125,10 +133,55 @@ impl StoredLog {
         log.sealed_log = sealed_log;
         if let Some(store) = store.filter(|_| log.forked_store.is_none()) {
             log.adopted = log.find_last_lacking_block(evicted.height, store)?;
+            log.index_adopted_batches(&locations)?;
             log.advance_assembled(&log.adopted.clone().unwrap_or_default());
         }
         log.find_own_height()?;
         Ok(log)
+    }
+
+    /// Indexes in memory the unassembled batches of the adopted blocks, which the node then never assembles.
+    /// `locations` has the parent and the location of each.
+    fn index_adopted_batches(
+        &mut self,
+        locations: &BTreeMap<BatchId, (Digest, Location)>,
+    ) -> Result<()> {
+        let (Some(adopted), Some(blocks), Some(reader)) =
+            (&self.adopted, &self.blocks, &self.batches)
+        else {
+            return Ok(());
+        };
+        // Without a checkpoint, the next start builds another index.
+        if !reader.has_checkpoint() {
+            return Ok(());
+        }
+        let (heights, mut entries) = (blocks.get_heights(), Vec::new());
+        let last_height = adopted.height.min(heights.get_highest_height());
+        for height in Height::iter_range(self.assembled.height + 1..=last_height) {
+            let header = (heights.contains_height(height)).then(|| self.read_header(height));
+            let Some(header) = header.transpose()?.flatten() else {
+                continue;
+            };
+            for (lane, entry) in header.iter_advanced_lanes() {
+                let mut id = entry.get_tip_id(lane);
+                while entry.get_heights().contains(&id.height)
+                    && let Some(&(parent, location)) = locations.get(&id)
+                {
+                    reader.mark_ordered(lane, id.height, location);
+                    entries.push(((lane, id.height), location));
+                    (id.height, id.digest) = (id.height - 1, parent);
+                }
+            }
+        }
+        self.adopted_entries = entries;
+        Ok(())
+    }
+
+    /// Durably indexes the unassembled batches of the adopted blocks up to `kept`.
+    pub fn store_adopted_entries(&self, kept: &LogCursor) -> Result<()> {
+        let entries = (self.adopted_entries.iter().copied())
+            .filter(|&((lane, height), _)| height <= kept.get_lane_height(lane.into()));
+        Ok((self.batches.as_ref()).map_or(Ok(()), |reader| reader.write_entries(entries))?)
     }
 
     /// Takes the blocks up to `evicted` from the store, as a node does whose manifest has that cursor.

@@ -20,7 +20,7 @@ use object_store::{
 use tokio::runtime::Runtime;
 use vatrena_network::LinkBudget;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{ObjectClient, PutMode};
+use vatrena_storage::{ObjectClient, PutMode, is_bad_sector};
 
 use super::{
     config::{S3_SCHEME, StoreConfig},
@@ -165,6 +165,8 @@ fn build_s3_store(
         .with_bucket_name(bucket)
         // A bucket with a default Object Lock retention refuses a `PUT` without a checksum.
         .with_checksum_algorithm(Checksum::SHA256)
+        // Some services refuse `DeleteObjects`, although they accept `DELETE`.
+        .with_disable_bulk_delete(true)
         .with_retry(RetryConfig {
             max_retries: 2,
             retry_timeout: BASE_TIMEOUT / 2,
@@ -174,13 +176,12 @@ fn build_s3_store(
         .build()?)
 }
 
-fn has_bad_sector(error: &(dyn std::error::Error + 'static)) -> bool {
+fn has_io_cause(
+    error: &(dyn std::error::Error + 'static),
+    is_match: fn(&io::Error) -> bool,
+) -> bool {
     let mut causes = std::iter::successors(Some(error), |error| error.source());
-    causes.any(|cause| {
-        cause
-            .downcast_ref()
-            .is_some_and(vatrena_storage::is_bad_sector)
-    })
+    causes.any(|cause| cause.downcast_ref().is_some_and(is_match))
 }
 
 /// Runs `request`, which transfers `size_bytes`. A failure that took as long as a timeout counts as one.
@@ -199,7 +200,17 @@ async fn await_request<T>(
         let kind = match error {
             object_store::Error::NotFound { .. } => ErrorKind::NotFound,
             object_store::Error::AlreadyExists { .. } => ErrorKind::AlreadyExists,
-            _ if has_bad_sector(&error) => ErrorKind::InvalidData,
+            object_store::Error::PermissionDenied { .. } => ErrorKind::PermissionDenied,
+            _ if has_io_cause(&error, is_bad_sector) => ErrorKind::InvalidData,
+            _ if has_io_cause(&error, |cause| {
+                cause.kind() == ErrorKind::ReadOnlyFilesystem
+            }) =>
+            {
+                let message = format!(
+                    "{error}; under systemd, add the directory to the unit's `ReadWritePaths`"
+                );
+                return io::Error::new(ErrorKind::ReadOnlyFilesystem, message);
+            }
             _ if started_at.elapsed() >= BASE_TIMEOUT => ErrorKind::TimedOut,
             _ => ErrorKind::Other,
         };
@@ -250,8 +261,17 @@ impl ObjectClient for StoreClient {
     }
 
     fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.list_objects_after(directory, "")
+    }
+
+    fn list_objects_after(&self, directory: &str, offset: &str) -> io::Result<Vec<String>> {
+        let offset = (!offset.is_empty()).then(|| ObjectPath::from(offset));
         self.run_call(directory, |store, path| async move {
-            let (mut objects, mut names) = (store.list(Some(&path)), Vec::new());
+            let mut objects = match offset {
+                Some(offset) => store.list_with_offset(Some(&path), &offset),
+                None => store.list(Some(&path)),
+            };
+            let mut names = Vec::new();
             while let Some(object) =
                 await_request(0, futures_util::TryStreamExt::try_next(&mut objects)).await?
             {
@@ -339,6 +359,17 @@ mod tests {
                 .iter()
                 .sum(),
         )
+    }
+
+    #[test]
+    fn the_service_file_lets_the_node_write_to_the_documented_directory() {
+        let unit = include_str!("../../../../deploy/vatrena.service");
+        let manual = include_str!("../../../../docs/object-store.md");
+        let (_, example) = manual.split_once("a directory, such as \"").unwrap();
+        let location = Path::new(example.split('"').next().unwrap());
+        let mut writable_paths =
+            (unit.lines()).filter_map(|line| line.strip_prefix("ReadWritePaths=-"));
+        assert!(writable_paths.any(|path| location.starts_with(path)));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Frees a full volume before the node starts.
 //!
-//! While its store is down, a node keeps the others' batches until a write fails. At the next start, its other
+//! While its store is down, headers, revocations or other programs can still fill a node's volume. At the next start, its other
 //! threads would fail again before `tiering` has evicted anything, and the operator has nothing to delete.
 //! An eviction itself writes tables, checkpoints and a compacted segment, so a reserve file keeps room for it.
 

@@ -288,7 +288,7 @@ pub(crate) fn start_thread(
                 .map(|settlements| settlements.get_stores().0.get_height_store());
             worker.set_snapshot_height(Height(status.snapshot_height.get()));
             // The status reports a failed measurement.
-            let space = log.get_disk_budget().measure_space().unwrap_or_default();
+            let space = (log.get_disk_budget().measure_eviction_space()).unwrap_or_default();
             let has_work = worker.run_round(origin.elapsed(), results, space);
             let mut report = worker.create_report(origin.elapsed());
             old_disk::advance_check(

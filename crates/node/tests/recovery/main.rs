@@ -472,3 +472,28 @@ fn report_of_a_node_without_its_batch_index_lists_only_recent_batches() {
     assert!(nodes[0].inspect_files(u64::MAX).batch_parents.len() <= recent_count);
     assert_eq!(decide_from_nodes(&nodes).unwrap().agreed.height, 600);
 }
+
+#[test]
+fn decision_is_not_applied_while_a_volume_of_the_log_is_absent() {
+    for name in ["batches", "blocks", "results"] {
+        let nodes = create_nodes(&create_chain(8), &[Progress::create_uniform(8)]);
+        drop(vatrena_storage::ResultStore::open(nodes[0].get_path("data/results")).unwrap());
+        let (decision, node) = (decide_from_nodes(&nodes).unwrap(), &nodes[0]);
+        node.disk.remove_tree(format!("/node/data/{name}")).unwrap();
+        let mutation_count = node.disk.get_mutation_count();
+        let error = node.apply_decision(&decision).unwrap_err().to_string();
+        assert!(error.contains(name) && error.contains("mount"), "{error}");
+        assert_eq!(node.disk.get_mutation_count(), mutation_count);
+        apply_decision(&node.get_stopped(), node.member, decision, true).unwrap();
+    }
+}
+
+#[test]
+fn bad_sector_of_a_replaced_file_does_not_stop_the_application() {
+    let nodes = create_nodes(&create_chain(8), &[Progress::create_uniform(8)]);
+    nodes[0].disk.fail_reads("/node/data/wal/wal.segment", 0..1);
+    let (decision, node) = (decide_from_nodes(&nodes).unwrap(), &nodes[0]);
+    node.apply_decision(&decision).unwrap();
+    let point = resume_recovery(node.get_root()).unwrap();
+    assert_eq!(point, Some(decision.compute_point()));
+}

@@ -17,7 +17,7 @@ use vatrena_testkit::MemoryStore;
 use vatrena_types::{BatchId, Digest, Height, encode, testing::derive_key};
 
 use crate::{
-    create_chain,
+    create_chain, create_continued_block,
     history::{Block, MAX_VALIDATOR_COUNT, VALIDATOR_COUNT, extend_chain},
     node_disk::NodeDisk,
 };
@@ -751,9 +751,7 @@ fn changes_of_a_store_without_their_objects_come_from_its_backup() {
     assert_eq!(inspection.changes, last.network.genesis.list_changes(0));
 }
 
-/// A known issue: the node takes every block up to the last one that its disk lacks from its index or its store.
 #[test]
-#[should_panic(expected = "the decision ends at block 3")]
 fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
     let (chain, mut nodes) = (create_chain(8), create_nodes(0));
     nodes[0].write_blocks(&chain[1..=3], true);
@@ -779,11 +777,111 @@ fn unassembled_block_of_an_old_disk_replaces_a_lost_segment() {
         "the decision ends at block {}",
         decision.agreed.height
     );
+    nodes[0].apply_decision(&decision).unwrap();
+    nodes[0].files.disk.lose_power();
+    nodes[0].seal_blocks(&chain[8], true);
+    let digests = nodes[0].list_served_digests(&chain[1..]);
+    let mut batches = chain.iter().flat_map(|block| &block.batches);
+    assert!(batches.all(|batch| digests.contains(&batch.get_id().digest)));
 }
 
-/// A known issue: the evicted height stays constant until every adopted segment is checked or repaired.
 #[test]
-#[should_panic(expected = "no later block is evicted with has_lost_segment = true")]
+fn failed_read_of_an_unlisted_segment_fails_the_application() {
+    let (chain, mut nodes) = (create_chain(12), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..=2], true);
+    let old_disk = nodes[0].files.disk.copy_disk(0);
+    nodes[0].write_blocks(&chain[3..], true);
+    nodes[0].seal_blocks(&chain[12], false);
+    nodes[0].files.disk = old_disk;
+    let store = nodes[0].store.clone();
+    (store.objects.lock()).retain(|name, _| !name.starts_with("checkpoints/"));
+    let (decision, _) =
+        decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+    assert_eq!(decision.agreed.height, 12);
+    for name in store.list_names("log/") {
+        *store.unreadable_objects.lock() = [(name.clone(), ErrorKind::Other)].into();
+        let error = nodes[0].apply_decision(&decision).unwrap_err();
+        assert!(format!("{error:#}").contains(&name), "{error:#}");
+    }
+    store.unreadable_objects.lock().clear();
+    nodes[0].apply_decision(&decision).unwrap();
+    assert!((nodes[0].list_served_digests(&chain[1..])).contains(&chain[12].header.get_hash()));
+}
+
+#[test]
+fn restore_without_a_checkpoint_takes_the_continued_chain() {
+    let (random, chain) = (&mut StdRng::seed_from_u64(2), create_chain(16));
+    for agreed_height in 3..12 {
+        let (nodes, mut continued) = (create_nodes(0), chain[..=agreed_height].to_vec());
+        nodes[0].write_blocks(&continued[1..], true);
+        let (decision, _) =
+            decide_recovery(&chain[0].network.genesis, &inspect_nodes(&nodes), None).unwrap();
+        nodes[1].write_blocks(&chain[1..], true);
+        nodes[1].seal_blocks(&chain[16], false);
+        apply_decision(&nodes[1].get_stopped(), None, decision.clone(), true).unwrap();
+        continued.push(create_continued_block(
+            &chain[agreed_height],
+            &decision,
+            random,
+        ));
+        while continued.len() < 14 {
+            continued.push(continued.last().unwrap().create_child(random, false));
+        }
+        nodes[1].write_blocks(&continued[agreed_height + 1..], true);
+        nodes[1].seal_blocks(&continued[13], false);
+        nodes[1].delete_data();
+        (nodes[1].store.objects.lock()).retain(|name, _| !name.starts_with("checkpoints/"));
+
+        let sealed_log = nodes[1].open_sealed_log();
+        let inspection = inspect_store(nodes[1].files.get_path("data"), &sealed_log).unwrap();
+        assert_eq!(inspection.get_last_block().height, 13, "{agreed_height}");
+        for block in &continued[1..] {
+            let sealed = sealed_log.read_block(block.header.height).unwrap();
+            assert_eq!(sealed.header, block.header);
+        }
+    }
+}
+
+#[test]
+fn fetched_records_stay_on_the_disk_until_their_segment_is_repaired() {
+    let (chain, nodes) = (create_chain(24), create_nodes(0));
+    nodes[0].write_blocks(&chain[1..], true);
+    nodes[0].seal_blocks(&chain[24], true);
+    (nodes[0].store.objects.lock()).retain(|name, _| name == "identity");
+    let mut node = nodes[0].start_node();
+    // No peer has block 1 yet, so the refill cannot use these copies.
+    let batches = Vec::from_iter(chain[2..=20].iter().flat_map(|block| &block.batches));
+    for batch in &batches {
+        let (location, id) = (node.writer.append_batch(batch).unwrap(), batch.get_id());
+        node.writer.mark_ordered(id.lane, id.height, location);
+    }
+    let last = LogCursor::from(&chain[24].header);
+    (node
+        .writer
+        .write_checkpoint(last.height, &last.lane_heights))
+    .unwrap();
+    let space = DiskSpace {
+        free_bytes: 4 * u64::from(SEGMENT_BYTES)
+            + batches
+                .iter()
+                .map(|batch| 2 * batch.get_bytes().len() as u64)
+                .sum::<u64>(),
+        ..DiskSpace::default()
+    };
+    for second in 0..20 {
+        let results = Some(node.results.get_height_store());
+        (node.worker).run_round(Duration::from_secs(second), results, space);
+    }
+    assert!(node.worker.create_report(Duration::ZERO).damage.is_some());
+    for id in batches.iter().map(|batch| batch.get_id()) {
+        assert!(
+            node.log.read_batch(id.lane, id.height).is_ok(),
+            "{id:?} was evicted"
+        );
+    }
+}
+
+#[test]
 fn later_blocks_are_evicted_while_an_adopted_segment_awaits_its_repair() {
     let chain = create_chain(44);
     for has_lost_segment in [false, true] {

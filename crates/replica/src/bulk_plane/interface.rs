@@ -35,6 +35,8 @@ pub enum Input<L> {
     RoundTrip(PeerIndex, Duration),
     PacedRates(PacedRates),
     DiskSpace(vatrena_lanes::DiskSpace),
+    /// See [`vatrena_lanes::Input::DiskFull`].
+    DiskFull(bool),
     /// See [`vatrena_lanes::Input::MemberQuota`].
     MemberQuota(u64),
     /// The batch is not authentic.

@@ -121,6 +121,7 @@ impl<L: Copy> BulkPlane<L> {
             Input::RoundTrip(peer, round_trip) => Some(lanes::Input::RoundTrip(peer, round_trip)),
             Input::PacedRates(rates) => Some(lanes::Input::PacedRates(rates)),
             Input::DiskSpace(space) => Some(lanes::Input::DiskSpace(space)),
+            Input::DiskFull(is_full) => Some(lanes::Input::DiskFull(is_full)),
             Input::MemberQuota(rate) => Some(lanes::Input::MemberQuota(rate)),
             Input::Quarantined(batches) => Some(lanes::Input::Quarantined(batches)),
             Input::Rejected(token) => {

@@ -3,6 +3,7 @@
 //! Every store opens a [`DiskPath`], which is a path on a [`Disk`]. A plain path converts to one on the
 //! [`SystemDisk`]. A simulation supplies a disk that loses, tears and corrupts writes.
 
+mod bad_sectors;
 mod path;
 mod pins;
 mod system;
@@ -12,6 +13,7 @@ use std::fmt::Debug;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+pub(crate) use self::bad_sectors::write_over_bad_sectors;
 pub use self::path::DiskPath;
 pub use self::pins::PinnedDirectories;
 pub use self::system::SystemDisk;

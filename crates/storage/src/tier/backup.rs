@@ -27,6 +27,8 @@ use crate::{
 const BACKUP_DIRECTORY: &str = "backups";
 const PART_DIRECTORY: &str = "parts";
 const PART_BYTES: u64 = 16 << 20;
+/// The uploads wait for one step of deletions.
+const MAX_STEP_DELETIONS: usize = 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct BackupFile {
@@ -144,12 +146,12 @@ impl BackupJob {
     pub fn start_backup(
         store: &RemoteStore,
         data_directory: &DiskPath,
-        earlier_backups: &[BackupRef],
+        (earlier_backups, refuses_deletions): (&[BackupRef], bool),
         get_last_height: impl Fn() -> Height,
     ) -> Result<Self> {
         let stored_runs = list_stored_runs(
             store,
-            earlier_backups,
+            (earlier_backups, refuses_deletions),
             data_directory.get_disk().generate_random(),
         )?;
         let snapshot_height =
@@ -255,45 +257,87 @@ fn list_paths(data_directory: &DiskPath) -> Result<Vec<String>> {
     Ok(paths)
 }
 
-/// Returns the runs of `backups` whose parts exist. It verifies the part that `random` selects.
+/// Returns the runs of `backups` whose parts exist. It verifies the part that `random` selects. A store that refuses
+/// deletions has the parts of every earlier backup, so it is listed only if that part is damaged.
 fn list_stored_runs(
     store: &RemoteStore,
-    backups: &[BackupRef],
+    (backups, refuses_deletions): (&[BackupRef], bool),
     random: u64,
 ) -> Result<Vec<BackupFile>> {
     let mut runs = list_files(store, backups)?;
     runs.retain(BackupFile::is_index_run);
-    let mut names = BTreeSet::from_iter(store.list_objects(PART_DIRECTORY)?);
-    let parts = Vec::from_iter(runs.iter().flat_map(|run| &run.parts));
-    if let Some(&&digest) = parts.get(random as usize % parts.len().max(1))
-        && let Err(error) = read_part(store, digest)
-    {
-        tracing::warn!(%error, "uploading an index run again");
-        names.remove(&get_part_name(digest));
-    }
-    runs.retain(|run| {
-        run.parts
-            .iter()
-            .all(|&digest| names.contains(&get_part_name(digest)))
+    let parts = Vec::from_iter(runs.iter().flat_map(|run| run.parts.iter().copied()));
+    let damaged_part = (parts.get(random as usize % parts.len().max(1))).filter(|&&digest| {
+        let result = read_part(store, digest);
+        (result.inspect_err(|error| tracing::warn!(%error, "uploading an index run again")))
+            .is_err()
     });
+    if damaged_part.is_some() || !(refuses_deletions || parts.is_empty()) {
+        let names = BTreeSet::from_iter(store.list_objects(PART_DIRECTORY)?);
+        let is_stored = |digest: &Digest| {
+            Some(digest) != damaged_part && names.contains(&get_part_name(*digest))
+        };
+        runs.retain(|run| run.parts.iter().all(is_stored));
+    }
     Ok(runs)
 }
 
-/// Deletes the lists and the parts that are not those of `backups`. No backup may be in progress.
-pub(super) fn discard_unused_objects(store: &RemoteStore, backups: &[BackupRef]) -> Result<()> {
-    let parts = list_files(store, backups)?
-        .into_iter()
-        .flat_map(|file| file.parts);
-    let lists = backups
-        .iter()
-        .flat_map(|backup| list_copy_names(BACKUP_DIRECTORY, backup.digest));
-    let used_names = BTreeSet::from_iter(parts.map(get_part_name).chain(lists));
-    for directory in [BACKUP_DIRECTORY, PART_DIRECTORY] {
-        let names = store.list_objects(directory)?;
-        names
-            .iter()
-            .filter(|name| !used_names.contains(*name))
-            .for_each(|name| store.discard_object(name));
+/// Deletes the lists and the parts that no retained backup has.
+#[derive(Default)]
+pub(super) struct BackupCollector {
+    unused_names: Vec<String>,
+    /// The object of the last deletion, if that has failed. The listings then grow with each backup, so they are skipped.
+    refused_name: Option<String>,
+}
+
+impl BackupCollector {
+    pub fn has_unused_objects(&self) -> bool {
+        !self.unused_names.is_empty()
     }
-    Ok(())
+
+    pub fn has_refused_deletion(&self) -> bool {
+        self.refused_name.is_some()
+    }
+
+    /// Finds the objects that are not those of `backups`. No backup may be in progress.
+    pub fn find_unused_objects(
+        &mut self,
+        store: &RemoteStore,
+        backups: &[BackupRef],
+    ) -> Result<()> {
+        let mut used_names = BTreeSet::new();
+        for backup in backups {
+            used_names.extend(list_copy_names(BACKUP_DIRECTORY, backup.digest));
+            // Only the store's own answer that a list is lost makes its parts unused.
+            let files: Vec<BackupFile> =
+                match store.read_duplicated(BACKUP_DIRECTORY, backup.digest) {
+                    Err(error) if error.is_corruption() => continue,
+                    result => result?,
+                };
+            used_names.extend(
+                files
+                    .into_iter()
+                    .flat_map(|file| file.parts)
+                    .map(get_part_name),
+            );
+        }
+        (self.refused_name).take_if(|name| used_names.contains(name) || store.discard_object(name));
+        if self.refused_name.is_none() {
+            let mut names = store.list_objects(PART_DIRECTORY)?;
+            names.extend(store.list_objects(BACKUP_DIRECTORY)?);
+            names.retain(|name| !used_names.contains(name));
+            self.unused_names = names;
+        }
+        Ok(())
+    }
+
+    /// Deletes some of the unused objects. The first failure defers the others to the next backup.
+    pub fn delete_objects(&mut self, store: &RemoteStore) {
+        let first_index = self.unused_names.len().saturating_sub(MAX_STEP_DELETIONS);
+        self.refused_name =
+            (self.unused_names.drain(first_index..)).find(|name| !store.discard_object(name));
+        if self.refused_name.is_some() {
+            self.unused_names.clear();
+        }
+    }
 }

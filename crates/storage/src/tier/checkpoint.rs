@@ -12,6 +12,8 @@ use crate::{LogCursor, RecoveryPlan, Result};
 const DIRECTORY: &str = "checkpoints";
 /// The older ones replace a damaged newest one.
 const RETAINED_COUNT: usize = 4;
+/// A listing begins this many numbers below the known checkpoint, since a bucket may refuse to delete the older ones.
+const LISTED_COUNT: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BackupRef {
@@ -58,7 +60,8 @@ pub(crate) struct TierState {
     /// The newest checkpoint that the node knows of, or 0.
     pub checkpoint_number: u64,
     pub contents: StoreContents,
-    /// The store had the blocks up to this height before this manifest knew of it, so the staging files may lack them.
+    /// The store had the blocks up to this height before this manifest knew of it. The staging files may lack them,
+    /// or have the only copy of one from `suspect_height` on.
     pub adopted_height: Height,
     /// The sealed blocks up to this height are known to be of the node's own chain. Later ones are from a
     /// checkpoint that this disk has not seen written, and after a fork may be of another chain.
@@ -115,12 +118,6 @@ impl TierState {
     pub(super) fn mark_suspect(&mut self, first_height: Height) {
         self.suspect_height = Some(first_height.min(self.suspect_height.unwrap_or(Height::MAX)));
     }
-
-    /// Returns the first block up to `evicted_height` that was adopted, and not evicted, while the store may lack it.
-    /// The staging files must keep the records from that block on.
-    pub(super) fn find_unchecked_height(&self, evicted_height: Height) -> Option<Height> {
-        (self.suspect_height).filter(|&height| height <= self.adopted_height.min(evicted_height))
-    }
 }
 
 /// Returns the highest number of `recoveries`, or 0.
@@ -148,9 +145,13 @@ fn get_name(number: u64) -> String {
     format!("{DIRECTORY}/{number:020}")
 }
 
-/// Returns the numbers in descending order.
-fn list_numbers(store: &RemoteStore) -> Result<Vec<u64>> {
-    let names = store.list_objects(DIRECTORY)?;
+/// Returns the numbers in descending order. It omits those far below `known_number`, unless the store has no others.
+fn list_numbers(store: &RemoteStore, known_number: u64) -> Result<Vec<u64>> {
+    let offset_number = known_number.saturating_sub(LISTED_COUNT);
+    let mut names = store.list_objects_after(DIRECTORY, &get_name(offset_number))?;
+    if names.is_empty() && offset_number > 0 {
+        names = store.list_objects(DIRECTORY)?;
+    }
     let mut numbers = Vec::from_iter(
         names
             .iter()
@@ -192,8 +193,9 @@ impl NewestCheckpoint {
     }
 }
 
-pub(super) fn read_newest(store: &RemoteStore) -> Result<NewestCheckpoint> {
-    let numbers = list_numbers(store)?;
+/// `known_number` is that of the newest checkpoint that the manifest knows of, or 0.
+pub(super) fn read_newest(store: &RemoteStore, known_number: u64) -> Result<NewestCheckpoint> {
+    let numbers = list_numbers(store, known_number)?;
     let mut newest = NewestCheckpoint {
         number: numbers.first().copied().unwrap_or(0),
         checkpoint: None,
@@ -233,7 +235,7 @@ pub(super) fn write_next(
     checkpoint: &Checkpoint,
 ) -> Result<()> {
     store.check_identity()?;
-    let numbers = list_numbers(store)?;
+    let numbers = list_numbers(store, previous_number)?;
     if numbers.first().copied().unwrap_or(0) != previous_number
         || !store.upload_object(
             &get_name(previous_number + 1),
@@ -245,8 +247,7 @@ pub(super) fn write_next(
             "its newest checkpoint is not number {previous_number}"
         )));
     }
-    for &number in numbers.iter().skip(RETAINED_COUNT - 1) {
-        store.discard_object(&get_name(number));
-    }
+    let mut expired_numbers = numbers.iter().skip(RETAINED_COUNT - 1);
+    _ = expired_numbers.all(|&number| store.discard_object(&get_name(number)));
     store.check_identity().map(drop)
 }

@@ -1,16 +1,18 @@
 //! Removes the staging files that the sealed log replaces. The manifest forgets a file before it is deleted.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use vatrena_types::{FinalizedBlock, Height, decode};
 
-use super::policy::{EvictionBounds, compute_excess_bytes, select_evicted_height};
-use super::summary::{FileSummary, Removal};
+use super::policy::{
+    EvictionBounds, RepairBufferLevel, compute_excess_bytes, select_evicted_height,
+};
+use super::summary::{BlockRange, FileSummary, Removal};
 use crate::disk::OpenMode;
 use crate::error::IoContext;
 use crate::files::replace_file;
-use crate::index::LocationIndex;
+use crate::index::{ENTRIES_PER_PAGE, LocationIndex};
 use crate::manifest::{Edit, StoreEdit};
 use crate::node_directory::{SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY};
 use crate::record_log::RecordReader;
@@ -33,6 +35,16 @@ struct StagedFile {
     is_archived: bool,
 }
 
+/// The blocks whose segments may be damaged or missing, from `first_height` on.
+#[derive(Clone, Copy)]
+pub(super) struct SuspectBlocks {
+    pub first_height: Height,
+    /// The node has neither uploaded nor checked the segments up to this height.
+    pub adopted_height: Height,
+    /// The node had evicted the blocks up to this height when it found the damage.
+    pub evicted_height: Height,
+}
+
 pub(super) struct Eviction<'a> {
     log: &'a FinalizedLog,
     sealed_log: &'a SealedLog,
@@ -43,6 +55,8 @@ pub(super) struct Eviction<'a> {
     /// The files that are closed and that no restart scans, oldest first in each log.
     files: Vec<StagedFile>,
     summaries: BTreeMap<(usize, u32), Arc<FileSummary>>,
+    /// A file with a record of these blocks stays.
+    retained_ranges: Vec<BlockRange>,
 }
 
 impl<'a> Eviction<'a> {
@@ -92,6 +106,7 @@ impl<'a> Eviction<'a> {
             checkpoint_height,
             files,
             summaries,
+            retained_ranges: Vec::new(),
         })
     }
 
@@ -139,17 +154,34 @@ impl<'a> Eviction<'a> {
         }
     }
 
-    /// If `space` requires it, removes the files of the blocks below `end_height`, which already count as evicted.
-    pub fn remove_files_below(mut self, end_height: Height, space: DiskSpace) -> Result<()> {
-        let excess_bytes = compute_excess_bytes(self.count_staged_bytes(), space);
-        if excess_bytes > 0
-            && end_height > 1
-            && let Some(limit) = self.find_cursor(end_height - 1)
-        {
-            self.summarize_files(&limit, excess_bytes)?;
-            self.remove_files(&limit)?;
-        }
-        Ok(())
+    /// Keeps the files with records that the repair of `suspect` may need. Those of adopted blocks may be the only
+    /// copies. The others are from peers, and are kept within a share of `space`.
+    pub fn retain_copies(&mut self, suspect: Option<SuspectBlocks>, space: DiskSpace) {
+        let create_range = |get_last_height: fn(SuspectBlocks) -> Height| {
+            let (first_height, last_height) = (suspect?.first_height, get_last_height(suspect?));
+            (first_height <= last_height).then(|| BlockRange {
+                after: self.find_cursor(first_height - 1).unwrap_or_default(),
+                last: self.find_cursor(last_height),
+            })
+        };
+        let adopted = create_range(|suspect| suspect.adopted_height);
+        let fetched = create_range(|suspect| suspect.evicted_height);
+        let has_fetched_record =
+            |summary: &&FileSummary| fetched.iter().any(|range| summary.overlaps_blocks(range));
+        let summaries = self.files.iter().filter_map(|file| self.get_summary(file));
+        let fetched_bytes = summaries
+            .filter(has_fetched_record)
+            .map(FileSummary::get_size_bytes)
+            .sum();
+        let level = RepairBufferLevel::new(fetched_bytes, self.count_staged_bytes(), space);
+        (self.sealed_log.is_repair_buffer_full).store(level != RepairBufferLevel::HasRoom, Relaxed);
+        self.retained_ranges.extend(adopted);
+        (self.retained_ranges).extend(fetched.filter(|_| level != RepairBufferLevel::Overflowing));
+    }
+
+    fn plan_removal(&self, summary: &FileSummary, evicted: &LogCursor) -> Option<(Removal, u64)> {
+        let is_retained = (self.retained_ranges.iter()).any(|range| summary.overlaps_blocks(range));
+        summary.plan_removal(evicted).filter(|_| !is_retained)
     }
 
     fn get_summary(&self, file: &StagedFile) -> Option<&FileSummary> {
@@ -174,7 +206,7 @@ impl<'a> Eviction<'a> {
     ) -> impl Iterator<Item = (&StagedFile, (Removal, u64))> {
         self.files
             .iter()
-            .filter_map(|file| Some((file, self.get_summary(file)?.plan_removal(evicted)?)))
+            .filter_map(|file| Some((file, self.plan_removal(self.get_summary(file)?, evicted)?)))
     }
 
     fn count_freed_bytes(&self, evicted: &LogCursor) -> u64 {
@@ -232,8 +264,10 @@ impl<'a> Eviction<'a> {
                     self.log.get_assembled_height(),
                 )?);
                 read_bytes[file.log_index] += summary.get_size_bytes();
-                lacking_bytes = lacking_bytes
-                    .saturating_sub(summary.plan_removal(limit).map_or(0, |(_, bytes)| bytes));
+                lacking_bytes = lacking_bytes.saturating_sub(
+                    self.plan_removal(&summary, limit)
+                        .map_or(0, |(_, bytes)| bytes),
+                );
                 segments
                     .summaries
                     .lock()
@@ -311,7 +345,14 @@ impl<'a> Eviction<'a> {
                 .into_iter()
                 .flat_map(|summary| &summary.runs);
             for run in runs.filter(|run| evicted.covers_record(run.last)) {
-                index.discard_entries(run.first.get_index_key(), run.last.get_index_key().1);
+                // The page of the run's first entry may also have entries of a retained file.
+                let (stream, first_height) = run.first.get_index_key();
+                let skipped_count =
+                    u64::from(!self.retained_ranges.is_empty()) * (ENTRIES_PER_PAGE - 1);
+                index.discard_entries(
+                    (stream, first_height + skipped_count),
+                    run.last.get_index_key().1,
+                );
             }
         }
         for (segments, _) in self.staging_logs {

@@ -47,7 +47,7 @@ pub fn inspect_store(
         (state.tier.clone(), state.evicted.clone(), recoveries)
     };
     let store_id = store.check_identity()?;
-    let newest = checkpoint::read_newest(store)?;
+    let newest = checkpoint::read_newest(store, own_state.checkpoint_number)?;
     let contents = newest.get_contents(&own_recoveries);
     let mut state = own_state.reconcile_with_store(store_id, newest.number, contents, &evicted);
     let listed = state.contents.get_last_block();
@@ -107,7 +107,7 @@ impl StoreInspection {
             // The disk may have the only copy of a block that the store lacks.
             let first_height = manifest.get_evicted_cursor().height + 1;
             state.mark_suspect(first_height);
-            state.adopted_height = state.adopted_height.max(evicted.height);
+            state.adopted_height = (state.adopted_height).max(state.contents.get_sealed_height());
             edits.push(Edit::SetEvicted(evicted.clone()));
             if self.is_new_store {
                 // After the loss of the manifest, the indexes may lack entries above `evicted`, and yet seem intact.

@@ -7,7 +7,9 @@ use std::ops::RangeInclusive;
 
 use vatrena_types::{BlockHeader, Digest, Height, get_recovery_number};
 
-use super::catalog::{Entry, SegmentName, SegmentRef, Target, get_segment_directory};
+use super::catalog::{
+    Entry, SegmentName, SegmentRef, Target, get_segment_directory, truncate_entries,
+};
 use super::remote_store::RemoteStore;
 use crate::{LogCursor, RecordKey, Result, SealedLog};
 
@@ -138,18 +140,14 @@ pub(super) fn append_unlisted_segments(
     recovery_number: u16,
 ) -> Result<Vec<UnreadableBlocks>> {
     sealed_log.set_root(root.clone());
-    let (mut unreadable, mut has_other_chain) = (Vec::new(), false);
-    for name in list_later_segments(&sealed_log.store, sealed_log.get_sealed_height())? {
-        if name.last_height <= sealed_log.get_sealed_height() {
-            continue;
-        }
-        match append_segment(
-            sealed_log,
-            root,
-            &name,
-            recovery_number,
-            &mut has_other_chain,
-        ) {
+    let mut unreadable = Vec::new();
+    let mut chain = ChainState {
+        listed_height: sealed_log.get_sealed_height(),
+        recovery_number,
+        has_other_chain: false,
+    };
+    for name in list_later_segments(&sealed_log.store, chain.listed_height)? {
+        match append_segment(sealed_log, root, &name, &mut chain) {
             Err(error) if error.is_corruption() => unreadable.push(UnreadableBlocks {
                 last_height: name.last_height,
                 cause: error.to_string(),
@@ -162,40 +160,58 @@ pub(super) fn append_unlisted_segments(
     Ok(unreadable)
 }
 
-/// Sets `has_other_chain` if the segment contradicts `root`. From then on, only a linked segment is appended.
+/// What the segments so far show of the chain in a root.
+struct ChainState {
+    /// The last block that a checkpoint lists.
+    listed_height: Height,
+    /// The last recovery that a checkpoint, the manifest or a segment knows of.
+    recovery_number: u16,
+    /// A segment has contradicted the root. From then on, only a linked segment is appended.
+    has_other_chain: bool,
+}
+
+/// A failed request shows nothing about the segment, so it is an error, but no corruption.
 fn append_segment(
     sealed_log: &SealedLog,
     root: &mut Vec<Entry>,
     name: &SegmentName,
-    recovery_number: u16,
-    has_other_chain: &mut bool,
+    chain: &mut ChainState,
 ) -> Result<()> {
     let store = &sealed_log.store;
-    let read_segment = || open_segment(sealed_log, name, recovery_number);
-    let Some((segment, [first, last])) =
-        store.read_replaceable(&name.format_name(), read_segment)?
-    else {
+    let read_segment = || open_segment(sealed_log, name, chain.recovery_number);
+    let Some((segment, [first, last])) = store.read_with_retry(read_segment)?? else {
         return Ok(());
     };
+    let parent = LogCursor {
+        height: first.height - 1,
+        lane_heights: (first
+            .lanes
+            .iter()
+            .map(|entry| entry.get_heights().start() - 1))
+        .collect(),
+    };
+    // After a recovery, a node seals from the first block that it has not kept, and the abandoned segments stay.
+    let recovery_number = get_recovery_number(first.view.max(last.view));
+    if recovery_number > chain.recovery_number && parent.height >= chain.listed_height {
+        truncate_entries(root, &parent);
+        sealed_log.set_root(root.clone());
+        (chain.recovery_number, chain.has_other_chain) = (recovery_number, false);
+    }
     let end_height = sealed_log.get_sealed_height();
+    if last.height <= end_height {
+        return Ok(());
+    }
     let create_link_error = || {
         let reason = format!("it does not continue block {end_height}");
         store.create_corrupt(&segment.get_name(), &reason)
     };
     if first.height > end_height + 1 {
-        if *has_other_chain {
+        if chain.has_other_chain {
             return Err(create_link_error());
         }
         // The blocks in between count as a lost catalog, so they are repaired from peers.
-        let lane_heights = first
-            .lanes
-            .iter()
-            .map(|entry| entry.get_heights().start() - 1);
         root.push(Entry {
-            last: LogCursor {
-                height: first.height - 1,
-                lane_heights: lane_heights.collect(),
-            },
+            last: parent,
             target: Target::Catalog {
                 level: 1,
                 digest: Digest::ZERO,
@@ -208,7 +224,7 @@ fn append_segment(
         });
         match has_other_parent {
             Ok(true) => {
-                *has_other_chain = true;
+                chain.has_other_chain = true;
                 return Err(create_link_error());
             }
             Err(error) if !error.is_corruption() => return Err(error),

@@ -21,6 +21,7 @@ mod checkpoint;
 mod deferral;
 mod evicted_run;
 mod eviction;
+mod failed_reads;
 mod inspection;
 mod listing;
 mod owner;

@@ -57,6 +57,8 @@ pub(super) struct Observation {
     pub upload_count: usize,
     pub has_suspect_segment: bool,
     pub has_new_snapshot: bool,
+    /// Whether objects of expired backups await their deletion.
+    pub has_unused_objects: bool,
     /// The last height of the backup in progress, and whether all its files are uploaded.
     pub backup: Option<(Height, bool)>,
 }
@@ -79,6 +81,7 @@ pub(super) enum Step {
     StartBackup,
     UploadBackupPart,
     PublishBackup,
+    DeleteUnusedObjects,
 }
 
 pub(super) struct TierPolicy {
@@ -198,6 +201,8 @@ impl TierPolicy {
             // The log has the link first: only its upload frees disk space.
             _ if state.upload_count >= MAX_UPLOAD_COUNT => None,
             Some((_, false)) => Some(Step::UploadBackupPart),
+            // The next backup may use any of these objects again.
+            None if state.has_unused_objects => Some(Step::DeleteUnusedObjects),
             None => (state.has_new_snapshot
                 && take_if_due(&mut self.backup_at, now, self.config.backup_interval))
             .then_some(Step::StartBackup),
@@ -239,6 +244,28 @@ pub(super) fn compute_excess_bytes(staged_bytes: u64, space: DiskSpace) -> u64 {
     staged_bytes.saturating_sub(
         (staged_bytes + space.free_bytes).saturating_sub(space.min_free_bytes) / CACHE_DIVISOR,
     )
+}
+
+/// How much of the disk the records take that were fetched for the repair of sealed segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RepairBufferLevel {
+    HasRoom,
+    /// No further record is fetched in advance.
+    Full,
+    /// Other readers have fetched so much that the records are evicted, and fetched again later.
+    Overflowing,
+}
+
+impl RepairBufferLevel {
+    /// `fetched_bytes` are part of `staged_bytes`.
+    pub fn new(fetched_bytes: u64, staged_bytes: u64, space: DiskSpace) -> Self {
+        let usable_bytes = (staged_bytes + space.free_bytes).saturating_sub(space.min_free_bytes);
+        match fetched_bytes {
+            bytes if bytes > usable_bytes / 4 * 3 => Self::Overflowing,
+            bytes if bytes > usable_bytes / 4 => Self::Full,
+            _ => Self::HasRoom,
+        }
+    }
 }
 
 /// Returns the lowest of `heights` whose eviction frees `excess_bytes`, or else as much as the highest does.

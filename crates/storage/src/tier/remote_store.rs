@@ -6,7 +6,7 @@ use std::fmt::{Debug, Display};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -45,6 +45,13 @@ pub trait ObjectClient: Debug + Send + Sync {
     /// Returns the full names of the objects in `directory`.
     fn list_objects(&self, directory: &str) -> io::Result<Vec<String>>;
 
+    /// Like [`Self::list_objects`], for the names that sort after `offset`.
+    fn list_objects_after(&self, directory: &str, offset: &str) -> io::Result<Vec<String>> {
+        let mut names = self.list_objects(directory)?;
+        names.retain(|name| name.as_str() > offset);
+        Ok(names)
+    }
+
     fn delete_object(&self, name: &str) -> io::Result<()>;
 }
 
@@ -62,6 +69,7 @@ pub(super) struct RemoteStore {
     pub store_id: Mutex<Option<u64>>,
     /// While it is set, reads fail at once, so that no reader waits for a store that is down.
     failure: Mutex<Option<StorageError>>,
+    deletion_warning: Once,
 }
 
 impl RemoteStore {
@@ -72,6 +80,7 @@ impl RemoteStore {
             chain_id,
             store_id: Mutex::new(store_id),
             failure: Mutex::default(),
+            deletion_warning: Once::new(),
         };
         *store.failure.lock() = Some(store.create_unavailable("it has not answered yet"));
         store
@@ -233,15 +242,27 @@ impl RemoteStore {
     }
 
     pub fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
+        self.list_objects_after(directory, "")
+    }
+
+    /// Returns the names in `directory` that sort after `offset`.
+    pub fn list_objects_after(&self, directory: &str, offset: &str) -> Result<Vec<String>> {
         self.client
-            .list_objects(directory)
+            .list_objects_after(directory, offset)
             .map_err(|error| self.create_unavailable(format!("cannot list {directory}: {error}")))
     }
 
-    /// Deletes an object to which nothing refers. A failure costs only space, and a bucket may forbid deletions.
-    pub fn discard_object(&self, name: &str) {
-        if let Err(error) = self.client.delete_object(name) {
-            tracing::debug!(name, %error, "cannot delete an unused object");
+    /// Deletes an object to which nothing refers, and returns whether it is gone. A failure costs only space, and a
+    /// bucket may forbid deletions.
+    pub fn discard_object(&self, name: &str) -> bool {
+        match self.client.delete_object(name) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                self.deletion_warning.call_once(|| {
+                    tracing::warn!(name, %error, "cannot delete an unused object; further failures are not logged");
+                });
+                false
+            }
+            _ => true,
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
@@ -16,11 +16,12 @@ use super::catalog::{
 };
 use super::deferral::is_read_deferred;
 use super::evicted_run::RunCache;
+use super::failed_reads::{FailedReads, ReadKey};
 use super::remote_store::{ObjectClient, RemoteStore};
 use super::sealed_segment::{SIZE_BYTES, SegmentIndex, verify_segment};
 use crate::disk::DiskPath;
 use crate::result_store::decode_result_record;
-use crate::{LogCursor, Manifest, RecordKey, Result, StorageError};
+use crate::{LogCursor, Manifest, RecordKey, Result};
 
 /// The unit of reads from a segment, and of the cache.
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -29,15 +30,13 @@ const CACHED_CHUNK_COUNT: usize = 256;
 const MAX_READ_AHEAD_COUNT: usize = 32;
 const CACHED_INDEX_COUNT: usize = 16;
 const CACHED_CATALOG_COUNT: usize = 128;
-/// For this long, a damaged object is not requested again for each of its records.
-const DAMAGE_CACHE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Cache {
     chunks: LruCache<(Digest, u64), Bytes>,
     indexes: LruCache<Digest, Arc<SegmentIndex>>,
     catalogs: LruCache<Digest, Arc<Vec<Entry>>>,
-    damaged_objects: LruCache<Digest, (Instant, StorageError)>,
+    failed_reads: FailedReads,
 }
 
 impl Default for Cache {
@@ -46,7 +45,7 @@ impl Default for Cache {
             chunks: LruCache::new(CACHED_CHUNK_COUNT),
             indexes: LruCache::new(CACHED_INDEX_COUNT),
             catalogs: LruCache::new(CACHED_CATALOG_COUNT),
-            damaged_objects: LruCache::new(CACHED_INDEX_COUNT),
+            failed_reads: FailedReads::default(),
         }
     }
 }
@@ -70,6 +69,8 @@ pub struct SealedLog {
     failed_height: Mutex<Option<Height>>,
     /// Set while the store is known to have another owner or another chain.
     pub(super) is_foreign: AtomicBool,
+    /// See [`Self::is_repair_buffer_full`].
+    pub(super) is_repair_buffer_full: AtomicBool,
 }
 
 impl SealedLog {
@@ -87,6 +88,7 @@ impl SealedLog {
             run_cache: RunCache::default(),
             failed_height: Mutex::default(),
             is_foreign: AtomicBool::new(false),
+            is_repair_buffer_full: AtomicBool::new(false),
         }))
     }
 
@@ -98,6 +100,12 @@ impl SealedLog {
     /// Returns whether the last check of the store, or a read since then, has found it unavailable.
     pub fn is_store_unavailable(&self) -> bool {
         self.store.get_failure().is_some()
+    }
+
+    /// Returns whether the local copies that await the repair of their segments have their share of the disk. Evicted
+    /// records are then fetched only if the node needs them now.
+    pub fn is_repair_buffer_full(&self) -> bool {
+        self.is_repair_buffer_full.load(Relaxed)
     }
 
     /// Returns the height of the last sealed block.
@@ -301,7 +309,12 @@ impl SealedLog {
         drop(cache);
         let end_index = indexes.end.max(indexes.start + cached_count as u64);
         let range = indexes.start * CHUNK_BYTES..segment.size_bytes.min(end_index * CHUNK_BYTES);
-        let bytes = self.store.read_object(&segment.get_name(), Some(range))?;
+        let read_chunks = || self.store.read_object(&segment.get_name(), Some(range));
+        // If the whole object is unreadable, the backoff of its index then covers all its chunks.
+        let bytes =
+            self.read_with_backoff((digest, Some(indexes.start)), read_chunks, |cache| {
+                cache.indexes.remove(&digest);
+            })?;
         // A slice would keep the whole response in memory.
         let chunks = Vec::from_iter(
             bytes
@@ -346,25 +359,30 @@ impl SealedLog {
         digest: Digest,
         read_object: impl FnOnce() -> Result<T>,
     ) -> Result<Arc<T>> {
-        let mut cache = self.cache.lock();
-        if let Some(value) = select_cache(&mut cache).get(&digest) {
+        if let Some(value) = select_cache(&mut self.cache.lock()).get(&digest) {
             return Ok(value.clone());
-        } else if let Some((failed_at, error)) = cache.damaged_objects.get(&digest)
-            && failed_at.elapsed() < DAMAGE_CACHE_DURATION
-        {
-            return Err(error.clone());
         }
-        drop(cache);
-        let result = read_object().map(Arc::new);
-        let mut cache = self.cache.lock();
-        match &result {
-            Ok(value) => _ = select_cache(&mut cache).insert(digest, value.clone()),
-            Err(error) if error.is_corruption() => {
-                _ = cache
-                    .damaged_objects
-                    .insert(digest, (Instant::now(), error.clone()))
+        let value = Arc::new(self.read_with_backoff((digest, None), read_object, |_| {})?);
+        select_cache(&mut self.cache.lock()).insert(digest, value.clone());
+        Ok(value)
+    }
+
+    /// Calls `read_object` unless `key` has failed recently, and then `handle_failure` if the object is at fault.
+    fn read_with_backoff<T>(
+        &self,
+        key: ReadKey,
+        read_object: impl FnOnce() -> Result<T>,
+        handle_failure: impl FnOnce(&mut Cache),
+    ) -> Result<T> {
+        (self.cache.lock().failed_reads).check_attempt(key, Instant::now())?;
+        let result = read_object();
+        // The worker has a backoff for the whole store.
+        if !is_read_deferred() && !self.is_store_unavailable() {
+            let mut cache = self.cache.lock();
+            (cache.failed_reads).record_attempt(key, Instant::now(), result.as_ref().err());
+            if result.is_err() {
+                handle_failure(&mut cache);
             }
-            Err(_) => {}
         }
         result
     }

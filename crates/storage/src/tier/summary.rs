@@ -24,6 +24,14 @@ pub(crate) struct FileSummary {
     pub(super) unreadable_bound: Option<Height>,
 }
 
+/// The blocks above `after`, up to `last`.
+#[derive(Clone, Debug)]
+pub(super) struct BlockRange {
+    pub after: LogCursor,
+    /// `None` if the range has no end.
+    pub last: Option<LogCursor>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Removal {
     Delete,
@@ -62,6 +70,15 @@ impl FileSummary {
 
     pub(super) fn get_size_bytes(&self) -> u64 {
         self.pinned_bytes + self.runs.iter().map(|run| run.size_bytes).sum::<u64>()
+    }
+
+    /// Returns whether the file may have a record of a block in `range`.
+    pub(super) fn overlaps_blocks(&self, range: &BlockRange) -> bool {
+        let is_in_range = |run: &Run| {
+            !range.after.covers_record(run.last)
+                && (range.last.as_ref()).is_none_or(|last| last.covers_record(run.first))
+        };
+        self.unreadable_bound.is_some() || self.runs.iter().any(is_in_range)
     }
 
     /// Returns how the file is removed once the blocks up to `evicted` are, and how many bytes that frees. A batch

@@ -295,3 +295,30 @@ fn a_bad_first_page_of_the_write_ahead_log_costs_only_its_own_records() {
         }
     }
 }
+
+#[test]
+fn a_bad_sector_of_an_index_or_a_record_table_is_overwritten() {
+    let table_path = format!("/data/results/{:010}.table", (RECORD_COUNT - 1) / 10);
+    for path in ["/data/results/0000000000.index", &table_path] {
+        let disk = MemoryDisk::new(0);
+        let put_records = |heights: Range<u64>| {
+            let store = open_store(&disk);
+            for height in heights {
+                (store.put_record(Height(height), &create_value(height))).unwrap();
+            }
+            // The repair of the checkpoint flushes the index and the table.
+            store.sync_records().unwrap();
+            write_atomically(disk.get_path("/data/results/checkpoint"), b"damaged").unwrap();
+            assert!(store.repair_checkpoint().unwrap());
+        };
+        put_records(1..RECORD_COUNT - 1);
+        disk.fail_reads(path, 0..1);
+        put_records(RECORD_COUNT - 1..RECORD_COUNT);
+        disk.get_path(path).read_file(u64::MAX).unwrap();
+        let store = open_store(&disk);
+        for height in 1..RECORD_COUNT {
+            let value = store.get_record(Height(height)).unwrap();
+            assert_eq!(value.unwrap(), create_value(height), "{path}");
+        }
+    }
+}

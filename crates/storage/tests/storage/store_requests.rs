@@ -1,18 +1,21 @@
 //! The number of requests that a node sends to its object store.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
-use vatrena_testkit::MemoryStore;
+use vatrena_storage::write_atomically;
+use vatrena_testkit::{MemoryDisk, MemoryStore};
 use vatrena_types::Height;
 
 use crate::memory_node::{BLOCK_COUNT, Node, create_chain, create_disk};
-use crate::tiering::{Worker, assert_evicts_blocks, cover_blocks, create_owner, run_worker};
+use crate::tiering::{
+    Worker, assert_evicts_blocks, cover_blocks, create_owner, restore_disk, run_worker,
+};
 
 #[test]
-#[should_panic(expected = "refused deletions per checkpoint")]
 fn a_commit_does_not_retry_every_refused_deletion() {
     const OLD_CHECKPOINT_COUNT: usize = 500;
     const MAX_DELETIONS_PER_CHECKPOINT: usize = 32;
@@ -44,8 +47,80 @@ fn a_commit_does_not_retry_every_refused_deletion() {
     );
 }
 
+/// Publishes a backup whose snapshot file differs from the previous one.
+fn run_backup(worker: &mut Worker, disk: &MemoryDisk, store: &MemoryStore, version: u32) {
+    let path = disk.get_path("/data/snapshots/current");
+    let contents = [
+        &path.read_file(u64::MAX).unwrap()[..],
+        &version.to_le_bytes(),
+    ]
+    .concat();
+    write_atomically(path, &contents).unwrap();
+    let names = store.list_names("backups/");
+    worker.worker.set_snapshot_height(Height::MAX);
+    for _ in 0..20 {
+        if store
+            .list_names("backups/")
+            .iter()
+            .all(|name| names.contains(name))
+        {
+            worker.run_rounds(1);
+        }
+    }
+    worker.worker.set_snapshot_height(Height(0));
+    worker.run_rounds(5);
+    assert_ne!(store.list_names("backups/"), names);
+}
+
+fn start_backed_up_worker(store: &Arc<MemoryStore>) -> (Worker, MemoryDisk) {
+    let blocks = create_chain(0);
+    let disk = create_disk(&blocks);
+    cover_blocks(&disk, &blocks);
+    let mut worker = Worker::start(&disk, store, create_owner(None, "node")).unwrap();
+    assert_eq!(worker.run_rounds(50).backup_height, BLOCK_COUNT);
+    (worker, disk)
+}
+
 #[test]
-#[should_panic(expected = "requests per second for a repair without progress")]
+fn the_requests_of_a_backup_do_not_grow_with_the_age_of_the_store() {
+    for refuses_deletions in [false, true] {
+        let store = Arc::new(MemoryStore {
+            refuses_deletions,
+            ..MemoryStore::default()
+        });
+        let (mut worker, disk) = start_backed_up_worker(&store);
+        let costs = Vec::from_iter((0..60).map(|version| {
+            run_backup(&mut worker, &disk, &store, version);
+            [&store.deletion_count, &store.listed_count].map(|count| count.swap(0, Relaxed))
+        }));
+        let sum_costs = |range: Range<usize>, index: usize| -> usize {
+            costs[range].iter().map(|cost| cost[index]).sum()
+        };
+        for index in 0..2 {
+            assert!(
+                sum_costs(50..60, index) <= sum_costs(20..30, index) + 20,
+                "{costs:?}"
+            );
+        }
+        let object_count =
+            store.list_names("parts/").len() + store.list_names("checkpoints/").len();
+        assert_eq!(object_count > 10, refuses_deletions, "{object_count}");
+    }
+}
+
+#[test]
+fn failed_reads_of_the_lists_of_backups_delete_no_part() {
+    let store = Arc::<MemoryStore>::default();
+    let (mut worker, disk) = start_backed_up_worker(&store);
+    *store.unreadable_prefix.lock() = Some("backups/");
+    run_backup(&mut worker, &disk, &store, 0);
+    *store.unreadable_prefix.lock() = None;
+    let summary = restore_disk(&MemoryDisk::new(1), &store).unwrap();
+    assert_eq!(summary.warnings, Vec::<String>::new());
+    assert_eq!(summary.snapshot_height, BLOCK_COUNT);
+}
+
+#[test]
 fn the_repair_of_an_unreadable_evicted_segment_backs_off() {
     const ROUNDS_PER_SECOND: u32 = 50;
     const DURATION_S: usize = 20;

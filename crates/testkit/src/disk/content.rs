@@ -25,7 +25,7 @@ pub(super) struct Content {
     synced_size_bytes: u64,
     /// The durable version of each page that has changed since the last sync.
     synced_pages: BTreeMap<u64, Option<Page>>,
-    unreadable_pages: BTreeSet<u64>,
+    pub unreadable_pages: BTreeSet<u64>,
 }
 
 /// Splits `range` into the index of each page, and the range within that page.
@@ -69,13 +69,20 @@ impl Content {
     }
 
     /// If the new pages exceed `free_bytes`, it writes a prefix and fails.
+    ///
+    /// A write to part of a page reads that page first, so it fails for an unreadable one among `uncached_pages`.
     pub fn write_bytes(
         &mut self,
         mut bytes: &[u8],
         offset: u64,
         mut free_bytes: u64,
+        uncached_pages: &BTreeSet<u64>,
     ) -> io::Result<()> {
         for (index, part) in split_range(offset..offset + bytes.len() as u64) {
+            let is_bad = uncached_pages.contains(&index) && self.unreadable_pages.contains(&index);
+            if is_bad && part.len() < PAGE_BYTES as usize {
+                return Err(Errno::IO.into());
+            }
             if !self.pages.contains_key(&index) {
                 free_bytes = free_bytes.checked_sub(PAGE_BYTES).ok_or(Errno::NOSPC)?;
             }

@@ -24,6 +24,8 @@ struct MemoryFile {
     inode: u64,
     generation: u64,
     is_writable: bool,
+    /// The pages that were unreadable at the opening. A write finds any other in the page cache.
+    uncached_pages: std::collections::BTreeSet<u64>,
 }
 
 fn describe_inode(tree: &mut Tree, inode: u64) -> FileMetadata {
@@ -55,8 +57,10 @@ impl Disk for MemoryDisk {
         if mode == OpenMode::Truncate {
             content.set_size(0);
         }
+        let uncached_pages = content.unreadable_pages.clone();
         state.tree.get_inode(inode).open_count += 1;
         Ok(Box::new(MemoryFile {
+            uncached_pages,
             disk: self.clone(),
             inode,
             generation: state.generation,
@@ -188,7 +192,7 @@ impl DiskFile for MemoryFile {
         let mut state = self.begin_write()?;
         let free_bytes = state.measure_free_bytes();
         let content = state.tree.get_content(self.inode)?;
-        content.write_bytes(&parts.concat(), offset, free_bytes)
+        content.write_bytes(&parts.concat(), offset, free_bytes, &self.uncached_pages)
     }
 
     fn sync_data(&self) -> io::Result<()> {

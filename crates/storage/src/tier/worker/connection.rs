@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use vatrena_types::{Height, ResultCertificate};
 
 use super::TierWorker;
-use crate::tier::backup::BackupJob;
+use crate::tier::backup::{BackupCollector, BackupJob};
 use crate::tier::changes::ChangeUploader;
 use crate::tier::checkpoint::{self, NewestCheckpoint, TierState, find_recovery_number};
 use crate::tier::listing::has_later_segment;
@@ -136,7 +136,7 @@ impl TierWorker {
     pub(super) fn connect_store(&mut self) -> Result<()> {
         let store = &self.sealed_log.clone().store;
         let store_id = store.check_identity()?;
-        let newest = checkpoint::read_newest(store)?;
+        let newest = checkpoint::read_newest(store, self.state.checkpoint_number)?;
         let result = self.check_writer(&newest);
         (self.sealed_log.is_foreign).store(result.is_err() || self.fork.is_some(), Relaxed);
         result?;
@@ -168,7 +168,9 @@ impl TierWorker {
                 self.builder = SegmentBuilder::new(self.state.contents.get_sealed_height() + 1);
                 (self.uploads, self.repair, self.backup) = (UploadQueue::default(), None, None);
                 (self.fork, self.search) = (None, None);
-                self.changes = ChangeUploader::default();
+                (self.changes, self.collector) =
+                    (ChangeUploader::default(), BackupCollector::default());
+                self.suspect_end = None;
             }
             self.known_checkpoint = Some(newest);
         }

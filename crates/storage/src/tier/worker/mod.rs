@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use vatrena_types::Height;
 
 use self::repair::Repair;
-use super::backup::{BackupJob, discard_unused_objects};
+use super::backup::{BackupCollector, BackupJob};
 use super::catalog::insert_entry;
 use super::changes::{ChangeUploader, repair_change};
 use super::checkpoint::{self, Checkpoint, NewestCheckpoint, TierState};
-use super::eviction::Eviction;
+use super::eviction::{Eviction, SuspectBlocks};
 use super::listing::MissingSegmentSearch;
 use super::policy::{ChainMatch, EvictionBounds, Observation, Step, TierConfig, TierPolicy};
 use super::sealed_segment::SegmentBuilder;
@@ -52,6 +52,14 @@ pub struct TierReport {
     pub repaired_count: u64,
 }
 
+impl TierReport {
+    /// Returns whether blocks stay on the disk because the store fails or is too slow. Otherwise only further blocks
+    /// can make more of the log evictable.
+    pub fn is_store_behind(&self) -> bool {
+        !self.is_readable || self.failure.is_some() || self.backlog_ms > 0
+    }
+}
+
 /// The only writer of a node's object store.
 pub struct TierWorker {
     log: Arc<FinalizedLog>,
@@ -83,9 +91,12 @@ pub struct TierWorker {
     /// Exists while segments are suspect.
     search: Option<MissingSegmentSearch>,
     repair: Option<Repair>,
+    /// The evicted height at the time when segments became suspect.
+    suspect_end: Option<Height>,
     repaired_count: u64,
     snapshot_height: Height,
     backup: Option<BackupJob>,
+    collector: BackupCollector,
     failure: Option<String>,
 }
 
@@ -121,9 +132,11 @@ impl TierWorker {
             sampled_height: None,
             search: None,
             repair: None,
+            suspect_end: None,
             repaired_count: 0,
             snapshot_height: Height(0),
             backup: None,
+            collector: BackupCollector::default(),
             failure: None,
             data_directory,
             state,
@@ -168,7 +181,10 @@ impl TierWorker {
             || steps.iter().any(|step| {
                 matches!(
                     step,
-                    Step::Connect | Step::SealSegment | Step::UploadBackupPart
+                    Step::Connect
+                        | Step::SealSegment
+                        | Step::UploadBackupPart
+                        | Step::DeleteUnusedObjects
                 )
             })
     }
@@ -270,6 +286,7 @@ impl TierWorker {
             // A backup must be of the store's chain.
             has_new_snapshot: self.snapshot_height > self.get_backup_height()
                 && self.state.verified_height >= self.state.contents.get_sealed_height(),
+            has_unused_objects: self.collector.has_unused_objects(),
             backup: self
                 .backup
                 .as_ref()
@@ -323,16 +340,25 @@ impl TierWorker {
                 result => result?,
             },
             Step::PublishBackup => self.publish_backup()?,
+            Step::DeleteUnusedObjects => self.collector.delete_objects(&self.sealed_log.store),
         }
         Ok(())
     }
 
-    fn evict_blocks(&self, results: &HeightStore, space: DiskSpace) -> Result<()> {
-        let eviction = Eviction::list_files(&self.log, results, &self.sealed_log)?;
+    fn evict_blocks(&mut self, results: &HeightStore, space: DiskSpace) -> Result<()> {
+        let mut eviction = Eviction::list_files(&self.log, results, &self.sealed_log)?;
         let evicted_height = self.log.get_evicted_cursor().height;
-        if let Some(height) = self.state.find_unchecked_height(evicted_height) {
-            return eviction.remove_files_below(height, space);
-        }
+        self.suspect_end =
+            (self.state.suspect_height).map(|_| self.suspect_end.unwrap_or(evicted_height));
+        let suspect_blocks = (self.state.suspect_height).zip(self.suspect_end).map(
+            |(first_height, evicted_height)| SuspectBlocks {
+                first_height,
+                adopted_height: (self.state.adopted_height)
+                    .min(self.state.contents.get_sealed_height()),
+                evicted_height,
+            },
+        );
+        eviction.retain_copies(suspect_blocks, space);
         let get_last_height = |first_height| {
             self.repair
                 .as_ref()
@@ -433,7 +459,10 @@ impl TierWorker {
         self.backup = Some(BackupJob::start_backup(
             store,
             &self.data_directory,
-            &self.state.contents.backups,
+            (
+                &self.state.contents.backups,
+                self.collector.has_refused_deletion(),
+            ),
             get_last_height,
         )?);
         Ok(())
@@ -451,6 +480,6 @@ impl TierWorker {
         state.contents.backups.truncate(RETAINED_BACKUP_COUNT);
         self.commit_state(state)?;
         self.backup = None;
-        discard_unused_objects(&self.sealed_log.store, &self.state.contents.backups)
+        (self.collector).find_unused_objects(&self.sealed_log.store, &self.state.contents.backups)
     }
 }

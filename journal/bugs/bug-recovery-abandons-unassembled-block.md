@@ -1,0 +1,13 @@
+# A recovery abandons blocks that an old disk has, but had not assembled
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** The store had lost the segment of block 4, and had the blocks 5 to 8. The disk had block 4 unassembled. The decision ended at block 3.
+
+**Cause.** The node takes every block up to the last one that its disk lacks from its index or its store, and an unassembled batch is in neither.
+
+**Fix.** `inspect` indexes those batches in memory, by the digests of the disk's headers, and `apply` writes the entries. The checkpoint defines the index's layout, so no lane count is needed.
+
+**Test.** `unassembled_block_of_an_old_disk_replaces_a_lost_segment` in crates/node/tests/recovery/stores.rs.
+
+**Cost.** None. A disk that has also lost the checkpoint of its batches is not covered.
