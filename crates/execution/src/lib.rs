@@ -64,7 +64,7 @@ use vatrena_storage::{
 use vatrena_types::{Genesis, Height};
 
 pub use self::{
-    assertions::{AssertionInput, AssertionQueue},
+    assertions::{AssertionInput, AssertionQueue, MIN_WITNESS_RUN_COUNT},
     boundary::EnterEpoch,
     certification::{StoredLog, StoredRecords, is_divergence},
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},

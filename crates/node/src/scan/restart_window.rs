@@ -1,6 +1,6 @@
 //! Bounds the part of the log that an eviction must keep, by the free space of the disk.
 //!
-//! An eviction keeps what a restart reads: the log above the older snapshot and the last run of the sequence
+//! An eviction keeps what a restart reads: the log above the older snapshot and the last run of each
 //! index. Both are due after a number of blocks or entries, which a small disk may not hold. On a node with the
 //! archive of an earlier release they are also due after each start, so that the next start needs no archive.
 
@@ -9,7 +9,7 @@ use vatrena_types::Height;
 
 use super::ScanContext;
 
-/// A run and new snapshots are due once the log has grown by this fraction of the usable space.
+/// New runs and snapshots are due once the log has grown by this fraction of the usable space.
 const GROWTH_DIVISOR: u64 = 16;
 /// The first snapshot may precede the blocks that order the new batches. The others replace both files.
 const SNAPSHOT_COUNT: usize = 3;
@@ -36,7 +36,7 @@ impl RestartWindow {
         }
     }
 
-    /// Requests the next snapshot and a run if they are due.
+    /// Requests the next snapshot and the runs if they are due.
     pub fn advance_if_due(&mut self, context: &ScanContext) {
         let snapshot_height = context.status.snapshot_height.get();
         if self.remaining_snapshot_count == 0
@@ -53,6 +53,7 @@ impl RestartWindow {
             context.settlements.request_snapshot();
         } else {
             context.settlements.get_stores().1.request_run();
+            context.settlements.get_feed_index().request_run();
         }
     }
 

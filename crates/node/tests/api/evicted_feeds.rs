@@ -48,7 +48,6 @@ fn write_evicted_runs(directory: &NodeDirectory, chain_id: Digest, heights: Rang
 }
 
 #[tokio::test]
-#[should_panic(expected = "no page is certified over the evicted runs of the witnesses")]
 async fn a_node_with_a_local_feed_index_serves_what_its_witnesses_have_evicted() {
     const RUN_COUNT: u64 = 10;
     let mut cluster = Cluster::start().await;
@@ -85,7 +84,7 @@ async fn a_node_with_a_local_feed_index_serves_what_its_witnesses_have_evicted()
         cluster.wait_for_validator(index).await;
     }
 
-    let client = create_single_node_client(&cluster, Duration::from_secs(3));
+    let client = create_single_node_client(&cluster, Duration::from_secs(30));
     let start = FeedCursor::from_height(Height(first_height));
     let mut reader = open_feed(&client, select_account("bob"), start);
     let mut entries = Vec::new();

@@ -159,6 +159,7 @@ impl StoringNode {
         let names = [
             "snapshots/current".to_owned(),
             format!("sequence-index/1-{}.run", block.header.height),
+            format!("feed-index/1-{}-0.run", block.header.height),
         ];
         for path in names.map(|name| self.files.get_path("data").join(name)) {
             create_directory(path.get_parent()).unwrap();

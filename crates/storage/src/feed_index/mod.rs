@@ -51,7 +51,7 @@ const MAX_TIER: u8 = 2;
 /// The local runs take up to this fraction of the disk budget, if the others can be evicted.
 const DISK_SHARE_DIVISOR: u64 = 8;
 /// The search of an evicted run makes up to 15 requests in a row, and counts as that of this many local runs.
-const EVICTED_SEARCH_COST: usize = 16;
+pub const EVICTED_SEARCH_COST: usize = 16;
 
 /// Returns whether `transaction_count` transactions in `block_count` blocks are enough for one run.
 pub fn is_run_complete(transaction_count: usize, block_count: usize) -> bool {
@@ -64,6 +64,7 @@ struct Contents {
     first_unwritten_height: Height,
     unwritten_blocks: VecDeque<Arc<BlockPostings>>,
     unwritten_transaction_count: usize,
+    is_run_requested: bool,
 }
 
 impl Contents {
@@ -141,6 +142,7 @@ impl FeedIndex {
             first_unwritten_height: next_height.max(first_uncovered),
             unwritten_blocks: VecDeque::new(),
             unwritten_transaction_count: 0,
+            is_run_requested: false,
         };
         Ok(Self {
             directory,
@@ -243,16 +245,24 @@ impl FeedIndex {
         Ok((has_ended(&builder) || !is_needed(next_height)).then_some(builder.listing))
     }
 
-    /// Writes the oldest blocks in memory as a run if they are enough for one, and returns whether it did.
+    /// Has the blocks in memory written as a run, however few they are.
+    pub fn request_run(&self) {
+        self.contents.lock().is_run_requested = true;
+    }
+
+    /// Writes the oldest blocks in memory as a run if they are enough for one or a run is requested, and returns
+    /// whether it did.
     pub fn flush_blocks(&self) -> Result<bool> {
         let (mut blocks, mut transaction_count) = (Vec::new(), 0);
         let first_height = {
-            let contents = self.contents.lock();
+            let mut contents = self.contents.lock();
             let block_count = contents.unwritten_blocks.len();
-            if !is_run_complete(contents.unwritten_transaction_count, block_count) {
+            if !(is_run_complete(contents.unwritten_transaction_count, block_count)
+                || block_count > 0 && std::mem::take(&mut contents.is_run_requested))
+            {
                 return Ok(false);
             }
-            while !is_run_complete(transaction_count, blocks.len()) {
+            while blocks.len() < block_count && !is_run_complete(transaction_count, blocks.len()) {
                 let block = contents.unwritten_blocks[blocks.len()].clone();
                 transaction_count += block.count_transactions();
                 blocks.push(block);

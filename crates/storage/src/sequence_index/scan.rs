@@ -88,10 +88,11 @@ fn scan_groups(
 }
 
 /// Returns the height at which the last run file in `directory` ends, judging by the names, or else `base_height`.
+/// The name of a run of either index begins with its first and its last height.
 pub(crate) fn read_covered_height(directory: &DiskPath, base_height: Height) -> Height {
     let parse_last_height = |name: &str| -> Option<Height> {
         let stem = name.strip_suffix(RUN_EXTENSION)?.strip_suffix('.')?;
-        stem.split_once('-')?.1.parse().ok()
+        stem.split('-').nth(1)?.parse().ok()
     };
     let entries = directory.list_directory().into_iter().flatten();
     entries

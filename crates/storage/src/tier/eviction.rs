@@ -14,7 +14,7 @@ use crate::error::IoContext;
 use crate::files::replace_file;
 use crate::index::{ENTRIES_PER_PAGE, LocationIndex};
 use crate::manifest::{Edit, StoreEdit};
-use crate::node_directory::{SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY};
+use crate::node_directory::{FEED_INDEX_DIRECTORY, SEQUENCE_INDEX_DIRECTORY, SNAPSHOT_DIRECTORY};
 use crate::record_log::RecordReader;
 use crate::segment::{RECORD_HEADER_BYTES, encode_record_header, encode_segment_header};
 use crate::segment_store::SegmentStore;
@@ -114,14 +114,14 @@ impl<'a> Eviction<'a> {
     pub fn read_restart_height(&self) -> Height {
         let data_directory = self.staging_logs[0].0.manifest.get_data_directory();
         let base_height = self.log.get_gap().get_base_height().unwrap_or_default();
-        let indexed_height = sequence_index::read_covered_height(
-            &data_directory.join(SEQUENCE_INDEX_DIRECTORY),
-            base_height,
-        );
+        let [sequence_height, feed_height] =
+            [SEQUENCE_INDEX_DIRECTORY, FEED_INDEX_DIRECTORY].map(|name| {
+                sequence_index::read_covered_height(&data_directory.join(name), base_height)
+            });
         let snapshot_height =
             snapshot_store::read_lowest_height(&data_directory.join(SNAPSHOT_DIRECTORY));
         snapshot_height
-            .min(indexed_height)
+            .min(sequence_height.min(feed_height))
             .min(self.checkpoint_height)
     }
 

@@ -150,7 +150,6 @@ fn the_repair_of_an_unreadable_evicted_segment_backs_off() {
 }
 
 #[test]
-#[should_panic(expected = "a restart rebuilds the feed index from evicted blocks")]
 fn a_restart_needs_no_evicted_block_for_the_feed_index() {
     const DIRECTORY: &str = "/data/feed-index";
     let (blocks, store) = (create_chain(0), Arc::<MemoryStore>::default());

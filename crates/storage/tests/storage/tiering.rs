@@ -42,6 +42,7 @@ pub fn cover_blocks(disk: &MemoryDisk, blocks: &[Block]) {
     for name in [
         "snapshots/current".to_owned(),
         format!("sequence-index/1-{BLOCK_COUNT}.run"),
+        format!("feed-index/3-{BLOCK_COUNT}-0.run"),
     ] {
         let path = disk.get_path("/data").join(name);
         create_directory(path.get_parent()).unwrap();

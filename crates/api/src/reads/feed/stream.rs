@@ -15,7 +15,7 @@ use tokio::{
 use tonic::Status;
 use vatrena_proto::{GetFeedRequest, GetFeedResponse};
 
-use super::PageReader;
+use super::{PageRange, PageReader};
 
 use crate::{
     state::{ApiState, connection::Connection},
@@ -32,6 +32,7 @@ const MAX_PAGE_BYTES: u32 = 4 << 20;
 struct PendingPage {
     /// A task, so that a client that does not read holds none of its member's permits. It ends with the stream.
     certification: JoinSet<Result<GetFeedResponse, Status>>,
+    range: PageRange,
     _charge: Charge,
     _buffer_permit: OwnedSemaphorePermit,
 }
@@ -50,28 +51,28 @@ pub(crate) fn open_stream(
     // At most the epoch in the metadata of the response, by which the client verifies the pages.
     let epoch = api.context.membership.get_value().get_epoch();
     let reader = PageReader::new(&api, &connection.principal, request)?;
-    let (sender, pages) = mpsc::channel(MAX_PENDING_PAGE_COUNT);
-    tokio::spawn({
-        let connection = connection.clone();
-        async move {
-            tokio::select! {
-                () = sender.closed() => {}
-                Err(status) = read_pages(reader, &connection, &sender) => drop(sender.send(Err(status)).await),
-            }
-        }
-    });
+    let pages = spawn_reader(reader, connection.clone());
     let responses = stream::try_unfold(
         (api, connection, pages),
         move |(api, connection, mut pages)| async move {
             let Some(mut page) = pages.recv().await.transpose()? else {
                 return Ok(None);
             };
-            let result = page
-                .certification
-                .join_next()
-                .await
-                .and_then(Result::ok)
-                .unwrap_or_else(|| Err(Status::unavailable("the node is stopping")));
+            let certification = async {
+                let result = page.certification.join_next().await.and_then(Result::ok);
+                result.unwrap_or_else(|| Err(Status::unavailable("the node is stopping")))
+            };
+            let result = (page
+                .range
+                .certify_or_shorten((&api, &connection.principal), certification))
+            .await;
+            let result = result.map(|(response, reader)| {
+                // The pending pages do not continue a shorter one.
+                if let Some(reader) = reader {
+                    pages = spawn_reader(reader, connection.clone());
+                }
+                response
+            });
             if api.context.membership.get_value().get_epoch() > epoch {
                 return Ok(None);
             }
@@ -89,6 +90,21 @@ pub(crate) fn open_stream(
     Ok(responses.boxed())
 }
 
+/// The task ends when the result is dropped.
+fn spawn_reader(
+    reader: PageReader,
+    connection: Arc<Connection>,
+) -> mpsc::Receiver<Result<PendingPage, Status>> {
+    let (sender, pages) = mpsc::channel(MAX_PENDING_PAGE_COUNT);
+    tokio::spawn(async move {
+        tokio::select! {
+            () = sender.closed() => {}
+            Err(status) = read_pages(reader, &connection, &sender) => drop(sender.send(Err(status)).await),
+        }
+    });
+    pages
+}
+
 async fn read_pages(
     mut reader: PageReader,
     connection: &Connection,
@@ -96,7 +112,7 @@ async fn read_pages(
 ) -> Result<(), Status> {
     let buffer = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
     while let Ok(slot) = sender.reserve().await {
-        let page = reader.read_page().await?;
+        let (page, range) = reader.read_page().await?;
         let size_bytes = page.entries.iter().map(Message::encoded_len).sum();
         let charge = Charge::new(&connection.buffers, size_bytes);
         let (api, principal) = (reader.api.clone(), reader.principal.clone());
@@ -107,6 +123,7 @@ async fn read_pages(
             .acquire_many_owned(size_bytes.min(MAX_PENDING_BYTES) as u32);
         slot.send(Ok(PendingPage {
             certification,
+            range,
             _charge: charge,
             _buffer_permit: permit.await.expect("the semaphore is never closed"),
         }));

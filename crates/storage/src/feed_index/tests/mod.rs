@@ -245,3 +245,17 @@ fn a_merge_waits_for_free_space() {
     assert!(index.merge_runs_within(size_bytes, || false).unwrap());
     assert_eq!(list_names(directory.path()), ["1-16-1.run"]);
 }
+
+#[test]
+fn a_requested_run_has_the_blocks_in_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = FeedIndex::open(directory.path(), Height(1)).unwrap();
+    index.request_run();
+    assert!(!index.flush_blocks().unwrap());
+    for (height, is_written) in [(Height(1), true), (Height(2), false)] {
+        index.insert_block(height, create_block(height));
+        assert_eq!(index.flush_blocks().unwrap(), is_written);
+    }
+    let reopened = FeedIndex::open(directory.path(), Height(3)).unwrap();
+    assert_eq!(reopened.list_gaps(), [Height(2)..=Height(2)]);
+}
