@@ -21,10 +21,28 @@ Below `min_free_disk_mib`, a renewal is refused, so a rerun on a later day is un
 sending that has renewed nothing, which is the first bug again, and would keep the client from a validator with space. Storing it would let reruns fill the reserve.
 Lookups and dry runs still give the status.
 
-**What remains.** The client gets the first receipt either way, so it cannot tell whether a node has ordered the renewal. A Byzantine validator, or one of
-0.6.0, can omit it. The id then lasts W days after the previous sending. To close that, an answer would need the renewal's receipt, which clients of 0.6.0
-reject as a false holder. Asking f + 1 validators instead would multiply the load of each later rerun by 32 on 64 validators. The expected failure
-`a_resending_renews_its_ids_although_one_validator_answers_from_the_log` shows the gap.
+## Proving the renewal
+
+The client got the first receipt either way, so it could not tell whether a node had ordered the renewal. A Byzantine validator could omit it, and no validator
+could order signed bytes that had expired. The id then lasted W days after the previous sending.
+
+| Option | Verdict |
+|---|---|
+| Keep every claim for 2W + 1 days in version 3 | It covers every trigger, but a sender could no longer reuse an id after W days |
+| Always ask f + 1 validators | Multiplies the load of each later rerun by 32 on 64 validators |
+| Take today's commit as the proof | A second rerun on one day has none, and Python verifies no commits |
+| Send a `Void` under today's date | Doubles what a rerun stores, and stored bytes come without a key |
+| **The answer has the renewal's receipt, and one without it counts only from f + 1 validators** | Chosen. The receipt has a field of its own, which clients of 0.6.0 ignore |
+
+Clients ask for it only under version 3, since validators of 0.6.0 order no renewal. The quorum remains for what no validator can renew: bytes that a replaced key has signed,
+an expired `Void`, and a client whose date is ahead of the network's.
+
+In version 3, an expired transaction with an earlier date is a duplicate if all of its ids are used. It uses no further id, and moves nothing.
+The first rule also required that it make an id last longer. The reference model failed that at seed 82, since a change renews claims without rewriting their dates.
+Outcomes now depend only on whether a claim exists.
+
+**Cost.** Each answer to a resending of a later day has a second receipt; the time was not measured. Whoever has the bytes of a payment, as the payee's bank does, can
+renew its ids until its date leaves the window. A sender that reuses such an id within 2W days then gets `AM05`, which moves no money.
 
 ## The start of a window
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,8 @@ from test_proofs import shift_child_clocks
 
 from vatrena import Client, Outcome, PaymentDetails, SecretKey, Settlement, WithheldError
 from vatrena._connection import Connection
+from vatrena._submission import _submit_to_validator
+from vatrena.status import Answer
 from vatrena.v1 import ledger_pb2
 
 _OVERDRAFT_AMOUNT = "5000000"
@@ -57,6 +60,31 @@ def intercept_next_answer(
             yield map(edit_batch, batches)
 
     monkeypatch.setattr(Connection, "open_stream", open_edited_stream)
+
+
+def record_answers(
+    monkeypatch: pytest.MonkeyPatch, edit_answer: Callable[[Answer], Answer]
+) -> list[tuple[int, Answer]]:
+    """Return a list that gets each validator's verified answer, after `edit_answer`."""
+    answers: list[tuple[int, Answer]] = []
+
+    def submit_and_record(pool: Any, index: int, *arguments: Any) -> Iterator[Any]:
+        for tag, result in _submit_to_validator(pool, index, *arguments):
+            if isinstance(result, Answer):
+                answers.append((index, edit_answer(result)))
+            yield tag, answers[-1][1] if isinstance(result, Answer) else result
+
+    monkeypatch.setattr("vatrena._submission._submit_to_validator", submit_and_record)
+    return answers
+
+
+def test_an_answer_without_the_renewal_counts_only_from_a_quorum(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        answers = record_answers(monkeypatch, lambda answer: replace(answer, lacks_renewal=True))
+        assert send_payment(client, devnet, "1", PaymentDetails(0, uuid.uuid4())).is_settled
+        assert len({index for index, _ in answers}) == client.genesis.get_quorum() > 1
 
 
 def test_the_rejection_of_another_payment_is_not_reported(
@@ -131,9 +159,9 @@ def test_a_lookup_finds_a_payment_whose_ids_a_cancellation_has_renewed(
     assert receipt.transaction.id == payment.transaction.id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it claims nothing after its expiry")
+@pytest.mark.parametrize("is_single", [False, True])
 def test_expired_transaction_renews_its_ids(
-    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_single: bool
 ) -> None:
     first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
     genesis_path = tmp_path / "genesis.toml"
@@ -145,7 +173,14 @@ def test_expired_transaction_renews_its_ids(
         signed = send_payment(client, tmp_path, "1", details, first_date).receipt.transaction
     advance_to_day(2)
     with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
-        client.submit_transactions([signed])
+        answers = record_answers(monkeypatch, lambda answer: answer)
+        first = (
+            client.submit_until_final(signed)
+            if is_single
+            else client.submit_transactions([signed])[0]
+        )
+        assert first.is_settled
+        assert not answers[-1][1].lacks_renewal
     advance_to_day(3)
     with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
         with contextlib.suppress(WithheldError):

@@ -5,7 +5,7 @@ use vatrena_types::{
     SettlementReceipt, Transaction, decode,
 };
 
-use crate::{NodeError, NodeIndex, context::GroupContext, proto};
+use crate::{NodeError, NodeIndex, clock::get_unix_time_ms, context::GroupContext, proto};
 
 /// The transaction is in the finalized log. That does not mean that it moved money.
 #[derive(Debug, Clone)]
@@ -36,6 +36,8 @@ pub struct Settled {
     /// If the outcome of `receipt` is `duplicate`: the verified [holders](SettlementReceipt::is_holder_of) of
     /// its used ids, as far as the nodes have them and the credential may read them.
     pub holders: Vec<SettlementReceipt>,
+    /// Whether `receipt` answers a resending on a later day, and nothing proves that this has renewed its ids.
+    pub(crate) lacks_renewal: bool,
     /// Whether `receipt` is of another transaction than the submitted one, such as an earlier signed copy.
     pub is_other_transaction: bool,
     /// The validator that delivered the receipt.
@@ -70,15 +72,16 @@ impl Settled {
             .count()
     }
 
-    /// Verifies the `holders` of the verified `receipt` and, if there is a `submitted` transaction, that
-    /// the receipt answers it.
+    /// Verifies the holders of the verified `receipt` in `settlement` and, if there is a `submitted` transaction,
+    /// that the receipt answers it.
     pub(crate) fn verify_answer(
         context: &GroupContext,
         validator_index: NodeIndex,
         submitted: Option<&Transaction>,
         mut receipt: SettlementReceipt,
-        holders: &[proto::Settlement],
+        settlement: &proto::Settlement,
     ) -> Result<Self, NodeError> {
+        let holders = &settlement.holders;
         if holders.len() > PaymentAnswer::MAX_HOLDERS {
             return Err(NodeError::create_invalid_answer(format!(
                 "{} holders, expected at most {}",
@@ -90,11 +93,19 @@ impl Settled {
             .iter()
             .map(|holder| verify_holder(context, &receipt, holder));
         let mut holders = holders.collect::<Result<Vec<_>, _>>()?;
+        let mut lacks_renewal = false;
         if let Some(submitted) = submitted.filter(|submitted| submitted.is_version_6()) {
             let is_own =
                 |receipt: &SettlementReceipt| receipt.transaction.has_same_identity(submitted);
             if !is_own(&receipt) {
                 return Err(ProofError::NotOwnReceipt.into());
+            }
+            let rules = context.get_genesis().get_rules();
+            if let Some(date) = receipt.find_renewal_date(rules, get_unix_time_ms()) {
+                let renewal =
+                    (settlement.renewal.as_deref()).map(|renewal| verify_receipt(context, renewal));
+                lacks_renewal =
+                    !(renewal.transpose()?).is_some_and(|other| other.renews_ids(submitted, date));
             }
             // The node has answered with a later copy than the first.
             if let Some(index) = holders.iter().position(is_own) {
@@ -106,9 +117,27 @@ impl Settled {
                 .is_some_and(|submitted| submitted.get_id() != receipt.transaction.get_id()),
             receipt,
             holders,
+            lacks_renewal,
             validator_index,
         })
     }
+}
+
+/// Verifies a `settlement` that has its transaction and its certificate.
+fn verify_receipt(
+    context: &GroupContext,
+    settlement: &proto::Settlement,
+) -> Result<SettlementReceipt, NodeError> {
+    let transaction = context.decode_settled_transaction(&settlement.transaction)?;
+    let proof: SettlementProof = decode(&settlement.proof)?;
+    proof.check_outcome(&transaction.get_id())?;
+    Ok(SettlementReceipt {
+        certificate: context
+            .result_certificates
+            .verify_encoded(&proof.header, &settlement.certificate)?,
+        transaction,
+        proof,
+    })
 }
 
 fn verify_holder(
@@ -116,16 +145,7 @@ fn verify_holder(
     duplicate: &SettlementReceipt,
     holder: &proto::Settlement,
 ) -> Result<SettlementReceipt, NodeError> {
-    let transaction = context.decode_settled_transaction(&holder.transaction)?;
-    let proof: SettlementProof = decode(&holder.proof)?;
-    proof.check_outcome(&transaction.get_id())?;
-    let holder = SettlementReceipt {
-        certificate: context
-            .result_certificates
-            .verify_encoded(&proof.header, &holder.certificate)?,
-        transaction,
-        proof,
-    };
+    let holder = verify_receipt(context, holder)?;
     let header = &duplicate.proof.header;
     let horizon = context
         .get_genesis()

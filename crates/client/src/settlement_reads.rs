@@ -262,7 +262,7 @@ impl Client {
         };
         let submitted = query.transaction.filter(|_| query.answers_transaction);
         let mut settled =
-            Settled::verify_answer(context, node_index, submitted, receipt, &settlement.holders)?;
+            Settled::verify_answer(context, node_index, submitted, receipt, &settlement)?;
         if submitted.is_none() && !matches!(query.claim, Claim::FollowUp { .. }) {
             // The node has answered with a duplicate, although an executed transaction has the id.
             if let Some(index) = settled

@@ -89,6 +89,21 @@ impl Settlements {
         Ok(None)
     }
 
+    /// Returns the first duplicate that has claimed the first id of `resent` under `date` or later, if it has all
+    /// of its ids.
+    pub fn find_renewal(
+        &self,
+        resent: &Transaction,
+        date: Day,
+    ) -> Result<Option<SettlementReceipt>, LookupError> {
+        let key = Key::from_id(resent.get_id_digests()[0]);
+        let found = self.list_indexed_positions([key], date)?;
+        let first = (found.positions.first()).map(|&position| self.read_receipt(position));
+        Ok(first
+            .transpose()?
+            .filter(|first| first.renews_ids(resent, date)))
+    }
+
     /// Lists the holders of the used ids of `receipt`, newest first, as far as the index still has them.
     pub fn list_holders(
         &self,

@@ -238,7 +238,11 @@ impl Ledger {
         }
         let authorization = match certified_outcome {
             Some(Outcome::IdUsed) => Err(Outcome::IdUsed),
-            _ => self.authorize_transaction(transaction, timestamp_ms, used_ids),
+            // A replay may have no claims.
+            Some(outcome) => self.check_transaction(transaction, timestamp_ms, used_ids, || {
+                outcome.is_duplicate()
+            }),
+            None => self.authorize_transaction(transaction, timestamp_ms, used_ids),
         };
         let payer = match authorization {
             Ok(payer) => payer,
@@ -382,6 +386,19 @@ impl Ledger {
         timestamp_ms: u64,
         used_ids: &UsedIds,
     ) -> Result<AccountIndex, Outcome> {
+        self.check_transaction(transaction, timestamp_ms, used_ids, || {
+            used_ids.renews_after_expiry(transaction, &self.rules, timestamp_ms)
+        })
+    }
+
+    #[inline]
+    fn check_transaction(
+        &self,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+        used_ids: &UsedIds,
+        renews_after_expiry: impl FnOnce() -> bool,
+    ) -> Result<AccountIndex, Outcome> {
         let body = transaction.get_body();
         let (index, payer) = self
             .find_account(&body.payer)
@@ -408,7 +425,7 @@ impl Ledger {
             })
         } else if body.key != payer.key {
             Err(Outcome::WrongKey)
-        } else if timestamp_ms > body.expires_at_ms {
+        } else if timestamp_ms > body.expires_at_ms && !renews_after_expiry() {
             Err(Outcome::Expired)
         } else if self
             .rules

@@ -54,6 +54,11 @@ impl Rules {
         }
     }
 
+    /// Returns whether ids can end, and an answer to a resending proves that it has renewed them.
+    pub fn requires_renewal_proof(self) -> bool {
+        self.has_version_3() && self.id_window_days.is_some()
+    }
+
     /// Fails if `transaction` needs a later protocol version, or has ids in a version that no longer has an effect.
     #[inline]
     pub fn check_version(self, transaction: &Transaction) -> Result<(), TransactionError> {

@@ -1,7 +1,7 @@
 //! A node's answer to a transaction with ids, and its verification.
 
 use crate::{
-    Committee, Day, FeedCursor, IdField, Outcome, ProofError, SettlementReceipt, Transaction,
+    Committee, Day, FeedCursor, IdField, Outcome, ProofError, Rules, SettlementReceipt, Transaction,
 };
 
 /// The receipts from which the status of a payment follows.
@@ -69,6 +69,27 @@ impl SettlementReceipt {
             && !matches!(self.proof.outcome, Outcome::Duplicate(_))
             && self.get_position() < duplicate.get_position()
             && duplicate.iter_used_fields().any(has_id)
+    }
+
+    /// Returns the claim date that the ids need after a resending at `timestamp_ms`, if this own receipt has an
+    /// earlier one and `rules` require a proof of the later one.
+    pub fn find_renewal_date(&self, rules: Rules, timestamp_ms: u64) -> Option<Day> {
+        (rules.requires_renewal_proof()
+            && self.transaction.is_version_6()
+            && (rules.check_business_date(&self.transaction, timestamp_ms)).is_ok())
+            .then(|| self.transaction.compute_claim_date(timestamp_ms))
+            .filter(|&date| !self.has_claim_date(date))
+    }
+
+    /// Returns whether this receipt proves a claim on each id of `resent` that is dated `date` or later.
+    pub fn renews_ids(&self, resent: &Transaction, date: Day) -> bool {
+        self.proof.outcome.is_duplicate()
+            && self.has_claim_date(date)
+            && (resent.get_claims()).all(|claim| self.transaction.has_claim(&claim))
+    }
+
+    fn has_claim_date(&self, date: Day) -> bool {
+        (self.transaction).compute_claim_date(self.proof.header.timestamp_ms) >= date
     }
 
     /// Iterates over the used fields whose id none of `holders` has.

@@ -21,6 +21,7 @@ from ._submission import (
     NoEffectError,
     find_claim,
     find_first_claim,
+    needs_renewal,
     resolve_reservation,
     submit_group,
 )
@@ -136,6 +137,8 @@ class SettlementCalls(SigningCalls):
             answer = next(filter(None, map(find_answer, claims)), None)
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
+        if answer and needs_renewal(self._pool, answer.own):
+            return _unwrap_result(self._settle_group([transaction])[0])
         expiry = ExpiredError(f"the transaction for {claims[0]} expired without effect")
         result = self._compute_status(transaction, answer or expiry)
         self._wait_for_revocations([result])

@@ -4,6 +4,8 @@ import collections
 import contextlib
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from datetime import date
 
 from ._borsh import U64, AccountName, Reference, decode_value, encode_value
 from ._connection import Connection
@@ -19,6 +21,7 @@ from .certificate import (
     verify_assertion,
     verify_certificate,
 )
+from .change import requires_renewal_proof
 from .errors import (
     AccessDeniedError,
     NotSentError,
@@ -56,12 +59,15 @@ def submit_group(
 ) -> list[Answer | VatrenaError]:
     """Submit each transaction to one validator after another, until its answer is complete.
 
-    An unproven report, or an answer that lacks a holder, counts once a quorum has given one.
+    An unproven report, or an answer that lacks a holder or the renewal of the ids, counts once a
+    quorum has given one.
     """
     pending = dict(enumerate(transactions))
     results: dict[int, Answer | VatrenaError] = {}
     # By epoch, tag and kind of report. The fault limit holds for each epoch alone.
     reporters: dict[tuple[int, int, type], set[int]] = collections.defaultdict(set)
+    # The tags whose answers all lack the renewal, and are fewer than a quorum.
+    unrenewed_tags: set[int] = set()
     error_type: type[OutcomeUnknownError] = NotSentError
 
     def has_quorum(index: int, tag: int, result: Answer | VatrenaError) -> bool:
@@ -75,17 +81,28 @@ def submit_group(
                 pool.connect_validator(index)
                 error_type = OutcomeUnknownError
                 for tag, result in _submit_to_validator(pool, index, dict(pending), timeout_s):
+                    is_complete = False
                     if isinstance(result, Answer):
+                        if not result.lacks_renewal:
+                            unrenewed_tags.discard(tag)
+                        elif tag not in results:
+                            unrenewed_tags.add(tag)
                         results[tag] = _select_better_answer(result, results.get(tag))
-                    is_complete = isinstance(result, Answer) and not result.count_missing_holders()
+                        is_complete = not (tag in unrenewed_tags or result.count_missing_holders())
                     if is_complete or has_quorum(index, tag, result):
-                        results.setdefault(tag, result)
+                        if isinstance(result, Answer) or tag not in unrenewed_tags:
+                            unrenewed_tags.discard(tag)
+                            results.setdefault(tag, result)
                         del pending[tag]
             if not pending:
                 break
         error: VatrenaError = error_type(pool.describe_timeout("outcome"))
     except AccessDeniedError as denial:
         error = denial
+    for tag in unrenewed_tags:
+        results[tag] = OutcomeUnknownError(
+            "the payment has an outcome, but the renewal of its ids is not proven"
+        )
     return [results.get(tag, error) for tag in range(len(transactions))]
 
 
@@ -138,7 +155,8 @@ def _submit_to_validator(
             submitted = pending.pop(response.tag)
             if kind == "settlement":
                 answer = _verify_answer(pool, response.settlement, submitted, certificates)
-                yield response.tag, answer
+                lacks_renewal = _lacks_renewal(pool, response.settlement, answer.own)
+                yield response.tag, replace(answer, lacks_renewal=lacks_renewal)
             elif kind == "non_final_outcome":
                 outcome = decode_value(Outcome, bytes([response.non_final_outcome % 256]))
                 message = f"{submitted.list_claims()[0]} had no effect ({outcome.name.lower()})"
@@ -155,6 +173,31 @@ def _submit_to_validator(
                     pool.record_denial(index, OutsideScopeError(response.refusal.message))
             if not pending:
                 return
+
+
+def needs_renewal(pool: ValidatorPool, own: SettlementReceipt) -> bool:
+    """Return whether a resending today must make the ids of `own` last longer."""
+    return (
+        requires_renewal_proof(pool.genesis)
+        and not _is_in_force_under_any_window(pool, own)
+        and (own.transaction.business_date or date.min) >= pool.compute_id_horizon()
+    )
+
+
+def _lacks_renewal(
+    pool: ValidatorPool, event: ledger_pb2.Settlement, own: SettlementReceipt
+) -> bool:
+    """Return whether `own` is of an earlier day, and `event` proves no claim on its ids today."""
+    if not needs_renewal(pool, own):
+        return False
+    if not event.HasField("renewal"):
+        return True
+    renewal = _verify_receipt(pool, event.renewal, None, {})
+    return not (
+        renewal.proof.outcome.is_duplicate()
+        and _is_in_force_under_any_window(pool, renewal)
+        and all(map(renewal.transaction.has_claim, own.transaction.list_claims()))
+    )
 
 
 def _create_lookup_request(claim: Claim) -> ledger_pb2.GetSettlementRequest:

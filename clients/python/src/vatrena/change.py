@@ -301,6 +301,11 @@ def _apply_rules(successor: Genesis, previous: Genesis, certified: CertifiedChan
     return replace(successor, claim_renewal=(first_date, max(day, horizon)))
 
 
+def requires_renewal_proof(genesis: Genesis) -> bool:
+    """Return whether ids can end, and an answer to a resending proves that it has renewed them."""
+    return genesis.id_window_days is not None and _find_base_protocol(genesis) >= _RENEWAL_PROTOCOL
+
+
 def _find_base_protocol(genesis: Genesis) -> int:
     """Return the version whose rules apply, which for the test version is the one before it."""
     while genesis.protocol_version == _TEST_PROTOCOL and genesis.previous:

@@ -53,6 +53,8 @@ class Answer:
 
     own: SettlementReceipt
     holders: Sequence[SettlementReceipt] = ()
+    lacks_renewal: bool = False
+    """Whether it answers a resending on a later day, without a proof that this renewed the ids."""
 
     def list_used_ids(self) -> list[PaymentId]:
         mask, details = self.own.proof.outcome.get_duplicate_mask(), self.own.transaction.details

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use vatrena_execution::LookupError;
 use vatrena_proto::Settlement;
+use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{SettlementReceipt, Transaction, encode};
 
 use crate::{access::principal::Principal, state::ApiState};
@@ -12,7 +13,7 @@ pub(crate) fn encode_settlement(receipt: &SettlementReceipt) -> Settlement {
         proof: encode(&receipt.proof).into(),
         certificate: encode(&receipt.certificate).into(),
         transaction: receipt.transaction.get_bytes().clone(),
-        holders: Vec::new(),
+        ..Settlement::default()
     }
 }
 
@@ -31,7 +32,7 @@ pub(crate) fn find_readable_receipt(
 }
 
 /// Encodes `receipt` with those of its holders that the principal may see, as a reader or as the sender
-/// of `submitted`.
+/// of `submitted`. The answer to a resending also has the renewal of its ids.
 pub(crate) fn encode_with_holders(
     api: &ApiState,
     principal: &Principal,
@@ -39,15 +40,22 @@ pub(crate) fn encode_with_holders(
     receipt: &SettlementReceipt,
 ) -> Result<Settlement, LookupError> {
     let mut holders = api.settlements.list_holders(receipt)?;
-    holders.retain(|holder| {
+    let is_readable = |holder: &SettlementReceipt| {
         api.settlements.read_ledger(|ledger| {
             principal.can_read_own(ledger, &holder.transaction.get_body().payer)
                 || submitted.is_some_and(|submitted| {
                     principal.can_learn_conflict(ledger, submitted, holder)
                 })
         })
-    });
+    };
+    holders.retain(is_readable);
+    let rules = api.context.membership.get_value().genesis.get_rules();
+    // Without the renewal, the client asks further validators.
+    let renewal = (submitted.and_then(|_| receipt.find_renewal_date(rules, get_unix_time_ms())))
+        .and_then(|date| (api.settlements.find_renewal(&receipt.transaction, date)).ok()?)
+        .filter(is_readable);
     Ok(Settlement {
+        renewal: renewal.map(|renewal| encode_settlement(&renewal).into()),
         holders: holders.iter().map(encode_settlement).collect(),
         ..encode_settlement(receipt)
     })

@@ -241,7 +241,7 @@ impl ResponseHandler<'_> {
             self.validator_index,
             Some(submitted),
             receipt,
-            &settlement.holders,
+            &settlement,
         )
     }
 

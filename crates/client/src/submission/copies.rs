@@ -174,7 +174,11 @@ impl Submission {
         let group = self.client.get_group();
         let context = &group.context;
         let objectors = self.quota_refusers.get_nodes(group);
-        let is_excluded = |index| objectors.contains(ValidatorIndex(index));
+        let answerers = (self.unrenewed_answerers).map(|answerers| answerers.get_nodes(group));
+        let is_excluded = |index| {
+            objectors.contains(ValidatorIndex(index))
+                || answerers.is_some_and(|nodes| nodes.contains(ValidatorIndex(index)))
+        };
         let mut policy = context.policy.lock();
         let result = update(
             &mut self.attempts,

@@ -70,9 +70,7 @@ async fn a_later_copy_never_replaces_the_first_receipt() {
     }
 }
 
-/// A known issue: no answer proves the renewal.
 #[tokio::test]
-#[should_panic(expected = "the resending has not renewed its ids")]
 async fn a_resending_renews_its_ids_although_one_validator_answers_from_the_log() {
     let mock = start_network(&[Behavior::SkipOrdering]).await;
     let payment = append_payment(&mock, ["X", ""], 1);
@@ -81,6 +79,21 @@ async fn a_resending_renews_its_ids_although_one_validator_answers_from_the_log(
     assert_eq!(settled.get_height(), 1);
     let block_count = mock.ledger.lock().blocks.len();
     assert!(block_count > 1, "the resending has not renewed its ids");
+}
+
+#[tokio::test]
+async fn an_answer_counts_with_a_renewal_or_from_a_quorum() {
+    let (skipping, silent) = (Behavior::SkipOrdering, Behavior::Silent);
+    let only_one = [Behavior::Honest, silent, silent];
+    for (behaviors, expected_count) in [(only_one, 1), ([skipping; 3], 2)] {
+        let mock = start_network(&behaviors).await;
+        let payment = append_payment(&mock, ["X", "Y"], 1);
+        mock.ledger.lock().clock_lag_ms = 0;
+        let mut submission = mock.create_client().submit(payment);
+        let settled = submission.wait_for_settlement().await.unwrap();
+        assert_eq!(settled.get_height(), 1);
+        assert!(submission.get_history().copy_count >= expected_count);
+    }
 }
 
 #[tokio::test]

@@ -75,14 +75,28 @@ impl ReferenceLedger {
         }
     }
 
+    /// Returns whether `order` has an earlier date, and each of its ids is used.
+    fn is_renewal(&self, order: &Order) -> bool {
+        let is_used = |(_, id)| {
+            (self.claims.iter()).any(|claim| claim.id == id && claim.date >= self.horizon)
+        };
+        self.has_version_3
+            && self.day_count.is_some()
+            && order.date.is_some_and(|date| date < self.today)
+            && order.list_ids().into_iter().all(is_used)
+    }
+
     fn execute_version_6(&mut self, order: &Order) -> Outcome {
-        if !order.intended_outcome.consumes_sequence() {
+        let accepted_dates = self.horizon..=self.horizon.max(self.today + 1);
+        let is_accepted = order.date.map_or(self.day_count.is_none(), |date| {
+            accepted_dates.contains(&date)
+        });
+        let is_renewal =
+            order.intended_outcome == Outcome::Expired && is_accepted && self.is_renewal(order);
+        if !order.intended_outcome.consumes_sequence() && !is_renewal {
             return order.intended_outcome;
         }
-        let accepted_dates = self.horizon..=self.horizon.max(self.today + 1);
-        if !order.date.map_or(self.day_count.is_none(), |date| {
-            accepted_dates.contains(&date)
-        }) {
+        if !is_accepted {
             return Outcome::DateOutOfRange;
         }
         let mut mask = 0;

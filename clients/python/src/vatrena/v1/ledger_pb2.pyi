@@ -113,16 +113,18 @@ class Commit(_message.Message):
     def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ...) -> None: ...
 
 class Settlement(_message.Message):
-    __slots__ = ("proof", "certificate", "transaction", "holders")
+    __slots__ = ("proof", "certificate", "transaction", "holders", "renewal")
     PROOF_FIELD_NUMBER: _ClassVar[int]
     CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     HOLDERS_FIELD_NUMBER: _ClassVar[int]
+    RENEWAL_FIELD_NUMBER: _ClassVar[int]
     proof: bytes
     certificate: bytes
     transaction: bytes
     holders: _containers.RepeatedCompositeFieldContainer[Settlement]
-    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ..., transaction: _Optional[bytes] = ..., holders: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ...) -> None: ...
+    renewal: Settlement
+    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ..., transaction: _Optional[bytes] = ..., holders: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., renewal: _Optional[_Union[Settlement, _Mapping]] = ...) -> None: ...
 
 class GetCertificateRequest(_message.Message):
     __slots__ = ("kind", "height")

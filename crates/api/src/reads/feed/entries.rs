@@ -53,6 +53,7 @@ impl PageBuilder {
             for (transaction, proof) in proven.entries {
                 let entry = Settlement {
                     holders: Vec::new(),
+                    renewal: None,
                     proof: encode(&proof).into(),
                     certificate: certificate.take().unwrap_or_default().into(),
                     // A slice would keep the whole batch in memory.

@@ -235,6 +235,7 @@ impl MockLedger {
                 certificate: encoded_certificate.clone(),
                 transaction: transaction.get_bytes().clone(),
                 holders: Vec::new(),
+                renewal: None,
             };
             if !transaction.get_id_digests().is_empty() {
                 self.id_receipts.push(SettlementReceipt {

@@ -72,12 +72,20 @@ fn find_id_settlement(
         proof: encode(&receipt.proof).into(),
         certificate: encode(&receipt.certificate).into(),
         transaction: receipt.transaction.get_bytes().clone(),
-        holders: Vec::new(),
+        ..Settlement::default()
     };
     let holders = ledger.id_receipts.iter().filter(|holder| {
         behavior != Behavior::OmitHolders && holder.is_holder_of(receipt, horizon)
     });
+    let rules = ledger.network.genesis.get_rules();
+    let date = receipt.find_renewal_date(rules, get_unix_time_ms());
+    let renewal = date.and_then(|date| {
+        (ledger.id_receipts.iter()).find(|other| other.renews_ids(&receipt.transaction, date))
+    });
+    // A validator that skips the renewal offers the first receipt as one.
+    let renewal = renewal.or(Some(receipt).filter(|_| behavior == Behavior::SkipOrdering));
     Some(Settlement {
+        renewal: renewal.map(|renewal| encode_receipt(renewal).into()),
         holders: holders.map(encode_receipt).collect(),
         ..encode_receipt(receipt)
     })
