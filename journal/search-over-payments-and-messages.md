@@ -42,17 +42,14 @@ Each was made alone in the product, at c0584559.
 
 - [A status request about a settled payment got the rejection of its duplicate](bugs/bug-duplicate-rejects-settled-holder.md). Fixed.
 - [One about a rejected duplicate got the status of its holder's resending](bugs/bug-resending-lends-its-date-to-duplicate.md). Fixed.
-- **Open, in 1 of 60,000 seeds.** A duplicate that differs from its holder only in `CdtrAgt` is `RJCT AM05`. If that BIC then moves to the holder's creditor
-  bank, a resending is `ACSC`. No money moves, but a final status changes. The message is then the same as a resending under a replaced BIC, which must be
-  `ACSC`. A fix would have to withhold each reuse of an id with the same amount to another bank. The search exempts this change, and
-  `a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent` is an expected failure.
+- [A duplicate got `RJCT AM05`, and its resending `ACSC`](bugs/bug-rejected-duplicate-settles-after-bic-move.md), in 1 of 60,000 seeds. Fixed later, and no longer exempt.
 
-With both fixes, seeds 0 to 71,999 passed at c0584559, and the next 18,000 at 883d226e. `VATRENA_MESSAGE_SEEDS=START..END` selects seeds.
+With the first two fixes, seeds 0 to 71,999 passed at c0584559, and the next 18,000 at 883d226e. `VATRENA_MESSAGE_SEEDS=START..END` selects seeds.
 
-The checks permit two more results that they first reported:
+The checks once also allowed an id to outlive its reuse markers, which [hid a bug](bugs/bug-reuse-marker-expires-before-renewed-id.md). They still permit two results that they first reported:
 
 - A false denial can hide one of two payments that a status request fits, and the request then gets the other's status. A denial is also the true answer for
-  an equal id between two other banks, so treating it as an ambiguity would keep ordinary requests pending. A follow-up has no such exemption.
+  an equal id between two other banks, so treating it as an ambiguity would keep ordinary requests pending. A follow-up has no such exemption. The gateway accepts a denial only from a quorum, so this needs more than f liars.
 - A request that quotes a moved debtor agent without its former bank, against the manual, can select the new owner's payment if that has every quoted field.
 
 ## What the search does not cover

@@ -10,6 +10,6 @@
 
 Omitting that lookup would be faster still. But a creditor's hub that quotes only `InstdAgt` would then get the status of its own payment with the same id.
 
-**Test.** `a_status_request_that_shows_its_direction_needs_no_lookup_at_the_other_bank` in `crates/payments/tests/rule/messages/selection.rs`, and `a_probe_needs_the_answer_of_only_one_validator` in `crates/client/tests/client/lookups.rs`.
+**Test.** `a_status_request_that_shows_its_direction_needs_no_lookup_at_the_other_bank` in `crates/payments/tests/rule/messages/selection.rs`. That lookup [needs a quorum again](bug-false-denial-resolves-ambiguous-request.md), in one round.
 
 **Cost.** A request that quotes an agent and an `InstdAgt` still needs the quorum if the bank's own payment is absent or a `Void`.

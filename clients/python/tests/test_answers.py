@@ -108,12 +108,13 @@ def test_a_holder_that_one_node_omits_comes_from_another(
         assert send_payment(client, devnet, "1", PaymentDetails(0, uuid.uuid4(), "A")).is_settled
 
 
-@pytest.mark.parametrize("encoding", ["{0}", "{1}", "{{{1}}}", "urn:uuid:{0}"])
+@pytest.mark.parametrize("encoding", ["{0}", "{1}", "{{{1}}}", "urn:uuid:{0}", "{2}"])
 def test_a_lookup_finds_a_uuid_of_version_7_in_another_encoding(
     devnet: Path, encoding: str
 ) -> None:
     value = uuid.UUID(f"01941f29-7c00-7a3b-8c4d-{uuid.uuid4().hex[-12:]}")
-    details = PaymentDetails(0, reference=encoding.format(value, str(value).upper()))
+    texts = str(value).upper(), str(value).replace("f", "F", 1)
+    details = PaymentDetails(0, reference=encoding.format(value, *texts))
     with Client(devnet / "genesis.toml") as client:
         payment = send_payment(client, devnet, "1", details).receipt
         for payment_id in (value, value.hex):

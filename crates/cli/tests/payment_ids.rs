@@ -376,3 +376,27 @@ fn a_uuid_of_another_version_is_one_id_whichever_encoding_comes_first() {
     devnet.process.stop_with(Signal::TERM);
     (devnet.run_command("audit --genesis genesis.toml validator-0")).assert_exit(0);
 }
+
+#[test]
+fn a_lookup_gives_no_final_status_while_the_ids_end_before_the_date() {
+    let mut devnet = Devnet::start_with_retention(1, 1);
+    let pay = |devnet: &Devnet, date: vatrena_types::Day| {
+        devnet.run_command(&format!(
+            "pay --from alice --to bob --amount 1 --uetr {UETR} --business-date {date}"
+        ))
+    };
+    let first_date = devnet.get_today();
+    pay(&devnet, first_date).assert_exit(0);
+    devnet.advance_days(1);
+    // Tomorrow the UETR is unused, and this date is due.
+    (pay(&devnet, first_date.add_days(2)).assert_exit(1)).assert_contains("nothing was sent");
+
+    let rows = format!(
+        "payer,payee,amount,uetr,date\nalice,bob,7,{UETR},{}",
+        devnet.get_today()
+    );
+    devnet.write_file("rows.csv", rows);
+    std::fs::remove_file(devnet.get_directory().join("keys/alice.key")).unwrap();
+    let output = devnet.run_command("pay-file rows.csv");
+    assert!(matches!(output.exit_code, Some(1 | 4)), "{}", output.stdout);
+}

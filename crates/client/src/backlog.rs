@@ -1,8 +1,11 @@
 //! Runs the group's [`Backlog`](vatrena_load_control::Backlog) of submissions on a timer.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -11,6 +14,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use vatrena_load_control::RELEASE_INTERVAL;
+use vatrena_types::{Operation, Transaction};
 
 use crate::context::GroupContext;
 
@@ -27,14 +31,20 @@ impl Backlog {
     }
 }
 
-/// Returns a receiver that completes when the submission should try again.
+/// Returns a receiver that completes when the submission of `transaction` should try again. The answer to an
+/// instant payment has a deadline, so it precedes all payments.
 pub(crate) fn join_backlog(
     context: &Arc<GroupContext>,
+    transaction: &Transaction,
     started_at: Instant,
 ) -> oneshot::Receiver<()> {
     let (sender, receiver) = oneshot::channel();
     let mut entries = context.backlog.entries.lock();
-    entries.push_entry(context.get_time(started_at), sender);
+    let priority_time = match transaction.get_body().operation {
+        Operation::Accept { .. } | Operation::Reject { .. } => Duration::ZERO,
+        _ => context.get_time(started_at),
+    };
+    entries.push_entry(priority_time, sender);
     if !context.backlog.is_active.swap(true, Relaxed) {
         tokio::spawn(release_backlog(context.clone()));
     }
@@ -57,5 +67,48 @@ async fn release_backlog(context: Arc<GroupContext>) {
         context.backlog.is_active.store(is_active, Relaxed);
         drop(entries);
         released.into_iter().for_each(|sender| _ = sender.send(()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::{
+        IdDigest, IdNamespace, PaymentDetails, TransactionBody, Uetr,
+        testing::{TestNetwork, derive_key},
+    };
+
+    use super::*;
+    use crate::ClientGroup;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_is_released_before_an_older_payment() {
+        let network = TestNetwork::with_payment_ids(1, None);
+        let (group, payment) = (
+            ClientGroup::new(&network.genesis),
+            network.sign_payment("alice", 0, "bob", 1),
+        );
+        let body = TransactionBody {
+            operation: Operation::Accept {
+                payment: IdDigest(1).into(),
+            },
+            ..*payment.get_body()
+        };
+        let details = PaymentDetails {
+            namespace: IdNamespace::Answer,
+            uetr: Some(Uetr::from_random_bytes([1; 16])),
+            ..PaymentDetails::default()
+        };
+        let answer = Transaction::sign_with_ids(body, &details, [0; 16], &[], &derive_key("alice"));
+        let (context, second) = (&group.context, Duration::from_secs(1));
+        let _payment_release = join_backlog(context, &payment, Instant::now() + second);
+        let mut release = join_backlog(context, &answer.unwrap(), Instant::now() + 2 * second);
+        let mut senders = context.backlog.entries.lock().release_entries(
+            &mut context.policy.lock(),
+            second,
+            Duration::ZERO,
+            |_| false,
+        );
+        senders.remove(0).send(()).unwrap();
+        assert_eq!(release.try_recv(), Ok(()));
     }
 }

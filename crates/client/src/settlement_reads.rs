@@ -96,36 +96,6 @@ impl Client {
             .await
     }
 
-    /// Returns a verified receipt of `claim`, if the first node that answers has a readable one. `None` proves
-    /// nothing: it may be one node's denial, which saves the calls to a quorum.
-    pub async fn probe_claim(&self, claim: &Claim) -> Result<Option<Settled>, ReadError> {
-        let query = &Query {
-            claim,
-            business_date: None,
-            freshness: self.get_freshness(self.get_high_water_mark()),
-            transaction: None,
-            answers_transaction: false,
-            waits: false,
-        };
-        let hedge_delay = (self.get_group().context.policy.lock()).get_timeout(Stage::Settlement);
-        let ask_node = |node_index, rpc_client| async move {
-            match self.query_node(query, node_index, rpc_client).await {
-                Err(NodeError::Call {
-                    code: tonic::Code::PermissionDenied,
-                    ..
-                }) => Ok(Answer::Proven(None)),
-                result => Ok(Answer::Proven(result?.into_option())),
-            }
-        };
-        let answer = self.ask_nodes(
-            self.compute_deadline(),
-            hedge_delay,
-            Purpose::Query,
-            ask_node,
-        );
-        Ok(answer.await?.into_option().flatten())
-    }
-
     async fn look_up_claim(
         &self,
         claim: &Claim,

@@ -1,7 +1,7 @@
 //! `POST /v1/messages`: sends the transactions of one message, and reports their statuses.
 
 use encoding_rs::Encoding;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use vatrena_payment_file::{
@@ -9,7 +9,7 @@ use vatrena_payment_file::{
     ReferringMessage, Request, TransferIds, TransferStatus, format_status_report,
 };
 use vatrena_payments::{
-    Agent, Decision, FileOptions, Finding, Inquiry, Plan, PlannedRow, Status, StoredPayment,
+    Agent, Decision, FileOptions, Finding, Inquiry, Plan, PlannedRow, StoredPayment,
 };
 use vatrena_sender::Answer;
 use vatrena_types::{self as types, Claim, Outcome, ReservationKey, Transaction};
@@ -198,6 +198,9 @@ impl Submission<'_> {
         inquiries: &[Inquiry],
     ) -> Result<MessageReport, HttpError> {
         let message_type = message.message_type;
+        let check_agents = |inquiry| Box::pin(self.check_agents(message_type, inquiry));
+        let unresolved = (inquiries.iter()).filter(|inquiry| inquiry.agent_error.is_some());
+        try_join_all(Vec::from_iter(unresolved.map(check_agents))).await?;
         let results = join_all(Vec::from_iter(
             inquiries
                 .iter()
@@ -213,6 +216,36 @@ impl Submission<'_> {
             is_own_status.then_some((message.id, message.definition)),
             merge_results(results)?,
         ))
+    }
+
+    /// Fails if the directory does not resolve the agents of `inquiry`, and it is no resending.
+    async fn check_agents(
+        self,
+        message_type: MessageType,
+        inquiry: &Inquiry,
+    ) -> Result<(), HttpError> {
+        if let (Some(error), Action::FollowUp(fields)) =
+            (&inquiry.agent_error, &inquiry.reference.action)
+            && (self.find_resending(message_type, inquiry, fields).await?).is_none()
+        {
+            return Err(HttpError::create_invalid(anyhow::anyhow!("{error}")));
+        }
+        Ok(())
+    }
+
+    async fn find_resending(
+        self,
+        message_type: MessageType,
+        inquiry: &Inquiry,
+        fields: &FollowUpFields,
+    ) -> Result<Option<PlannedRow>, HttpError> {
+        let claim = self.agent.get_own_claim(message_type, fields);
+        Ok(match self.look_up_claim(claim).await? {
+            Finding::Found(payment) => {
+                (self.agent).recognize_resending(message_type, (inquiry, fields), &payment.receipt)
+            }
+            _ => None,
+        })
     }
 
     async fn send_inquiry(
@@ -312,35 +345,30 @@ impl Submission<'_> {
         if let Some(original) = &mut row.payment.details.original {
             original.transaction = original.transaction.copy_undecoded();
         }
-        let holder = match row.signer {
+        let resent_row = match row.signer {
             Some(_) => {
                 let decision = self.decide_row(&mut row).await?;
-                decision
-                    .receipt
-                    .filter(|_| decision.status != Status::Settled)
+                let holder = (decision.receipt).filter(|_| !decision.status.is_own_outcome());
+                holder.and_then(|holder| {
+                    (self.agent).recognize_resending(message_type, (inquiry, fields), &holder)
+                })
             }
             // Nothing is sent, but an earlier sending may have found the original.
-            None => match self
-                .look_up_claim(self.agent.get_own_claim(message_type, fields))
-                .await?
-            {
-                Finding::Found(payment) => Some(payment.receipt),
-                _ => None,
-            },
+            None => self.find_resending(message_type, inquiry, fields).await?,
         };
-        let resent_row = holder.and_then(|holder| {
-            self.agent
-                .recognize_resending(message_type, (inquiry, fields), &holder)
-        });
         Ok(resent_row.unwrap_or(row).get_iso_status())
     }
 
     async fn select_payment(self, inquiry: &Inquiry) -> Result<Finding<StoredPayment>, HttpError> {
         let look_up_claim = |claim| async move {
-            if self.agent.is_unselectable_claim(inquiry, &claim)
-                && (self.gateway.bank.client.probe_claim(&claim).await?).is_none()
-            {
-                return Ok(Finding::Foreign);
+            // The snapshot of this request has raised the client's high-water mark to a current height.
+            if self.agent.is_unselectable_claim(inquiry, &claim) {
+                let client = &self.gateway.bank.client;
+                match Box::pin(client.get_dated_settlement(claim.clone(), None)).await {
+                    Ok(None) => return Ok(Finding::Absent),
+                    Err(error) if error.is_outside_scope() => return Ok(Finding::Foreign),
+                    result => drop(result?),
+                }
             }
             self.look_up_claim(claim).await
         };

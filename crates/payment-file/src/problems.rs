@@ -24,6 +24,8 @@ pub enum ReasonCode {
     DebtorBankNotRegistered,
     InvalidDate,
     InvalidFormat,
+    /// An id has an invisible character, with which an earlier release may have paid it.
+    IllegibleId,
     IncorrectBankIdentifier,
     Narrative,
     CreditorTimeout,
@@ -45,7 +47,7 @@ impl From<vatrena_types::ReasonCode> for ReasonCode {
 }
 
 impl ReasonCode {
-    const CODES: [(Self, &str); 24] = [
+    const CODES: [(Self, &str); 25] = [
         (Self::InvalidDebtorAccount, "AC02"),
         (Self::InvalidCreditorAccount, "AC03"),
         (Self::BlockedAccount, "AC06"),
@@ -60,6 +62,7 @@ impl ReasonCode {
         (Self::DebtorBankNotRegistered, "DNOR"),
         (Self::InvalidDate, "DT01"),
         (Self::InvalidFormat, "FF01"),
+        (Self::IllegibleId, "FF01"),
         (Self::IncorrectBankIdentifier, "RC01"),
         (Self::Narrative, "NARR"),
         (Self::CreditorTimeout, "AB05"),
@@ -101,12 +104,12 @@ pub struct Refusal {
 }
 
 impl Refusal {
-    /// Returns whether the unchanged row is valid on a later day, or with other options. Such a row must keep its
-    /// ids, and another run may have paid it.
+    /// Returns whether the unchanged row is valid on a later day, with other options or in an earlier release.
+    /// Such a row must keep its ids, and another run may have paid it.
     pub fn is_deferral(&self) -> bool {
         matches!(
             self.code,
-            ReasonCode::FutureDate | ReasonCode::TransactionNotSupported
+            ReasonCode::FutureDate | ReasonCode::TransactionNotSupported | ReasonCode::IllegibleId
         )
     }
 }

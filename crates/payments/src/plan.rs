@@ -204,12 +204,18 @@ impl Plan {
     /// Fails if rows are deferred, and their lookups show no outcome of an earlier run. Otherwise the file gets a
     /// report, in which the deferred rows without a status are not sent.
     pub fn check_deferred_rows(&self) -> Result<(), Refusal> {
+        // Such a row of a file stops no other.
+        self.check_deferrals(|deferral| deferral.code != ReasonCode::IllegibleId)
+    }
+
+    /// Like [`Self::check_deferred_rows`], for the deferrals that `is_selected`.
+    pub fn check_deferrals(&self, is_selected: impl Fn(&Refusal) -> bool) -> Result<(), Refusal> {
         let deferred_rows = self.rows.iter().filter(|row| row.is_deferred());
         let has_outcome = deferred_rows.clone().any(
             |row| matches!(row.status, RowStatus::Decided { status, .. } if status.is_own_outcome()),
         );
         let mut deferrals = deferred_rows.filter_map(|row| Some((row.line, row.find_deferral()?)));
-        match deferrals.next().filter(|_| !has_outcome) {
+        match (deferrals.find(|(_, deferral)| is_selected(deferral))).filter(|_| !has_outcome) {
             Some((line, deferral)) => Err(deferral
                 .code
                 .with_message(format_args!("line {line}: {deferral}"))),

@@ -9,7 +9,7 @@ use vatrena_types::{
 };
 
 use crate::payment::{find_attribute_date, normalize_id};
-use crate::{Payment, legacy};
+use crate::{Payment, Transfer, legacy};
 
 /// What has become of a payment. No later attempt of it moves money.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,7 +64,8 @@ pub struct Decision {
     pub receipt: Option<SettlementReceipt>,
     /// Whether the receipt is of another transaction than the one that the caller has just sent.
     pub is_repeated: bool,
-    /// Whether an id of the payment is still unused, so that the status holds only once it is sent.
+    /// Whether an id of the payment is unused, or will be while its date is accepted, so that the status holds
+    /// only once it is sent.
     pub is_predicted: bool,
 }
 
@@ -185,8 +186,19 @@ impl Payment {
         let has_legacy_claim = holders
             .iter()
             .any(|holder| !holder.transaction.is_version_6());
+        let genesis = context.genesis;
+        let outlasts_date = |receipt: &SettlementReceipt| {
+            let header = &receipt.proof.header;
+            let rules = genesis.find_epoch(header.height).get_rules();
+            genesis.get_rules().id_window_days.is_none()
+                || Some(rules.compute_claim_date(&receipt.transaction, header.timestamp_ms))
+                    >= self.details.business_date
+        };
+        let stays_used = |id: &PaymentId| {
+            (receipts.iter()).any(|receipt| has_id(receipt, id) && outlasts_date(receipt))
+        };
         (!used_ids.is_empty()).then(|| Decision {
-            is_predicted: used_ids != self.list_canonical_ids(),
+            is_predicted: !self.list_canonical_ids().iter().all(stays_used),
             ..self.apply_table(&holders, &used_ids, has_legacy_claim, context)
         })
     }
@@ -218,7 +230,7 @@ impl Payment {
     /// | Holders | Status |
     /// |---|---|
     /// | A settled or reserved one is the same payment, and has each used id | Its status |
-    /// | A settled or reserved one may have paid it: it has the same accounts and amount | Withheld |
+    /// | A settled or reserved one may have paid it: it has the same accounts and amount, or only another creditor agent | Withheld |
     /// | A used id has no readable holder, or a release before 0.6.0 has used one | Withheld |
     /// | One has the same content | Rejected with its outcome |
     /// | Otherwise | Rejected as a duplicate |
@@ -242,7 +254,9 @@ impl Payment {
                 && used_ids.iter().all(|id| has_id(holder, id))
         };
         let may_be_paid_by = |holder: &SettlementReceipt| {
-            may_be_settled(holder) && self.may_be_paid_by(&holder.transaction, context.genesis)
+            may_be_settled(holder)
+                && (self.may_be_paid_by(&holder.transaction, context.genesis)
+                    || self.differs_only_in_payee(holder, context))
         };
         let lacks_holder = |id| find_holder(&|holder| has_id(holder, id)).is_none();
         let first_holder = holders.first().copied();
@@ -285,6 +299,20 @@ impl Payment {
             && holder_ids.iter().all(|id| own_ids.contains(id))
             && (holder.transaction.get_details().is_some_and(has_uuid)
                 || self.has_same_period(holder, context))
+    }
+
+    /// Returns whether `holder` would be this payment if the directory gave its creditor agent to the holder's payee.
+    fn differs_only_in_payee(&self, holder: &SettlementReceipt, context: StatusContext) -> bool {
+        let transfers = (self.transfer).zip(Transfer::from_transaction(&holder.transaction));
+        self.is_payee_derived
+            && transfers.is_some_and(|(own, Transfer { payee, .. })| {
+                let transfer = Some(Transfer { payee, ..own });
+                let moved = Self {
+                    transfer,
+                    ..self.clone()
+                };
+                moved.is_same_payment(holder, context)
+            })
     }
 
     /// Returns whether `holder` has this payment's dates and batch. An undated payment also needs its source.

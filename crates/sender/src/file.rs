@@ -83,7 +83,7 @@ impl Sender {
                 .await?;
         }
         // A client with the key may have paid a row that this one cannot sign.
-        self.look_up_rows(&mut plan, &reader.keys, |row| {
+        self.look_up_rows(&mut plan, &reader.keys, is_dry_run, |row| {
             is_dry_run || !row.is_sendable()
         })
         .await?;
@@ -109,9 +109,10 @@ impl Sender {
         Box::pin(self.defer_reserved_instruction_ids(plan, &HashMap::default())).await?;
         if plan.rows.iter().any(PlannedRow::is_deferred) {
             self.client.get_head_height().await?;
-            Box::pin(self.look_up_rows(plan, &HashMap::default(), PlannedRow::is_deferred)).await?;
+            Box::pin(self.look_up_rows(plan, &HashMap::default(), false, PlannedRow::is_deferred))
+                .await?;
         }
-        plan.check_deferred_rows().map_err(SendError::Deferred)
+        plan.check_deferrals(|_| true).map_err(SendError::Deferred)
     }
 
     /// Defers each row whose ids are unused, although an earlier release has sent its `InstrId` with its payee and amount.
@@ -209,7 +210,8 @@ impl Sender {
         self.look_up_used_sequences(plan, &reader.accounts, binding.as_ref())
             .await?;
         let is_invalid = |row: &PlannedRow| !row.refusals.is_empty() && row.payment.has_ids();
-        self.look_up_rows(plan, &reader.keys, is_invalid).await?;
+        self.look_up_rows(plan, &reader.keys, is_dry_run, is_invalid)
+            .await?;
         plan.check_csv_rows(binding.as_ref().is_some_and(Binding::has_bound_rows))?;
         if let Some(binding) = binding
             .as_mut()
@@ -268,6 +270,7 @@ impl Sender {
         &self,
         plan: &mut Plan,
         keys: &HashMap<AccountId, SigningKey>,
+        is_dry_run: bool,
         is_selected: impl Fn(&PlannedRow) -> bool,
     ) -> Result<(), SendError> {
         let rows = Vec::from_iter(
@@ -277,7 +280,9 @@ impl Sender {
                 .map(Ok),
         );
         stream::iter(rows)
-            .try_for_each_concurrent(MAX_READS_IN_FLIGHT, |row| self.look_up_row(row, keys))
+            .try_for_each_concurrent(MAX_READS_IN_FLIGHT, |row| {
+                self.look_up_row(row, keys, is_dry_run)
+            })
             .await
     }
 
@@ -285,6 +290,7 @@ impl Sender {
         &self,
         row: &mut PlannedRow,
         keys: &HashMap<AccountId, SigningKey>,
+        is_dry_run: bool,
     ) -> Result<(), SendError> {
         match self
             .look_up_recent_payment(
@@ -293,9 +299,10 @@ impl Sender {
             )
             .await
         {
-            // The unused ids of a row that this run cannot sign stay payable, so no prediction is final.
+            // A prediction holds only once the row is sent.
             Ok(Some(decision))
-                if decision.is_predicted && (row.signer.is_none() || row.is_deferred()) => {}
+                if decision.is_predicted
+                    && !(is_dry_run && row.signer.is_some() && !row.is_deferred()) => {}
             Ok(Some(decision)) => row.record_decision(&decision, self.get_genesis()),
             Ok(None) => {}
             Err(SendError::Read(error)) if error.is_outside_scope() => {}

@@ -182,9 +182,7 @@ impl Sender {
             Operation::Reject { payment, reason }
         });
         let (transaction, settled) = self
-            .submit_transaction(|attempt| {
-                attempt.sign_answer((member, payee), operation, date, key)
-            })
+            .submit_answer(|attempt| attempt.sign_answer((member, payee), operation, date, key))
             .await?;
         Ok(settled.receipt.transaction.get_id() == transaction.get_id()
             && settled.receipt.proof.outcome == Outcome::Settled)

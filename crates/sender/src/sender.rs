@@ -89,13 +89,29 @@ impl SendError {
     }
 }
 
+/// What a transaction waits for before it is signed.
+struct SubmissionQueue {
+    window: SubmissionWindow,
+    signature_permits: Semaphore,
+}
+
+impl SubmissionQueue {
+    fn new(client: &Client) -> Arc<Self> {
+        Arc::new(Self {
+            window: SubmissionWindow::new(client.get_timeout()),
+            signature_permits: Semaphore::new(MAX_CONCURRENT_SIGNATURES),
+        })
+    }
+}
+
 /// Sends payments through one client. Clones are cheap, and share the limits on what is in flight.
 #[derive(Clone)]
 pub struct Sender {
     pub(crate) client: Client,
-    window: Arc<SubmissionWindow>,
+    payment_queue: Arc<SubmissionQueue>,
+    /// An answer has a deadline, so it must not wait behind payments.
+    answer_queue: Arc<SubmissionQueue>,
     lookup_permits: Arc<Semaphore>,
-    signature_permits: Arc<Semaphore>,
     /// A wait for a resolution lasts seconds, so it must not delay lookups.
     pub(crate) resolution_permits: Arc<Semaphore>,
     pub(crate) waiters: Arc<ResolutionWaiters>,
@@ -109,9 +125,9 @@ pub struct Sender {
 impl Sender {
     pub fn new(client: Client) -> Self {
         Self {
-            window: SubmissionWindow::new(client.get_timeout()).into(),
+            payment_queue: SubmissionQueue::new(&client),
+            answer_queue: SubmissionQueue::new(&client),
             lookup_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
-            signature_permits: Semaphore::new(MAX_CONCURRENT_SIGNATURES).into(),
             resolution_permits: Semaphore::new(MAX_READS_IN_FLIGHT).into(),
             waiters: Arc::default(),
             client,
@@ -424,17 +440,32 @@ impl Sender {
         Ok(decision.unwrap_or_else(create_unreadable_decision))
     }
 
-    /// Signs once the window has room, so that the wait for it uses none of the transaction's validity.
-    pub(crate) async fn submit_transaction(
+    pub(crate) fn submit_transaction(
         &self,
         sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+    ) -> impl Future<Output = Result<(Transaction, Settled), SendError>> {
+        self.submit_through_queue(&self.payment_queue, sign_transaction)
+    }
+
+    pub(crate) fn submit_answer(
+        &self,
+        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+    ) -> impl Future<Output = Result<(Transaction, Settled), SendError>> {
+        self.submit_through_queue(&self.answer_queue, sign_transaction)
+    }
+
+    /// Signs once the window has room, so that the wait for it uses none of the transaction's validity.
+    async fn submit_through_queue(
+        &self,
+        queue: &SubmissionQueue,
+        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
     ) -> Result<(Transaction, Settled), SendError> {
-        let permit = self
+        let permit = queue
             .window
             .acquire_permit()
             .await
             .ok_or(SendError::Stalled)?;
-        let signature_permit = self.signature_permits.acquire().await;
+        let signature_permit = queue.signature_permits.acquire().await;
         let transaction = sign_transaction(self.create_attempt(self.compute_default_expiry_ms()))?;
         drop(signature_permit);
         let result = self
@@ -518,4 +549,26 @@ fn sign_cancellation(
 
 fn create_unreadable_decision() -> Decision {
     Decision::new(Status::Withheld(Withholding::MissingHolder), None)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use vatrena_client::{ClientGroup, ClientOptions};
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_is_signed_while_payments_fill_their_window() {
+        let group = ClientGroup::new(&TestNetwork::new(1).genesis);
+        let sender = Sender::new(group.create_client(ClientOptions::default()));
+        let acquire_permit = || {
+            tokio::task::unconstrained(sender.payment_queue.window.acquire_permit()).now_or_never()
+        };
+        let _permits = Vec::from_iter(std::iter::from_fn(acquire_permit));
+        let fail_signature = |_| Err(TransactionError::InvalidSignature);
+        assert!((sender.submit_transaction(fail_signature).now_or_never()).is_none());
+        assert!((sender.submit_answer(fail_signature).now_or_never()).is_some());
+    }
 }

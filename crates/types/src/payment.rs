@@ -170,12 +170,11 @@ impl PaymentId {
         &self,
         member: ValidatorIndex,
     ) -> impl Iterator<Item = IdDigest> + use<> {
-        let uetr = match self {
-            Self::Reference(text) => text.parse_uetr(),
-            Self::Uetr(_) => None,
+        let other_digest = match self {
+            Self::Reference(text) => text.parse_uetr().map(|uetr| uetr.compute_digest(member)),
+            Self::Uetr(uuid) => (!uuid.is_standard()).then(|| uuid.compute_alias_digest(member)),
         };
-        std::iter::once(self.compute_digest(member))
-            .chain(uetr.map(|uetr| uetr.compute_digest(member)))
+        std::iter::once(self.compute_digest(member)).chain(other_digest)
     }
 
     /// Returns the value by which the ledger knows this id of `member`. It does not apply [`Self::to_canonical`].

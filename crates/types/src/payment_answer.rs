@@ -77,8 +77,8 @@ impl SettlementReceipt {
         (rules.requires_renewal_proof()
             && self.transaction.is_version_6()
             && (rules.check_business_date(&self.transaction, timestamp_ms)).is_ok())
-            .then(|| self.transaction.compute_claim_date(timestamp_ms))
-            .filter(|&date| !self.has_claim_date(date))
+        .then(|| self.transaction.compute_claim_date(timestamp_ms))
+        .filter(|&date| !self.has_claim_date(date))
     }
 
     /// Returns whether this receipt proves a claim on each id of `resent` that is dated `date` or later.

@@ -26,7 +26,7 @@ from ._plaintext import Payload
 from .crypto import SigningKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
-from .payment import Claim, IdNamespace, PaymentDetails, SequenceClaim, canonicalize_id
+from .payment import Claim, IdNamespace, PaymentDetails, SequenceClaim, canonicalize_id, normalize_id
 
 MAX_TRANSACTION_BYTES = 65_536
 MAX_FOLLOW_UP_BYTES = MAX_TRANSACTION_BYTES + 4_096
@@ -463,7 +463,11 @@ class Transaction:
     def has_claim(self, claim: Claim) -> bool:
         if isinstance(claim, SequenceClaim) or self.details is None:
             return claim in self.list_claims()
-        has_id = canonicalize_id(claim.id) in self.details.list_ids()
+        # A UUID of another version than 4 also stands for its encodings as text.
+        ids = self.details.list_ids()
+        has_id = canonicalize_id(claim.id) in ids or (
+            not self.has_legacy_ids and claim.id in map(normalize_id, ids)
+        )
         return has_id and (claim.member, claim.namespace) == (
             self.details.member,
             self.details.namespace,

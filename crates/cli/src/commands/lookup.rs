@@ -9,8 +9,8 @@ use tokio::sync::SetOnce;
 use vatrena_client::{ClientGroup, ReadError, Settled};
 use vatrena_payments::Status;
 use vatrena_types::{
-    AccountId, Claim, FollowUp, Operation, Outcome, PaymentId, Reference, Role, SettlementReceipt,
-    Uetr, ValidatorIndex,
+    AccountId, Claim, FollowUp, Operation, Outcome, PaymentId, Role, SettlementReceipt, Uetr,
+    ValidatorIndex,
 };
 
 use crate::commands::pay::ReferenceArgument;
@@ -197,19 +197,32 @@ async fn search_claims(
     let (reference, mut receipt) = (arguments.reference.as_ref(), None);
     let mut is_partial = false;
     if let Some(verbatim) = reference.and_then(|reference| reference.verbatim.as_ref()) {
-        let claims = list_claims(session, arguments, Some(verbatim)).await?;
+        let claims = list_claims(
+            session,
+            arguments,
+            Some(PaymentId::Reference(verbatim.clone())),
+        )
+        .await?;
         receipt = find_receipt(session, &claims, &mut is_partial).await?;
     }
     let normal = reference.map(|reference| &reference.normal);
-    let claims = list_claims(session, arguments, normal).await?;
+    let claims = list_claims(
+        session,
+        arguments,
+        normal.cloned().map(PaymentId::Reference),
+    )
+    .await?;
     if receipt.is_none() {
         receipt = find_receipt(session, &claims, &mut is_partial).await?;
     }
     let uuid = (arguments.uetr.or_else(|| normal?.parse_uuid()))
         .filter(|uuid| session.genesis.get_rules().may_have_text_claim(uuid));
-    for text in uuid.iter().flat_map(Uetr::list_references) {
+    // The UUID as a UETR also stands for its uncommon encodings.
+    let texts = uuid.iter().flat_map(Uetr::list_references);
+    let uetr = uuid.filter(|_| arguments.uetr.is_none());
+    for id in (texts.map(PaymentId::Reference)).chain(uetr.map(PaymentId::Uetr)) {
         if receipt.is_none() {
-            let claims = list_claims(session, arguments, Some(&text)).await?;
+            let claims = list_claims(session, arguments, Some(id)).await?;
             receipt = find_receipt(session, &claims, &mut is_partial).await?;
         }
     }
@@ -220,13 +233,12 @@ async fn search_claims(
 async fn list_claims(
     session: &Session,
     arguments: &Arguments,
-    reference: Option<&Reference>,
+    id: Option<PaymentId>,
 ) -> Result<Vec<Claim>> {
     if let Some((payer, sequence)) = arguments.payer.zip(arguments.sequence) {
         return Ok(vec![Claim::Sequence { payer, sequence }]);
     }
-    let reference = reference.cloned().map(PaymentId::Reference);
-    let id = (reference.or(arguments.uetr.map(PaymentId::Uetr))).context("an id is required")?;
+    let id = (id.or(arguments.uetr.map(PaymentId::Uetr))).context("an id is required")?;
     let members = match (arguments.member, arguments.payer) {
         (Some(name), _) => vec![session.find_member(name).await?],
         (_, Some(payer)) => match session.read_account(payer).await?.account.role {

@@ -15,7 +15,11 @@ fn assign_bic(devnet: &Devnet, bic: &str, index: usize) {
         profile.routing_ids.retain(|other| *other != id);
     }
     directory.members[index].routing_ids.push(id);
-    devnet.write_file("directory.toml", toml::to_string(&directory).unwrap());
+    approve_directory(devnet, toml::to_string(&directory).unwrap());
+}
+
+fn approve_directory(devnet: &Devnet, text: String) {
+    devnet.write_file("directory.toml", text);
     for member in ["member-0", "member-1"] {
         let approve = format!("member approve directory.toml --member {member}");
         devnet.run_command(&approve).assert_exit(0);
@@ -45,4 +49,22 @@ async fn a_message_right_after_a_change_of_the_directory_is_judged_by_the_new_on
     assign_bic(&devnet, BIC_B, 2);
     let payment = format_payment("MOVED", "1.00", false);
     assert_eq!(debtor.post_message(&payment).await, "ACSC");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resent_return_keeps_its_status_after_its_debtor_agent_has_left_the_directory() {
+    let devnet = start_devnet();
+    let [debtor, creditor] = [
+        Hub::open_connection(&devnet, 0).await,
+        Hub::open_connection(&devnet, 1).await,
+    ];
+    let format_message = |id| format_return(id, "T1", "1.00");
+    let payment = format_payment("T1", "1.00", false);
+    assert_eq!(debtor.post_message(&payment).await, "ACSC");
+    assert_eq!(creditor.post_message(&format_message("R1")).await, "ACSC");
+    let directory = devnet.run_command("member directory").assert_exit(0).stdout;
+    approve_directory(&devnet, directory.replace(BIC_A, "NEWBANK0"));
+    assert_eq!(creditor.post_message(&format_message("R1")).await, "ACSC");
+    let response = (creditor.client).send_request("/v1/messages", Some(format_message("R2")));
+    assert_eq!(response.await.unwrap().0, 400);
 }

@@ -335,7 +335,6 @@ fn a_dry_run_finds_a_uuid_that_was_paid_in_upper_case() {
 }
 
 #[test]
-#[should_panic(expected = "the lookup misses the UUID")]
 fn a_lookup_finds_a_uuid_that_was_paid_in_mixed_case() {
     assert_uuid_is_found("01941f29-7c00-7a3b-8c4d-01234567890B");
 }

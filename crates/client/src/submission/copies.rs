@@ -227,6 +227,7 @@ impl Submission {
         drop(cause);
         self.backlog_release = Some(join_backlog(
             &self.client.get_group().context,
+            &self.inbox.transaction,
             self.history.started_at,
         ));
     }

@@ -12,8 +12,7 @@ use tokio::time::Instant;
 use tonic::Code;
 use vatrena_client::{Client, ClientGroup, ClientOptions, Credential, Grant, NodeError};
 use vatrena_types::{
-    Claim, Day, Digest, FeedSubject, Height, PaymentDetails, RecoveryRecord, SavedCursor,
-    ValidatorIndex,
+    Day, Digest, FeedSubject, Height, PaymentDetails, RecoveryRecord, SavedCursor, ValidatorIndex,
     testing::{TestNetwork, derive_key, parse_account},
 };
 
@@ -80,20 +79,6 @@ async fn a_quorum_of_equal_denials_tells_the_scope_from_the_credential() {
         let error = result.unwrap_err();
         assert!(error.is_access_denied(), "{error}");
         assert_eq!(error.is_outside_scope(), is_outside_scope, "{behaviors:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_probe_needs_the_answer_of_only_one_validator() {
-    for (behavior, is_found) in [(Behavior::DenyLookups, false), (Behavior::Honest, true)] {
-        let mock = MockNetwork::start(3, &[behavior, Behavior::Silent, Behavior::Silent]).await;
-        mock.append_payments(2);
-        let claim = Claim::Sequence {
-            payer: parse_account(ACCOUNT_NAME),
-            sequence: 2,
-        };
-        let result = mock.create_client().probe_claim(&claim).await;
-        assert_eq!(result.unwrap().is_some(), is_found);
     }
 }
 

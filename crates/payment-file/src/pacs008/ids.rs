@@ -5,7 +5,10 @@ use vatrena_types::{IdField, PaymentDetails, PaymentId, Reference, Uetr};
 
 use super::short_ids::{IdReading, parse_quoted_reference};
 use super::{INSTRUCTION_ID_ATTRIBUTE, TRANSACTION_ID_ATTRIBUTE};
-use crate::problems::{ReasonCode::InvalidFormat, Refusals, quote_cell};
+use crate::problems::{
+    ReasonCode::{IllegibleId, InvalidFormat},
+    Refusals, quote_cell,
+};
 use crate::row::{normalize_text, parse_reference, parse_uetr};
 use crate::xml::Leaves;
 
@@ -58,12 +61,13 @@ impl TransferIds {
         // With two values for one id, a rejection under either could contradict a payment under the other.
         let mut details = ids.create_details(if is_ambiguous { &[] } else { id_fields }, refusals);
         // An illegible id may stand for a paid one, so a rejection under the other ids would prove nothing.
-        let is_illegible = |text| Reference::parse_input(text).is_err();
-        if id_fields
-            .iter()
-            .filter_map(|&field| ids.get_text(field))
-            .any(is_illegible)
-        {
+        let is_illegible = |&field: &IdField| {
+            ids.get_text(field).is_some_and(|text| match field {
+                IdField::Uetr => Reference::parse_input(text).is_err(),
+                _ => Reference::parse_lookup_input(text).is_err(),
+            })
+        };
+        if id_fields.iter().any(is_illegible) {
             (details.uetr, details.reference, details.instruction_id) = (None, None, None);
         }
         if id_fields.iter().all(|&field| ids.get_text(field).is_none()) {
@@ -126,10 +130,10 @@ impl TransferIds {
                 continue;
             };
             let mut check_reference = || -> Option<Reference> {
-                refusals.check_result(
-                    InvalidFormat,
-                    parse_reference(get_element_name(field), text),
-                )
+                let reference = Reference::parse_lookup_input(text).ok();
+                let code = reference.as_ref().map_or(InvalidFormat, |_| IllegibleId);
+                refusals.check_result(code, parse_reference(get_element_name(field), text));
+                reference
             };
             match field {
                 _ if !id_fields.contains(&field) => {

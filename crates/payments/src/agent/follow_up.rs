@@ -77,7 +77,7 @@ impl Agent<'_> {
         )
     }
 
-    /// Returns the row for `fields` with the status `Settled`, if `holder` shows that this message was sent before.
+    /// Returns the row for `fields` with its final status, if `holder` shows that this message was sent before.
     ///
     /// A message names its original only by ids. If those have expired since the first attempt, or their agent has
     /// moved, a resending finds no original or another one. So it must be compared under the original that `holder` carries.
@@ -87,22 +87,28 @@ impl Agent<'_> {
         (inquiry, fields): (&Inquiry, &FollowUpFields),
         holder: &SettlementReceipt,
     ) -> Option<PlannedRow> {
-        let original = holder.transaction.get_original().filter(|original| {
-            holder.proof.outcome == Outcome::Settled
-                && inquiry.may_have_named(&original.transaction)
-        })?;
-        let (original, signer) = (
-            Finding::Found(original.clone().into()),
-            Some(holder.transaction.get_body().payer),
-        );
+        let original = match holder.transaction.get_original() {
+            _ if holder.proof.outcome == Outcome::Voided => Finding::Absent,
+            Some(original) if inquiry.may_have_named(&original.transaction) => {
+                Finding::Found(original.clone().into())
+            }
+            _ => return None,
+        };
+        let signer = Some(holder.transaction.get_body().payer);
         let mut row = self.plan_with_original(message_type, (inquiry, fields), original, signer);
         let context = StatusContext {
             horizon: self.get_horizon(),
             genesis: self.genesis,
         };
         let decision = row.payment.compute_status(holder, &[], context)?;
+        // The refusals are not those of the first sending.
+        row.refusals.clear();
         row.record_decision(&decision, self.genesis);
-        row.status.is_settled().then_some(row)
+        // Before the horizon, its id may have expired and executed under a later date.
+        let is_rejected = decision.status.is_own_outcome()
+            && !holder.proof.outcome.is_duplicate()
+            && row.payment.details.business_date >= Some(context.horizon);
+        (row.status.is_settled() || is_rejected).then_some(row)
     }
 
     fn plan_with_original(

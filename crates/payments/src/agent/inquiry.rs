@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use vatrena_payment_file::{
-    IdReading, MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus,
+    Action, IdReading, MessageType, PaymentSummary, ReasonCode, Reference, TransferStatus,
 };
 use vatrena_types::{
     AccountId, Claim, IdField, IdNamespace, Outcome, PaymentId, ReservationKey, RoutingId,
@@ -16,8 +16,8 @@ use super::{Agent, Finding, StoredPayment};
 pub struct Inquiry {
     pub reference: Reference,
     pub(super) message_type: MessageType,
-    /// The members that may own the ids, the likeliest first. Never empty. Today's directory only proposes them:
-    /// an agent may have moved since the payment.
+    /// The members that may own the ids, the likeliest first. Empty only with `agent_error`. Today's directory only
+    /// proposes them: an agent may have moved since the payment.
     pub(super) owners: Vec<ValidatorIndex>,
     pub(super) namespace: IdNamespace,
     /// The payer and the sequence of a payment without ids.
@@ -27,6 +27,11 @@ pub struct Inquiry {
     pub(super) reading: IdReading,
     /// The same inquiry under [`IdReading::Literal`], if its id is a short form.
     pub(super) literal: Option<Box<Inquiry>>,
+    /// Why today's directory does not resolve the agents of this follow-up. It refuses the whole message, unless
+    /// [`Agent::recognize_resending`] finds that an earlier directory did.
+    pub agent_error: Option<String>,
+    /// Why the id, which may stand for a sequence, does not name one. So no lookup proves an absence.
+    pub(super) sequence_error: Option<String>,
 }
 
 impl Inquiry {
@@ -52,6 +57,7 @@ impl Inquiry {
         let has_same_debtor = transaction.get_payment_header().is_none_or(|header| {
             let mut stated_ids = agents.debtor.iter().chain(&agents.instructing);
             self.owners.contains(&header.member)
+                || self.owners.is_empty() && header.debtor_agent.is_none()
                 || stated_ids.any(|id| Some(id) == header.debtor_agent.as_ref())
         });
         let claims = self.list_claims(get_owner(transaction));
@@ -129,8 +135,12 @@ impl Agent<'_> {
         references: Vec<Reference>,
     ) -> Result<Vec<Inquiry>> {
         let create_inquiry = |(index, reference)| {
-            self.create_inquiry(message_type, reference)
-                .with_context(|| format!("transaction {}", index + 1))
+            let context = || format!("transaction {}", index + 1);
+            let mut inquiry =
+                (self.create_inquiry(message_type, reference)).with_context(context)?;
+            inquiry.agent_error =
+                (inquiry.agent_error).map(|error| format!("{}: {error}", context()));
+            Ok(inquiry)
         };
         let inquiries = references
             .into_iter()
@@ -155,11 +165,16 @@ impl Agent<'_> {
             reference.original_type.get_name(),
             message_type.get_name()
         );
-        let sequence = match namespace {
-            IdNamespace::Payment => reference.ids.parse_sequence()?,
-            _ => None,
+        let (sequence, sequence_error) = match (namespace, reference.ids.parse_sequence()) {
+            (IdNamespace::Payment, Ok(sequence)) => (sequence, None),
+            (IdNamespace::Payment, Err(error)) => (None, Some(error.to_string())),
+            _ => (None, None),
         };
-        let mut owners = self.list_owners(message_type, &reference, namespace)?;
+        let (mut owners, mut agent_error) =
+            match self.list_owners(message_type, &reference, namespace) {
+                Ok(owners) => (owners, None),
+                Err(error) => (Vec::new(), Some(error.to_string())),
+            };
         let mut own_ids = reference.ids.clone();
         own_ids
             .uetr
@@ -180,25 +195,36 @@ impl Agent<'_> {
                 ids: literal_ids,
                 reading: IdReading::Literal,
                 literal: None,
+                agent_error: None,
+                sequence_error: None,
             })
         });
-        if sequence.is_some() {
+        if sequence.is_some() && agent_error.is_none() {
             owners = vec![self.member];
         }
-        if owners.is_empty() {
-            match reference.agents.debtor.first() {
-                Some(id) => bail!(
+        if owners.is_empty() && agent_error.is_none() {
+            agent_error = Some(match (reference.agents.debtor.first(), &sequence_error) {
+                (Some(id), _) => format!(
                     "debtor agent {id} is not a member of the network; if it was, name that bank as InstdAgt or Assgne"
                 ),
-                None => bail!(
-                    "the debtor agent of the original payment is missing; state it in OrgnlTxRef/DbtrAgt"
-                ),
-            }
+                (None, Some(error)) => bail!("{error}"),
+                (None, None) => {
+                    "the debtor agent of the original payment is missing; state it in OrgnlTxRef/DbtrAgt".to_owned()
+                }
+            });
+        }
+        let agents = &reference.agents;
+        let may_be_resending = matches!(reference.action, Action::FollowUp(_))
+            && (sequence.is_some() || !agents.debtor.is_empty() || !agents.instructing.is_empty());
+        if let Some(error) = agent_error.as_ref().filter(|_| !may_be_resending) {
+            bail!("{error}");
         }
         Ok(Inquiry {
             ids,
             reading: IdReading::Expanded,
             literal,
+            agent_error,
+            sequence_error,
             reference,
             message_type,
             owners,

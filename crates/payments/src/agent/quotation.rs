@@ -254,6 +254,17 @@ impl Agent<'_> {
             Some(own) => own.covers_agent(id) || id.covers_agent(own) || document_ids.contains(id),
             None => member.is_some() && self.find_agent(id) == member,
         };
+        // Another bank's payment without a signed agent is delivered with the first id of that bank. Any other id
+        // may have come from the bank whose payment the message means.
+        let delivered_id = member
+            .filter(|_| side == Side::Debtor && !is_debtor && signed_id.is_none())
+            .filter(|_| inquiry.sequence.is_none())
+            .and_then(|member| self.find_routing_id(member));
+        let is_delivered_id = (delivered_id.as_ref()).is_none_or(|own| {
+            let mut ids = quoted_ids.iter().chain(relay_ids.iter().copied());
+            quoted_ids.is_empty() && relay_ids.is_empty()
+                || ids.any(|id| own.covers_agent(id) || id.covers_agent(own))
+        });
         let is_other_member = |id: &RoutingId| {
             self.find_agent(id)
                 .is_some_and(|owner| Some(owner) != member)
@@ -269,7 +280,9 @@ impl Agent<'_> {
             && (reference.debtor_member)
                 .is_some_and(|name| self.genesis.find_member(&name) != member);
         let names_other = has_other_name || quoted_ids.iter().chain(relay_ids).any(is_other_member);
-        if !names_other && (required_ids.is_empty() || required_ids.iter().copied().any(is_own_id))
+        if !names_other
+            && is_delivered_id
+            && (required_ids.is_empty() || required_ids.iter().copied().any(is_own_id))
         {
             return Ok(());
         }
@@ -282,6 +295,10 @@ impl Agent<'_> {
                     "another {role} agent, {id}"
                 )))
             }
+            None if delivered_id.is_some() => Err(Mismatch::create_unproven(
+                "the transaction with these ids states no debtor agent; quote the present first routing id of the \
+                 bank that has sent the payment in question as OrgnlTxRef/DbtrAgt",
+            )),
             _ => Err(Mismatch::create_unproven(format_args!(
                 "the transaction with these ids is not shown to have this {role} agent; quote the agent as the \
                  payment had it in OrgnlTxRef and, if that id has moved, its former bank as InstdAgt or Assgne"

@@ -1,7 +1,9 @@
 //! Selects the one payment that a message is about. The caller performs the lookups.
 
 use vatrena_payment_file::{MessageType, ReasonCode, Refusal};
-use vatrena_types::{Claim, Operation, Outcome, SettlementReceipt, Transaction, ValidatorIndex};
+use vatrena_types::{
+    Claim, Day, Operation, Outcome, SettlementReceipt, Transaction, ValidatorIndex,
+};
 
 use super::{Agent, Inquiry, Mismatch};
 use crate::status::find_void_reason;
@@ -81,11 +83,28 @@ impl Agent<'_> {
     where
         F: Future<Output = Result<Finding<StoredPayment>, E>>,
     {
-        let finding = self.select_by_reading(inquiry, &look_up_claim).await?;
+        if let Some(error) = &inquiry.agent_error {
+            return Ok(Finding::Mismatch(Mismatch::create_unproven(error)));
+        }
         let Some(literal) = &inquiry.literal else {
-            return Ok(finding);
+            let finding = self.select_by_reading(inquiry, &look_up_claim).await?;
+            return Ok(match (finding, &inquiry.sequence_error) {
+                (finding @ Finding::Found(_), _) | (finding, None) => finding,
+                (_, Some(error)) => Finding::Mismatch(Mismatch::create_unproven(error)),
+            });
         };
         let literal_finding = Box::pin(self.select_by_reading(literal, &look_up_claim)).await?;
+        // If an incoming payment and the own one under its id have both settled, the status is that of either.
+        if let Some((payer, sequence)) = inquiry.sequence
+            && inquiry.may_mean_own_transaction()
+            && is_settled(&literal_finding)
+            && let incoming = look_up_claim(Claim::Sequence { payer, sequence }).await?
+            && is_settled(&incoming)
+            && matches!(&incoming, Finding::Found(payment) if self.is_payee(&payment.receipt.transaction))
+        {
+            return Ok(literal_finding);
+        }
+        let finding = Box::pin(self.select_by_reading(inquiry, &look_up_claim)).await?;
         Ok(merge_readings(finding, literal_finding))
     }
 
@@ -129,7 +148,7 @@ impl Agent<'_> {
     }
 
     /// Returns whether a transaction with `claim` can only make the answer to `inquiry` pending. Its lookup then
-    /// needs no proof of a denial, which takes a call to each validator of a quorum.
+    /// needs no status, and no head proof of its own.
     pub fn is_unselectable_claim(self, inquiry: &Inquiry, claim: &Claim) -> bool {
         inquiry.may_mean_own_transaction()
             && matches!(claim, Claim::Payment { member, .. } | Claim::Namespaced { member, .. } if *member != self.member)
@@ -192,18 +211,30 @@ impl Agent<'_> {
         else {
             return Ok(Finding::Found(payment));
         };
+        let holder = (payment.decision.receipt.as_ref()).unwrap_or(&payment.receipt);
+        let may_lack_markers = self.may_outlive_markers(holder);
         for claim in inquiry.list_claims(self.member) {
             let Some(marker) = reuse.derive_claim(&claim) else {
                 return Ok(Finding::Found(payment));
             };
-            if let Finding::Absent = look_up_claim(marker).await? {
+            if !may_lack_markers && let Finding::Absent = look_up_claim(marker).await? {
                 return Ok(Finding::Found(payment));
             }
         }
-        Ok(Finding::Mismatch(Mismatch::create_unproven(
-            "this bank has sent several transactions with these ids; quote the amount, the date, the EndToEndId, \
-             CdtrAgt and both accounts of the one in question",
-        )))
+        let cause = match may_lack_markers {
+            true => "the network no longer knows whether this bank has reused these ids",
+            false => "this bank has sent several transactions with these ids",
+        };
+        Ok(Finding::Mismatch(Mismatch::create_unproven(format_args!(
+            "{cause}; quote the amount, the date, the EndToEndId, CdtrAgt and both accounts of the one in question"
+        ))))
+    }
+
+    /// Returns whether a reuse marker that was made after `holder` can have expired. No resending renews it.
+    fn may_outlive_markers(self, holder: &SettlementReceipt) -> bool {
+        let block_day = Day::from_timestamp_ms(holder.proof.header.timestamp_ms);
+        let marker_date = (holder.transaction.get_business_date()).max(Some(block_day));
+        marker_date < self.genesis.find_first_remembered_day(self.now_ms)
     }
 
     /// Returns whether `decision` rejects a duplicate, and `inquiry` also fits its holder, which may have moved money.
@@ -267,6 +298,10 @@ impl Agent<'_> {
             self.get_name()
         ))
     }
+}
+
+fn is_settled(finding: &Finding<StoredPayment>) -> bool {
+    matches!(finding, Finding::Found(payment) if payment.decision.status == Status::Settled)
 }
 
 /// `findings` has one entry for each owner of `inquiry`.

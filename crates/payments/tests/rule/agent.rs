@@ -372,6 +372,11 @@ fn the_same_payment_between_the_customers_accounts_is_withheld() {
                 &[],
                 context,
             );
+            // The creditor agent of `second` may move to that bank.
+            let expected = match second.is_payee_derived && transfer.payee == other_bank {
+                true => Status::Withheld(Withholding::SimilarPayment),
+                false => expected,
+            };
             assert_eq!(decision.unwrap().status, expected, "{transfer:?}");
         }
     }
@@ -438,7 +443,8 @@ fn a_resent_return_is_not_rejected_after_the_id_of_its_original_was_used_again()
         |holder| agent.recognize_resending(MessageType::Return, (&inquiry, fields), holder);
     assert!(recognize_message(&holder).is_some_and(|row| row.status.is_settled()));
     let rejected = execute_payment(&plan_return("2027-01-08"), Outcome::InsufficientFunds, true);
-    assert!(recognize_message(&rejected).is_none());
+    let status = recognize_message(&rejected).unwrap().get_iso_status();
+    assert_eq!(status.get_code(), "RJCT");
 }
 
 #[test]

@@ -535,9 +535,12 @@ impl Transaction {
     /// For a [`Claim::FollowUp`], the outcome matters too; see [`Claim::is_consumed_by`].
     pub fn has_claim(&self, claim: &Claim) -> bool {
         match claim {
-            Claim::Payment { .. } | Claim::Namespaced { .. } => claim
-                .iter_digests()
-                .any(|digest| self.get_id_digests().contains(&digest)),
+            Claim::Payment { .. } | Claim::Namespaced { .. } => {
+                claim.iter_digests().any(|digest| {
+                    self.get_id_digests().contains(&digest)
+                        || self.list_alias_digests().contains(&digest)
+                })
+            }
             Claim::FollowUp {
                 kind: FollowUp::Resolution,
                 transaction_id,

@@ -12,7 +12,7 @@ use vatrena_payment_file::{
 };
 use vatrena_payments::{
     Agent, Attempt, Decision, FileOptions, Finding, Inquiry, OutgoingMessage, Payer, Payment,
-    PlannedRow, Status, StatusContext, StoredPayment, Transfer,
+    PlannedRow, StatusContext, StoredPayment, Transfer,
 };
 use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
 use vatrena_types::{
@@ -335,7 +335,7 @@ impl Banks {
         }
         let holder = if row.is_sendable() {
             let decision = self.send_row(&mut row);
-            (decision.receipt).filter(|_| decision.status != Status::Settled)
+            (decision.receipt).filter(|_| !decision.status.is_own_outcome())
         } else {
             match self.look_up_claim(&self.create_agent(bank).get_own_claim(message_type, fields)) {
                 Finding::Found(payment) => Some(payment.receipt),
@@ -345,6 +345,9 @@ impl Banks {
         let resent_row = holder.and_then(|holder| {
             (self.create_agent(bank)).recognize_resending(message_type, (&inquiry, fields), &holder)
         });
+        if let (Some(error), None) = (&inquiry.agent_error, &resent_row) {
+            anyhow::bail!("{error}");
+        }
         Ok(resent_row.unwrap_or(row).get_iso_status())
     }
 

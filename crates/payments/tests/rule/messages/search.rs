@@ -67,8 +67,6 @@ pub struct Intent {
     pub transaction_id: Option<Digest>,
     /// The last day on which the network must know its id, which each sending of that id extends.
     pub last_id_day: Day,
-    /// The last day on which the network must tell it from another payment with its id.
-    pub last_marker_day: Day,
 }
 
 pub struct Run {
@@ -191,7 +189,6 @@ impl Run {
             xml: self.set_creation_date(&xml),
             transaction_id: None,
             last_id_day: Day::MIN,
-            last_marker_day: Day::MIN,
         };
         let Some(receipt) = self.post_transfer(intent)? else {
             return Ok(());
@@ -406,7 +403,7 @@ impl Run {
             return Ok(());
         };
         *self.counts.entry("selection".into()).or_default() += 1;
-        let is_remembered = intent.last_marker_day >= self.banks.get_today();
+        let is_remembered = intent.last_id_day >= self.banks.get_today();
         let mut intents = self.intents.iter();
         let Some(selected) = intents.find(|intent| intent.transaction_id == Some(transaction_id))
         else {

@@ -66,9 +66,8 @@ fn a_moved_bic_selects_no_payment_of_its_new_owner() {
     assert_eq!(banks.get_last_transfer().payee, get_account(0));
 }
 
-#[test]
-#[should_panic(expected = "the return pays the new owner")]
-fn a_moved_bic_selects_no_payment_without_a_signed_agent() {
+/// Returns a payment that was delivered with [`MOVED_BIC`], after that has moved to a bank with an equal payment.
+fn return_after_move(is_first_id: bool) {
     let mut banks = Banks::new();
     banks.directory.members[0].routing_ids.reverse();
     banks.submit_payment(&create_plain_payment("member-0.EUR", "T1"));
@@ -77,11 +76,68 @@ fn a_moved_bic_selects_no_payment_without_a_signed_agent() {
     other.details.member.0 = 2;
     banks.submit_payment(&other);
     banks.move_bic(2);
+    if is_first_id {
+        banks.directory.members[2].routing_ids.reverse();
+    }
     let status = banks.post_message(1, &delivered.format_return("R1", ""));
     assert!(
         status != "ACSC" || banks.get_last_transfer().payee == get_account(0),
         "the return pays the new owner"
     );
+    // The manual's way names the former bank by a present id.
+    let xml = delivered.format_return("R1", BICS[0]);
+    assert_eq!(banks.post_message(1, &xml), "PDNG NARR");
+    let xml = xml.replace(MOVED_BIC, BICS[0]);
+    assert_eq!(banks.post_message(1, &xml), "ACSC");
+    assert_eq!(banks.get_last_transfer().payee, get_account(0));
+}
+
+#[test]
+fn a_moved_bic_selects_no_payment_without_a_signed_agent() {
+    return_after_move(false);
+}
+
+/// A known issue: both payments are then delivered with this BIC, and the directory has no history.
+#[test]
+#[should_panic(expected = "the return pays the new owner")]
+fn a_moved_bic_selects_no_payment_of_a_bank_whose_first_id_it_is() {
+    return_after_move(true);
+}
+
+#[test]
+fn a_resent_follow_up_keeps_its_status_after_either_bic_has_left_the_directory() {
+    let payment = Fields::create_payment("T1");
+    let recall = |id| payment.format_recall(id, [BICS[0], BICS[1]]);
+    let messages = [
+        (0, recall("C1"), "ACTC"),
+        (1, payment.format_refusal("N1", [BICS[1], BICS[0]]), "ACTC"),
+        (1, payment.format_return("R1", ""), "ACSC"),
+    ];
+    for replaced_bank in [0, 1] {
+        let mut banks = settle_payment(&payment);
+        for is_resending in [false, true] {
+            if is_resending {
+                banks.directory.members[replaced_bank].routing_ids =
+                    vec!["BANKFFFF".parse().unwrap()];
+            }
+            for (bank, xml, expected) in &messages {
+                assert_eq!(banks.post_message(*bank, xml), *expected, "{xml}");
+            }
+        }
+        assert_eq!(
+            banks.post_message(1, &payment.format_return("R2", "")),
+            "400"
+        );
+    }
+}
+
+#[test]
+fn a_rejected_follow_up_stays_rejected_while_its_payment_is_denied() {
+    let mut banks = Banks::new();
+    let xml = Fields::create_payment("T1").format_return("R1", "");
+    assert_eq!(banks.post_message(1, &xml), "RJCT NOOR");
+    banks.denials.replace(vec![true]);
+    assert_eq!(banks.post_message(1, &xml), "RJCT NOOR");
 }
 
 #[test]
@@ -587,4 +643,16 @@ fn an_instant_payment_whose_id_no_answer_can_quote_is_not_delivered() {
         };
         assert_eq!(find_text(&xml, "PmtId"), expected);
     }
+}
+
+#[test]
+fn an_id_with_an_invisible_character_is_kept_for_a_lookup_and_not_sent() {
+    let (mut banks, xml) = (
+        Banks::new(),
+        Fields::create_payment("T1\u{2060}").format_transfer(),
+    );
+    let reference = banks.plan_payment(0, &xml).details.reference;
+    assert_eq!(reference, "T1\u{2060}".parse().ok());
+    assert_eq!(banks.post_message(0, &xml), "PDNG FF01");
+    assert!(banks.log.is_empty());
 }

@@ -68,12 +68,13 @@ fn an_id_that_is_also_a_short_form_selects_a_payment_only_by_its_other_fields() 
     }
 }
 
-/// A known issue: this text is always read as a sequence whose payer is in the `InstrId`.
 #[test]
-#[should_panic(expected = "the return does not settle")]
 fn a_payment_whose_id_has_the_text_of_a_shortened_payer_is_returned() {
     let id = format!("seq:1:+{}", "A".repeat(28));
     let (mut banks, payment) = (Banks::new(), Fields::create_payment(&id));
+    // The message may mean a sequence, whose absence is not proven.
+    let status = banks.post_message(1, &payment.format_return("R1", ""));
+    assert_eq!(status, "PDNG NARR");
     assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
     let status = banks.post_message(1, &payment.format_return("R1", ""));
     assert_eq!(status, "ACSC", "the return does not settle");

@@ -194,9 +194,7 @@ fn a_status_request_about_a_follow_up_selects_no_own_void_by_an_unconfirmed_uetr
     }
 }
 
-/// A known issue: the incoming payment does not show its debtor's bank, so no quoted agent rules it out.
 #[test]
-#[should_panic(expected = "the onward payment is not selected")]
 fn a_status_request_selects_an_onward_payment_under_the_id_of_an_incoming_sequence() {
     let mut banks = Banks::new();
     banks.submit_payment(&Payment {
@@ -221,4 +219,29 @@ fn a_status_request_selects_an_onward_payment_under_the_id_of_an_incoming_sequen
     };
     let status = banks.post_message(1, &by_id.format_status_request(BICS[2]));
     assert_eq!(status, "ACSC", "the onward payment is not selected");
+}
+
+/// A known issue: the hub would send this very request about the first payment, and the log is the same.
+#[test]
+#[should_panic(expected = "a lost payment is settled")]
+fn a_status_request_with_only_the_id_of_a_lost_payment_selects_no_earlier_one() {
+    let (mut banks, first) = (Banks::new(), Fields::create_payment("T1"));
+    assert_eq!(banks.post_message(0, &first.format_transfer()), "ACSC");
+    let request = Fields::create_quotation("T1").format_status_request("");
+    let status = banks.post_message(0, &request);
+    assert_ne!(status, "ACSC", "a lost payment is settled");
+}
+
+/// A known issue: the hub would send this very request about its own payment, and the log is the same.
+#[test]
+#[should_panic(expected = "an absent incoming payment is settled")]
+fn a_status_request_without_agents_about_an_absent_incoming_payment_selects_no_own_one() {
+    let (mut banks, own) = (Banks::new(), Fields::create_payment("T1"));
+    assert_eq!(banks.post_message(0, &own.format_transfer()), "ACSC");
+    let quotation = Fields {
+        transaction_id: "T1".into(),
+        ..Fields::default()
+    };
+    let status = banks.post_message(0, &quotation.format_status_request(BICS[1]));
+    assert_ne!(status, "ACSC", "an absent incoming payment is settled");
 }

@@ -49,12 +49,8 @@ impl Run {
         if is_final(status) {
             let first =
                 (self.final_statuses.entry((bank, xml.to_owned()))).or_insert(status.to_owned());
-            // An open bug: see `a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent`.
-            let is_known_bug = first == "RJCT AM05"
-                && xml.contains("<FIToFICstmrCdtTrf>")
-                && find_text(xml, "CdtrAgt/BICFI") == MOVED_BIC;
             require!(
-                is_accepted(first) == is_accepted(status) || is_known_bug,
+                is_accepted(first) == is_accepted(status),
                 "{xml} was {first}, and is {status}"
             );
         }
@@ -152,7 +148,7 @@ impl Run {
         }
         // An unchanged resending is no second payment.
         if receipt.is_some() || status.ends_with("AM05") {
-            (intent.last_id_day, intent.last_marker_day) = (last_day, last_day);
+            intent.last_id_day = last_day;
             self.intents.push(intent);
         }
         Ok(receipt)

@@ -72,22 +72,53 @@ fn a_resending_after_a_move_of_its_creditor_agent_does_not_reject_a_settled_paym
 }
 
 #[test]
-#[should_panic(expected = "the rejection has changed")]
 fn a_rejected_duplicate_stays_rejected_after_a_move_of_its_creditor_agent() {
-    let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
+    // Only another account rules out that it is the first payment, whose bank may get that BIC.
+    for (creditor_account, expected) in [(IBANS[1], "PDNG AM05"), ("222", "RJCT AM05")] {
+        let (mut banks, payment) = (Banks::new(), Fields::create_payment("T1"));
+        let duplicate = Fields {
+            creditor_agent: MOVED_BIC.into(),
+            creditor_account: creditor_account.into(),
+            ..payment.clone()
+        };
+        banks.move_bic(2);
+        assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
+        let first_status = banks.post_message(0, &duplicate.format_transfer());
+        banks.move_bic(1);
+        let status = banks.post_message(0, &duplicate.format_transfer());
+        assert!(
+            first_status != "RJCT AM05" || status != "ACSC",
+            "the rejection has changed"
+        );
+        assert_eq!(first_status, expected);
+    }
+}
+
+#[test]
+fn a_reused_id_stays_ambiguous_while_a_resending_renews_it() {
+    let mut banks = Banks::with_ledger(Some(1));
+    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+    let payment = Fields::create_payment("T1");
     let duplicate = Fields {
-        creditor_agent: MOVED_BIC.into(),
+        amount: "7.00".into(),
         ..payment.clone()
     };
-    banks.move_bic(2);
-    assert_eq!(banks.post_message(0, &payment.format_transfer()), "ACSC");
-    assert_eq!(
-        banks.post_message(0, &duplicate.format_transfer()),
-        "RJCT AM05"
-    );
-    banks.move_bic(1);
-    let status = banks.post_message(0, &duplicate.format_transfer());
-    assert_ne!(status, "ACSC", "the rejection has changed");
+    let quotation = Fields {
+        amount: String::new(),
+        ..payment.clone()
+    };
+    for (xml, expected, ends_day) in [
+        (payment.format_transfer(), "ACSC", false),
+        (duplicate.format_transfer(), "RJCT AM05", true),
+        (payment.format_transfer(), "ACSC", true),
+        (quotation.format_status_request(""), "PDNG NARR", false),
+        (payment.format_status_request(""), "ACSC", false),
+    ] {
+        assert_eq!(banks.post_message(0, &xml), expected, "{xml}");
+        if ends_day {
+            banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+        }
+    }
 }
 
 #[test]
@@ -107,7 +138,10 @@ fn the_date_of_a_duplicate_does_not_select_a_resending_of_its_holder() {
     };
     let (statuses, mut banks) = send_on_two_days(&payment, [&resending, &duplicate]);
     assert_eq!(statuses, ["ACSC", "RJCT AM05"]);
-    for (uetr, expected) in [("", "PDNG NARR"), (UETR, "ACSC")] {
+    let request = resending.format_status_request("");
+    assert_eq!(banks.post_message(0, &request), "ACSC");
+    // A marker of a reused UETR would have expired by now.
+    for (uetr, expected) in [("", "PDNG NARR"), (UETR, "PDNG NARR")] {
         let quotation = Fields {
             uetr: uetr.into(),
             end_to_end_id: duplicate.end_to_end_id.clone(),
