@@ -8,8 +8,8 @@
 
 **Fix.** Both also look up the seven common encodings and the UETR. A dry run does so under protocol version 3, if its credential can read the payer's member.
 
-**Open.** A UUID that was paid in another encoding, such as mixed case, is found only in that one, and `vatrena lookup` says so. No `Claim` has the digest of its [alias](bug-uuid-in-braces-pays-twice.md). The fix to try is a `Claim` for the alias in the API, which `Transaction::has_claim` checks against `list_alias_digests`, and which a payer's key also authorizes.
+Uncommon encodings were [fixed later](bug-lookup-misses-mixed-case-uuid.md).
 
-**Tests.** `a_dry_run_finds_a_uuid_that_was_paid_in_upper_case` and the expected failure `a_lookup_finds_a_uuid_that_was_paid_in_mixed_case` in `crates/cli/tests/payment_cases`, and `test_a_lookup_finds_a_uuid_of_version_7_in_another_encoding` in `clients/python/tests/test_answers.py`.
+**Tests.** `a_dry_run_finds_a_uuid_that_was_paid_in_upper_case` in `crates/cli/tests/payment_cases`, and `test_a_lookup_finds_a_uuid_of_version_7_in_another_encoding` in `clients/python/tests/test_answers.py`.
 
 **Cost.** Up to seven more reads for each unused UUID of another version than 4.

@@ -14,7 +14,15 @@ import pytest
 from conftest import run_devnet
 from test_proofs import shift_child_clocks
 
-from vatrena import Client, Outcome, PaymentDetails, SecretKey, Settlement, WithheldError
+from vatrena import (
+    Client,
+    FormatError,
+    Outcome,
+    PaymentDetails,
+    SecretKey,
+    Settlement,
+    WithheldError,
+)
 from vatrena._connection import Connection
 from vatrena._submission import _submit_to_validator
 from vatrena.status import Answer
@@ -188,6 +196,28 @@ def test_expired_transaction_renews_its_ids(
             send_payment(client, tmp_path, "1", details, first_date + timedelta(days=3))
         balance = client.get_balance("bob")
     assert balance == 1_000_001
+
+
+def test_an_expired_receipt_does_not_get_a_future_payment_sent(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, details = datetime.now(UTC).date(), PaymentDetails(0, uuid.uuid4())
+    genesis_path = tmp_path / "genesis.toml"
+    advance_to_day = create_clock(binary, tmp_path, monkeypatch)
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=1",)),
+        Client(genesis_path) as client,
+    ):
+        old_answer = Answer(send_payment(client, tmp_path, "1", details, first_date).receipt)
+    advance_to_day(3)
+    monkeypatch.setattr("vatrena._settlement.find_claim", lambda *_, **__: old_answer)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path, time_zone=UTC) as client:
+        tomorrow = datetime.fromtimestamp(time.time(), UTC).date() + timedelta(days=1)
+        with contextlib.suppress(FormatError):
+            send_payment(client, tmp_path, "1", details, tomorrow)
+        # Midnight may have passed meanwhile.
+        is_due = datetime.fromtimestamp(time.time(), UTC).date() == tomorrow
+        assert is_due or client.get_balance("bob") == 1_000_001
 
 
 def test_a_rejection_before_the_horizon_does_not_hide_a_later_payment(

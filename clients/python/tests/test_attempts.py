@@ -175,7 +175,6 @@ def test_repetition_returns_the_first_outcome_after_an_admission(
         assert send_payment(78).outcome is Outcome.FOREIGN_ACCOUNT
 
 
-@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="no retirement is proven")
 def test_payment_under_a_skipped_sequence_is_rejected(binary: str, devnet: Path) -> None:
     command = "pay --from alice --to bob --amount 1 --json"
     first, _, last = (

@@ -43,6 +43,10 @@ pub fn create_first_nonce() -> [u8; 16] {
     nonce
 }
 
+fn draw_skipped_count() -> u32 {
+    rand::random_range(0..MAX_SEQUENCE_STRIDE)
+}
+
 /// Maps a uniformly distributed `seed` to the first sequence of a run.
 pub fn derive_first_sequence(seed: u64) -> u64 {
     GENERATED_SEQUENCES.start + seed % (GENERATED_SEQUENCES.end - GENERATED_SEQUENCES.start)
@@ -180,7 +184,7 @@ impl StateFile {
             let next_sequence = state.next_sequences.get(&payer).copied();
             let (first, skipped_count) = match next_sequence {
                 Some(next) if can_skip && GENERATED_SEQUENCES.contains(&next) => {
-                    (next, rand::random_range(0..MAX_SEQUENCE_STRIDE))
+                    (next, draw_skipped_count())
                 }
                 _ => (derive_first_sequence(rand::random()), 0),
             };
@@ -376,5 +380,19 @@ mod tests {
 
         let other_network = StateFile::new(&config_path, Digest([1; 32]), Duration::MAX);
         assert_eq!(other_network.read_high_water_mark().unwrap(), 0);
+    }
+
+    /// A known issue: a retry on another machine then gets the outcome of the copy's equal payment. So many draws
+    /// are all distinct with a probability of 10^-129.
+    #[test]
+    #[should_panic(expected = "two copies have one sequence")]
+    fn copies_of_a_state_never_draw_the_same_sequence() {
+        let mut counts = std::collections::BTreeSet::new();
+        for _ in 0..50_000 {
+            assert!(
+                counts.insert(draw_skipped_count()),
+                "two copies have one sequence"
+            );
+        }
     }
 }

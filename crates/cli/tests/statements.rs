@@ -185,3 +185,17 @@ fn a_statement_leaves_no_page_of_an_earlier_one() {
         .assert_exit(0);
     assert_eq!(list_pages(), [5, 6, 20, 21]);
 }
+
+#[test]
+fn a_failed_statement_replaces_no_page() {
+    let devnet = Devnet::start(1);
+    let command = "statement alice --out day.xml --page-entries 2";
+    let read_pages = || ["day.xml", "day.page2.xml"].map(|name| devnet.read_file(name));
+    pay_cents(&devnet, "rows", 6);
+    devnet.run_command(command).assert_exit(0);
+    let (pages, path) = (read_pages(), devnet.get_directory().join("day.page3.xml"));
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    (devnet.run_command(command).assert_exit(1)).assert_contains("cannot write day.page3.xml");
+    assert!(read_pages() == pages, "the pages are of two statements");
+}

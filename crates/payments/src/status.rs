@@ -88,9 +88,11 @@ impl Decision {
         if !receipt.proof.outcome.is_duplicate() {
             return Self::from_outcome(receipt);
         }
-        // A cancellation has no content to compare. It stands for the attempt with its ids and its date.
+        // A cancellation has no content to compare. It stands for the attempt with its ids and its date. So does
+        // any transaction if that attempt is a `Void`.
         let is_cancelled_attempt = |holder: &&SettlementReceipt| {
-            find_void_reason(receipt) == Some(ReasonCode::CANCELLED)
+            (find_void_reason(receipt) == Some(ReasonCode::CANCELLED)
+                || holder.proof.outcome == Outcome::Voided)
                 && holder.is_holder_of(receipt, context.horizon)
                 && holder.transaction.has_same_identity(&receipt.transaction)
         };

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rustix::fs::{Access, OFlags, XattrFlags, fcntl_getfl};
 use rustix::io::Errno;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 /// The mode of a new file, before the umask.
 const DEFAULT_MODE: u32 = 0o666;
@@ -115,6 +115,65 @@ pub fn replace_file(
         Ok(destination.commit_content()?)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The complete new content of a user's file, which has not replaced the old one yet. Dropping it discards that.
+pub struct StagedFile {
+    path: PathBuf,
+    content: StagedContent,
+}
+
+enum StagedContent {
+    /// A replacement that is closed, so that any number of them fit the limit on descriptors.
+    Closed {
+        file: TempPath,
+        target: PathBuf,
+    },
+    Open(Destination),
+}
+
+impl StagedFile {
+    /// Like [`replace_file`], but only a stream gets the content before [`Self::commit_content`].
+    pub fn write_content(
+        path: &Path,
+        write_content: impl FnOnce(&mut File) -> Result<()>,
+    ) -> Result<Self> {
+        let write_file = || -> Result<StagedContent> {
+            let mut destination = Destination::open_path(path)?;
+            write_content(destination.get_file())?;
+            Ok(match destination {
+                Destination::Replacement { file, target } => {
+                    file.as_file().sync_all()?;
+                    let file = file.into_temp_path();
+                    StagedContent::Closed { file, target }
+                }
+                destination => StagedContent::Open(destination),
+            })
+        };
+        Ok(Self {
+            content: write_file().with_context(|| format!("cannot write {}", path.display()))?,
+            path: path.to_owned(),
+        })
+    }
+
+    /// Deletes the old file, if a rename will replace it.
+    pub fn delete_old_file(&self) {
+        if let StagedContent::Closed { target, .. } = &self.content {
+            // It may not exist, or be a mount point.
+            _ = fs::remove_file(target);
+        }
+    }
+
+    pub fn commit_content(self) -> Result<()> {
+        let commit_content = || match self.content {
+            StagedContent::Open(destination) => destination.commit_content(),
+            StagedContent::Closed { file, target } => {
+                let file = NamedTempFile::from_parts(File::open(&file)?, file);
+                Destination::Replacement { file, target }.commit_content()
+            }
+        };
+        commit_content().with_context(|| format!("cannot write {}", self.path.display()))
+    }
 }
 
 /// Atomically and durably replaces a file of the program's own, which other commands may be reading. The

@@ -121,6 +121,6 @@ impl Sender {
         (signer, key): (AccountId, &impl MessageSigner),
     ) -> Result<Decision, SendError> {
         let sign_void = |attempt| payment.sign_void(signer, (reason, ""), attempt, key);
-        Box::pin(self.send_transaction(payment, key, sign_void)).await
+        Box::pin(self.send_transaction(payment, key, std::future::ready(Ok(sign_void)))).await
     }
 }

@@ -1,8 +1,10 @@
 //! One payment, from its signature to its status.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use jiff::tz::TimeZone;
 use tokio::sync::{Mutex, Semaphore};
 use vatrena_client::{Client, EncryptionError, ReadError, Settled, SubmitError};
@@ -88,6 +90,14 @@ impl SendError {
         )
     }
 }
+
+/// A function that signs one attempt.
+pub(crate) trait SignAttempt:
+    FnOnce(Attempt) -> Result<Transaction, TransactionError>
+{
+}
+
+impl<F: FnOnce(Attempt) -> Result<Transaction, TransactionError>> SignAttempt for F {}
 
 /// What a transaction waits for before it is signed.
 struct SubmissionQueue {
@@ -207,9 +217,12 @@ impl Sender {
         if self.is_before_horizon(payment) {
             return self.look_up_past_payment(payment, key).await;
         }
-        let encrypted = self.encrypt_payment(payment).await?;
-        self.send_transaction(payment, key, |attempt| encrypted.sign_payment(attempt, key))
-            .await
+        // A key can be rotated during the wait for the window.
+        let create_signer = async {
+            let encrypted = self.encrypt_payment(payment).await?;
+            Ok(move |attempt| encrypted.sign_payment(attempt, key))
+        };
+        self.send_transaction(payment, key, create_signer).await
     }
 
     /// Ends `payment`, which has ids, unless it has executed. Returns its status in either case.
@@ -218,10 +231,9 @@ impl Sender {
         payment: &Payment,
         key: &impl MessageSigner,
     ) -> Result<Decision, SendError> {
-        self.send_transaction(payment, key, |attempt| {
-            sign_cancellation(payment, attempt, key)
-        })
-        .await
+        let sign_void = |attempt| sign_cancellation(payment, attempt, key);
+        self.send_transaction(payment, key, ready(Ok(sign_void)))
+            .await
     }
 
     /// Like [`Self::send_payment`], but the payment executes by the Unix time `deadline_ms` or is cancelled.
@@ -394,20 +406,24 @@ impl Sender {
         }
     }
 
-    /// Sends what `sign_transaction` returns, and returns the status of `payment`.
+    /// Sends what the result of `create_signer` signs, and returns the status of `payment`.
     pub(crate) async fn send_transaction(
         &self,
         payment: &Payment,
         key: &impl MessageSigner,
-        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+        create_signer: impl Future<Output = Result<impl SignAttempt, SendError>>,
     ) -> Result<Decision, SendError> {
         if !self.is_before_horizon(payment) {
             let mut waiter = None;
-            let sign_and_register = |attempt| {
-                sign_transaction(attempt)
-                    .inspect(|transaction| waiter = self.waiters.create_waiter(transaction))
-            };
-            match self.submit_transaction(sign_and_register).await {
+            let waiter_slot = &mut waiter;
+            let create_signer = create_signer.map_ok(|sign_transaction| {
+                move |attempt| {
+                    sign_transaction(attempt).inspect(|transaction| {
+                        *waiter_slot = self.waiters.create_waiter(transaction);
+                    })
+                }
+            });
+            match (self.submit_through_queue(&self.payment_queue, create_signer)).await {
                 Ok((transaction, mut settled)) => {
                     self.wait_for_resolutions(payment, &mut settled, waiter)
                         .await?;
@@ -442,29 +458,30 @@ impl Sender {
 
     pub(crate) fn submit_transaction(
         &self,
-        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+        sign_transaction: impl SignAttempt,
     ) -> impl Future<Output = Result<(Transaction, Settled), SendError>> {
-        self.submit_through_queue(&self.payment_queue, sign_transaction)
+        self.submit_through_queue(&self.payment_queue, ready(Ok(sign_transaction)))
     }
 
     pub(crate) fn submit_answer(
         &self,
-        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+        sign_transaction: impl SignAttempt,
     ) -> impl Future<Output = Result<(Transaction, Settled), SendError>> {
-        self.submit_through_queue(&self.answer_queue, sign_transaction)
+        self.submit_through_queue(&self.answer_queue, ready(Ok(sign_transaction)))
     }
 
-    /// Signs once the window has room, so that the wait for it uses none of the transaction's validity.
+    /// Encrypts and signs once the window has room, so that the wait for it uses none of the transaction's validity.
     async fn submit_through_queue(
         &self,
         queue: &SubmissionQueue,
-        sign_transaction: impl FnOnce(Attempt) -> Result<Transaction, TransactionError>,
+        create_signer: impl Future<Output = Result<impl SignAttempt, SendError>>,
     ) -> Result<(Transaction, Settled), SendError> {
         let permit = queue
             .window
             .acquire_permit()
             .await
             .ok_or(SendError::Stalled)?;
+        let sign_transaction = create_signer.await?;
         let signature_permit = queue.signature_permits.acquire().await;
         let transaction = sign_transaction(self.create_attempt(self.compute_default_expiry_ms()))?;
         drop(signature_permit);
@@ -553,22 +570,55 @@ fn create_unreadable_decision() -> Decision {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+
     use futures_util::FutureExt;
+    use tokio::task::unconstrained;
     use vatrena_client::{ClientGroup, ClientOptions};
-    use vatrena_types::testing::TestNetwork;
+    use vatrena_types::PaymentDetails;
+    use vatrena_types::testing::{TestNetwork, derive_key};
 
     use super::*;
+    use crate::window::WindowPermit;
+
+    fn create_sender(network: &TestNetwork) -> Sender {
+        Sender::new(ClientGroup::new(&network.genesis).create_client(ClientOptions::default()))
+    }
+
+    fn fill_window(sender: &Sender) -> Vec<WindowPermit<'_>> {
+        let window = &sender.payment_queue.window;
+        std::iter::from_fn(|| unconstrained(window.acquire_permit()).now_or_never()?).collect()
+    }
 
     #[tokio::test]
     async fn an_answer_is_signed_while_payments_fill_their_window() {
-        let group = ClientGroup::new(&TestNetwork::new(1).genesis);
-        let sender = Sender::new(group.create_client(ClientOptions::default()));
-        let acquire_permit = || {
-            tokio::task::unconstrained(sender.payment_queue.window.acquire_permit()).now_or_never()
-        };
-        let _permits = Vec::from_iter(std::iter::from_fn(acquire_permit));
+        let sender = create_sender(&TestNetwork::new(1));
+        let _permits = fill_window(&sender);
         let fail_signature = |_| Err(TransactionError::InvalidSignature);
         assert!((sender.submit_transaction(fail_signature).now_or_never()).is_none());
         assert!((sender.submit_answer(fail_signature).now_or_never()).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_payment_is_encrypted_only_after_its_wait_for_the_window() {
+        let network = TestNetwork::with_payment_ids(1, None);
+        let (sender, key) = (create_sender(&network), derive_key("alice"));
+        let details = PaymentDetails {
+            reference: "T1".parse().ok(),
+            debtor_name: "Alice".into(),
+            ..PaymentDetails::default()
+        };
+        let transaction = network.sign_detailed_payment("alice", "bob", 1, &details);
+        let payment = Payment::from_transaction(&transaction);
+        let permits = fill_window(&sender);
+        let mut sending = pin!(sender.encrypt_and_send(&payment, &key));
+        // No node answers, so the read that precedes an encryption fails within the client's timeout.
+        let wait = tokio::time::timeout(2 * sender.client.get_timeout(), &mut sending);
+        assert!(
+            wait.await.is_err(),
+            "the payment is encrypted before its wait"
+        );
+        drop(permits);
+        assert!(matches!(sending.await, Err(SendError::Encryption(_))));
     }
 }

@@ -19,8 +19,10 @@ from ._message_ids import check_round_trip
 from ._signing import SigningCalls
 from ._submission import (
     NoEffectError,
+    UnusableSequenceError,
     find_claim,
     find_first_claim,
+    is_in_force,
     needs_renewal,
     resolve_reservation,
     submit_group,
@@ -67,7 +69,8 @@ _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
 _HEAD_READ_INTERVAL_S = 0.1
 
 # The results that concern one transaction, and say nothing about the others.
-_INDIVIDUAL_RESULTS = Settlement | NoEffectError | WithheldError | QuotaExceededError | FormatError
+_FINAL_RESULTS = Settlement | ExpiredError | WithheldError | FormatError
+_INDIVIDUAL_RESULTS = _FINAL_RESULTS | NoEffectError | QuotaExceededError
 
 
 def _unwrap_result(result: Settlement | VatrenaError) -> Settlement:
@@ -218,7 +221,7 @@ class SettlementCalls(SigningCalls):
         expires_at_s = transaction.body.expires_at_ms / 1000
         while (started_at_s := time.time()) < expires_at_s:
             (result,) = self._settle_group([transaction])
-            if isinstance(result, Settlement | AccessDeniedError | WithheldError | FormatError):
+            if isinstance(result, _FINAL_RESULTS | AccessDeniedError):
                 return _unwrap_result(result)
             time.sleep(max(min(started_at_s + self.timeout_s, expires_at_s) - time.time(), 0))
         return None
@@ -293,7 +296,8 @@ class SettlementCalls(SigningCalls):
         """A transaction with a used id moves no money, and gets the status of an earlier one."""
         try:
             claims = transaction.list_claims()
-            if any(find_claim(self._pool, claim, submitted=transaction) for claim in claims):
+            answers = (find_claim(self._pool, claim, submitted=transaction) for claim in claims)
+            if any(answer and is_in_force(self._pool, answer.own) for answer in answers):
                 return None
         except UnavailableError as error:
             return NotSentError(str(error))
@@ -360,6 +364,11 @@ class SettlementCalls(SigningCalls):
     ) -> Settlement | VatrenaError:
         if not isinstance(answer, Answer | NoEffectError | QuotaExceededError | ExpiredError):
             return answer
+        if isinstance(answer, UnusableSequenceError) and not payment.has_payment_id():
+            claim = payment.list_claims()[0]
+            # The absence is current, so it holds after the sequence has become unusable.
+            if find_claim(self._pool, claim, submitted=payment) is None:
+                return ExpiredError(f"{claim} is skipped or retired, so no attempt can have it")
         if payment.has_unreadable_payload():
             payment = self._pool.keyring.decrypt_transaction(payment)
         horizon = self._pool.compute_id_horizon()

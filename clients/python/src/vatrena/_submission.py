@@ -54,6 +54,10 @@ class NoEffectError(OutcomeUnknownError):
     """A quorum of validators reports an outcome that consumed no sequence and no id."""
 
 
+class UnusableSequenceError(NoEffectError):
+    """A quorum reports that the sequence is used, skipped or retired, and gives no receipt."""
+
+
 def submit_group(
     pool: ValidatorPool, transactions: Sequence[Transaction]
 ) -> list[Answer | VatrenaError]:
@@ -160,10 +164,9 @@ def _submit_to_validator(
             elif kind == "non_final_outcome":
                 outcome = decode_value(Outcome, bytes([response.non_final_outcome % 256]))
                 message = f"{submitted.list_claims()[0]} had no effect ({outcome.name.lower()})"
-                yield (
-                    response.tag,
-                    NoEffectError(f"{message}; that is final only once it has expired"),
-                )
+                is_unusable = outcome in (Outcome.SEQUENCE_USED, Outcome.SEQUENCE_RETIRED)
+                error_type = UnusableSequenceError if is_unusable else NoEffectError
+                yield response.tag, error_type(f"{message}; that is final only once it has expired")
             elif response.refusal.cause == ledger_pb2.REFUSAL_CAUSE_EXPECTED_REJECTION:
                 yield response.tag, QuotaExceededError(response.refusal.message)
             else:
@@ -254,8 +257,8 @@ def find_claim(
         if not after_expiry:
             # A node may answer with a duplicate, although an executed transaction has the id.
             holders = (holder for holder in answer.holders if holder.transaction.has_claim(claim))
-            answer = next((Answer(own) for own in holders if _is_in_force(pool, own)), answer)
-        if submitted is None and not _is_in_force(pool, answer.own):
+            answer = next((Answer(own) for own in holders if is_in_force(pool, own)), answer)
+        if submitted is None and not is_in_force(pool, answer.own):
             horizon = pool.compute_claim_horizon()
             raise VerificationError(f"the receipt's claim on {claim} has expired before {horizon}")
         if not answer.count_missing_holders():
@@ -336,7 +339,7 @@ def resolve_reservation(pool: ValidatorPool, receipt: SettlementReceipt) -> Sett
     return find_follow_up(pool, receipt.transaction, FollowUp.RESOLUTION) or receipt
 
 
-def _is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:
+def is_in_force(pool: ValidatorPool, receipt: SettlementReceipt) -> bool:
     claim_date = compute_claim_date(receipt, pool.genesis.id_retention_days)
     return claim_date >= pool.compute_claim_horizon()
 

@@ -26,7 +26,14 @@ from ._plaintext import Payload
 from .crypto import SigningKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
-from .payment import Claim, IdNamespace, PaymentDetails, SequenceClaim, canonicalize_id, normalize_id
+from .payment import (
+    Claim,
+    IdNamespace,
+    PaymentDetails,
+    SequenceClaim,
+    canonicalize_id,
+    normalize_id,
+)
 
 MAX_TRANSACTION_BYTES = 65_536
 MAX_FOLLOW_UP_BYTES = MAX_TRANSACTION_BYTES + 4_096

@@ -181,8 +181,8 @@ fn describe_absence(
     };
     let uuid = (arguments.uetr).or_else(|| arguments.reference.as_ref()?.normal.parse_uuid());
     if uuid.is_some_and(|uuid| !uuid.is_standard()) {
-        cause += "; a UUID of another version than 4 that was sent in an uncommon encoding, such as mixed case, \
-                  is found only in that encoding";
+        cause += "; a UUID of another version than 4 that was sent before protocol version 3 in an uncommon \
+                  encoding, such as mixed case, is found only in that encoding";
     }
     let object =
         serde_json::json!({ "status": "unknown", "height": null, "sequence": arguments.sequence });

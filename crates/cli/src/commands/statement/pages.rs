@@ -10,6 +10,7 @@ use vatrena_client::Keyring;
 use vatrena_payment_file::camt053::{
     BookedEntry, Page, StatementHeader, read_statement_id, write_page,
 };
+use vatrena_sender::output_file::StagedFile;
 
 use super::entries::Entry;
 use super::{Arguments, convert_to_time, write_output};
@@ -27,7 +28,7 @@ fn is_generated_id(id: &str) -> bool {
     id.len() == STATEMENT_ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
-/// Writes the first page last, so that its file shows the statement to be complete.
+/// Replaces no page until all are written, and the first one last, so that its file shows the statement to be complete.
 pub fn write_pages(
     arguments: &Arguments,
     header: &StatementHeader,
@@ -59,7 +60,7 @@ pub fn write_pages(
         file.rewind()?;
         anyhow::Ok((page, file))
     };
-    let write_spooled_page = |(page, file): (Page, File), page_count: usize| {
+    let write_spooled_page = |(page, file): (Page, File)| {
         let mut spool = BufReader::new(file);
         let entries = (0..page.count_entries()).map(|_| {
             let entry = Entry::deserialize_reader(&mut spool)?;
@@ -67,27 +68,30 @@ pub fn write_pages(
             keyring.try_decrypt(&entry.transaction);
             convert_entry(entry)
         });
-        let path = arguments
-            .out
-            .as_deref()
-            .map(|path| get_page_path(path, page.number));
-        write_output(path.as_deref(), |output| {
-            write_page(output, header, &page, entries)?;
-            match path.as_deref().filter(|_| page.number == 1) {
-                // The first page is complete, and has not replaced the earlier one yet.
-                Some(path) => delete_surplus_pages(path, page_count).map_err(io::Error::other),
-                None => Ok(()),
-            }
-        })
+        match &arguments.out {
+            Some(path) => StagedFile::write_content(&get_page_path(path, page.number), |file| {
+                Ok(write_page(file, header, &page, entries)?)
+            })
+            .map(Some),
+            None => write_output(None, |output| write_page(output, header, &page, entries))
+                .map(|()| None),
+        }
     };
     let first = fill_page(Page::create_first(header, opening_balance))?;
-    let mut page = first.0;
+    let (mut page, mut later_files) = (first.0, Vec::new());
     while !page.is_last {
         let next = fill_page(page.create_next())?;
         page = next.0;
-        write_spooled_page(next, page.number)?;
+        later_files.extend(write_spooled_page(next)?);
     }
-    write_spooled_page(first, page.number)?;
+    if let Some((first_file, path)) = write_spooled_page(first)?.zip(arguments.out.as_deref()) {
+        if !later_files.is_empty() {
+            first_file.delete_old_file();
+        }
+        (later_files.into_iter()).try_for_each(StagedFile::commit_content)?;
+        delete_surplus_pages(path, page.number)?;
+        first_file.commit_content()?;
+    }
     if let Some(path) = arguments.out.as_deref().filter(|_| page.number > 1) {
         let last_path = get_page_path(path, page.number);
         print_diagnostic(format_args!(

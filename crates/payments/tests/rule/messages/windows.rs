@@ -152,3 +152,22 @@ fn the_date_of_a_duplicate_does_not_select_a_resending_of_its_holder() {
         assert_eq!(banks.post_message(0, &request), expected, "{quotation:?}");
     }
 }
+
+#[test]
+fn a_request_has_the_reason_of_an_invalid_payment_whose_ids_a_resending_has_renewed() {
+    let mut banks = Banks::with_ledger(Some(1));
+    (0..BICS.len()).for_each(|bank| banks.open_account(bank, get_account(bank), 10_000));
+    let invalid = Fields {
+        creditor_agent: "NONEDEFF".into(),
+        ..Fields::create_payment("T1")
+    };
+    for _ in 0..2 {
+        assert_eq!(
+            banks.post_message(0, &invalid.format_transfer()),
+            "RJCT CNOR"
+        );
+        banks.advance_time(banks.get_today().add_days(1).get_start_ms());
+    }
+    let request = Fields::create_quotation("T1").format_status_request("");
+    assert_eq!(banks.post_message(0, &request), "RJCT CNOR");
+}
