@@ -26,7 +26,7 @@ needs no round trip, but 63 senders that start together overload the link 63-fol
 
 ## Tuning in a fluid model
 
-`rate_control/tests.rs` models one uplink with a 300 ms buffer, 120 ms of feedback lag and a capacity of 62.5% of the configured rate. The ledger takes 36%. Noise is exponential,
+`rate_control/tests/mod.rs` models one uplink with a 300 ms buffer, 120 ms of feedback lag and a capacity of 62.5% of the configured rate. The ledger takes 36%. Noise is exponential,
 and is redrawn each period. Each row is one change.
 
 | Change | Before | After |
@@ -85,11 +85,46 @@ Counted with `ss` and `strace` on 16 validators with 34 blocks a second, per lin
 bulk plane, where each lane seals at most 25 batches. Each plane made about one `sendmsg` per segment and at most one `recvfrom`. So batches are not split at this load, and probes rarely travel alone. On the control thread,
 `sendmsg` took 20% of the samples, `recvfrom` 5%, and the `epoll_wait` after each `ppoll` 1.4%. Nothing was changed: what remains is the protocol's own messages.
 
+## Telling a queue from other delays
+
+The total limit kept every cut, so [recurring spikes lowered it without end](bugs/bug-control-delay-spikes-lower-the-limit.md). Restoring the estimate unless the queue had grown quickly, as the lower priorities do,
+had failed three tests: a link that is a few percent too slow builds its queue slowly.
+
+The signal is the end of the delay. The queue of a steady link is the integral of the excess traffic, and a cut of 8% per update drains it over several updates. A spike ends in one.
+So does the backlog of a host whose CPU time returns, and its capacity says nothing about the next second either. The start is no signal: a first burst fills a buffer in one update too.
+
+The model gained probes that wait in the queue, downlinks, and buffers of 2 s. The first two columns are the geometric mean and the maximum of the longest live backlog, in seconds. The last two are the time in which the own queue exceeds Δ under a lasting overload.
+
+| Rules | 48 patterns of spikes and noise | 36 hosts that are slow for 40% of the time | 24 narrow links, % | Narrow links with spikes of 70; 100; 150 ms, % |
+|---|---|---|---|---|
+| A drain continues while the delay falls. All later rows include this | 8.9; 109 | 10.6; 138 | 14.5 | 1.7; 4.0; 4.7 |
+| An abrupt end restores the estimate | 0.13; 0.8 | 3.0; 23 | 14.8 | 11; 19; 38 |
+| The same, but 8% less if the delay was 10 ms or more before the spike | 0.36; 96 | 4.1; 56 | 14.5 | 1.8; 7.3; 14 |
+| The same, but 8% less if it had risen three times in a row | 0.13; 0.8 | 3.1; 23 | 14.8 | 1.8; 7.3; 23 |
+| And the mean rate of a drain of over 1.5 s caps the estimate | 0.13; 0.8 | 6.1; 71 | 7.9 | The same |
+| Instead, of over 2.5 s | 0.13; 0.8 | 3.3; 23 | 7.8 | The same |
+| **And two gradual queues within 10 s lower the target by 30%** | 0.14; 3.2 | 3.3; 23 | 0.2 | 1.3; 1.8; 10 |
+
+A threshold on the delay before a spike fails under noise, whereas independent noise of any size rises three times in a row in only one case of 24. A lower target after a single queue failed two older tests.
+The slow hosts are a guess: no host's delays were recorded per update.
+
+On real queues, old and new ran at the same time, at load averages of 60 to 300. No difference exceeded the variation between runs:
+
+| Script | Before | After |
+|---|---|---|
+| `shared-queue-ledger.sh` at 400%, control messages over Δ | 0.06, 0.26, 0.28, 0.35, 0.38% | 0.10, 0.16, 0.58, 0.67, 0.73% |
+| The same at 160% | 0.10% | 0.30% |
+| `shared-queue.sh both` at 400%, 5 members, p99 with Δ = 50 ms | 64, 77 ms | 30, 75 ms |
+| `shared-queue.sh downlinks`, the same | 88, 93 ms | 81, 83 ms |
+| `shared-queue-readers.sh` | | Passed |
+
+Four more runs of the first row, with the earlier rate control and grants by peak rates, had 0.16 to 0.69%.
+
 ## Open
 
-- Live data that alone exceeds an overstated link peaks near Δ in each cycle, and its onset at about twice Δ (model) or more.
+- Live data that alone exceeds an overstated link peaks above Δ in its first cycles. With Δ = 50 ms it does in each, since the filter and the feedback take 400 ms whatever Δ is.
 - A sender that ignores its grant is not restrained. Reading more slowly would bound only its average, since socket buffers admit bursts.
-- A standing delay over Δ/2 that comes and goes every few hundred milliseconds looks like a queue, and holds live data back by up to a second (model).
+- A delay over Δ/2 with another cause still lowers the limit while it lasts, and holds live data back by up to a second (model).
 
 ## Figures behind real queues
 

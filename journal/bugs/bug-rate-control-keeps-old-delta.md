@@ -7,8 +7,8 @@
 **Cause.** `RateController` derived its target delays once, at the start.
 
 **Fix.** Δ is an argument of each update. The connector's handshake timeout and published addresses, the certifier's broadcast interval and the default batch interval were also fixed at the start, and [now follow the epoch](../state-across-epochs.md).
-With a load average of 60 to 100 on 32 cores, 9, 15, 22 and 55% of the messages then missed Δ, and 10, 10, 17 and 51% after a restart. So the change no longer matters, but the controller does not always drain the queue of the first burst.
+With a load average of 60 to 100 on 32 cores, 9, 15, 22 and 55% of the messages then missed Δ, and 10, 10, 17 and 51% after a restart. So the change no longer matters. The high figures had [another cause](bug-deep-queue-becomes-base-delay.md).
 
-**Test.** `live_flood_keeps_the_queue_below_a_delta_that_a_change_has_lowered` in `crates/network/src/rate_control/tests.rs`, and `handshake_timeout_follows_a_reconfiguration` in `crates/network/tests/mesh/handshakes.rs`.
+**Test.** `live_flood_keeps_the_queue_below_a_delta_that_a_change_has_lowered` in `crates/network/src/rate_control/tests/mod.rs`, and `handshake_timeout_follows_a_reconfiguration` in `crates/network/tests/mesh/handshakes.rs`.
 
 **Cost.** A change that alters the handshake timeout or an address abandons the open handshakes.

@@ -7,7 +7,9 @@
 //!
 //! A delay with another cause can also end by itself, which looks like a drained queue. So every limit
 //! but the total keeps a lowered estimate only on evidence: the queue grew large, or
-//! it returned when the previous estimate was tried again.
+//! it returned when the previous estimate was tried again. The total is the last defence of Δ, so it keeps a lowered
+//! estimate unless there is evidence against it: the delay [ended abruptly](super::delay_shape).
+//! Queues that grow or drain gradually, one after the other, prove a narrow link, and lower its target.
 //!
 //! A host that stalls has a large queue and delivers little, which says nothing about its link. So after a deep
 //! cut, the total *probes*: it doubles until it is back at the previous estimate, or the queue has returned.
@@ -16,6 +18,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RateController;
+use super::delay_shape::{Fall, classify_fall, has_preceding_ramp};
 use crate::frame::{PRIORITY_COUNT, Priority};
 use crate::link_budget::ClientClass;
 
@@ -41,8 +44,12 @@ const BURST_UPDATE_COUNT: usize = 2;
 const FEEDBACK_UPDATE_COUNT: usize = 2;
 /// Lets the estimate of bursty traffic follow its bound by about 15% per update.
 const MAX_BURSTY_GROWTH_COUNT: u32 = 40;
-/// The updates after which a queue of bulk data would have drained.
+/// The updates after which a queue of bulk data would have drained or be draining. The delay itself is added,
+/// since it postpones the feedback.
 const MAX_DRAIN_UPDATE_COUNT: u32 = 15;
+/// A queue that drains for longer was deep. Late feedback then overstates the delivered rate, but the link was
+/// busy throughout, so the mean rate of that time is its capacity.
+const DEEP_DRAIN_UPDATE_COUNT: u32 = 25;
 /// Bounds the traffic that a delay with another cause can hold back.
 const MAX_DECREASE_COUNT: u32 = 5;
 /// A queue that returns this much sooner than it took to drain shows that the capacity has fallen.
@@ -56,6 +63,10 @@ const PROBE_FACTOR: f64 = 2.0;
 const MIN_PROBE_SHARE: f64 = 0.25;
 /// A delay above this share of Δ that grew in several updates needs no second try.
 const MAX_RETRIED_DELAY_SHARE: f64 = 0.5;
+/// Two queues of a steady link within this many updates prove that it is narrow, for as many further updates.
+const NARROW_LINK_UPDATE_COUNT: u32 = 100;
+/// The factor on the total's target on such a link. At the full target, each of its queues peaks near Δ.
+const NARROW_TARGET_FACTOR: f64 = 0.7;
 /// Per update, so that a queue that was mistaken for the base delay is found again.
 const BASE_DELAY_DECAY: f64 = 0.998;
 
@@ -175,6 +186,7 @@ struct Drain {
     /// The decreases while the queue was not growing.
     decrease_count: u32,
     previous_estimate: f64,
+    previous_probe_target: Option<f64>,
     previous_growth_update_count: u32,
     /// Whether there is evidence that the previous estimate was too high.
     is_confirmed: bool,
@@ -195,6 +207,9 @@ pub(super) struct Limit {
     retry_update_count: u32,
     /// The estimate at which the current probe ends.
     probe_target: Option<f64>,
+    /// The remaining updates in which the last queue of a steady link counts.
+    queue_memory_update_count: u32,
+    is_link_narrow: bool,
     /// Newest first.
     history: VecDeque<Measurement>,
 }
@@ -212,6 +227,8 @@ impl Limit {
             recurrence_update_count: 0,
             retry_update_count: 0,
             probe_target: None,
+            queue_memory_update_count: 0,
+            is_link_narrow: false,
             history: vec![Measurement::default(); HISTORY_UPDATE_COUNT].into(),
         }
     }
@@ -236,7 +253,12 @@ impl Limit {
             used_share,
             other_share,
         });
-        let target_s = self.target_s + self.compute_jitter_s();
+        self.queue_memory_update_count = self.queue_memory_update_count.saturating_sub(1);
+        self.is_link_narrow &= self.queue_memory_update_count > 0;
+        let mut target_s = self.target_s + self.compute_jitter_s();
+        if self.is_link_narrow {
+            target_s *= NARROW_TARGET_FACTOR;
+        }
         let list_delays = |count| self.history.iter().take(count).map(|entry| entry.delay_s);
         let standing_delay_s =
             list_delays(self.tuning.filter_update_count).fold(f64::MAX, f64::min);
@@ -247,6 +269,7 @@ impl Limit {
         if self.drain.is_none() && target_ratio > 1.0 && delivered_share > MIN_SHARE {
             self.start_drain(delivered_share);
         }
+        let is_drain_overdue = self.is_drain_overdue(standing_delay_s);
         match &mut self.drain {
             None if self.retry_update_count > 0 => self.retry_update_count -= 1,
             None if self.probe_target.is_some() => self.advance_probe(),
@@ -263,10 +286,10 @@ impl Limit {
                 self.drain = None;
             }
             Some(drain) if target_ratio < 0.5 => {
-                self.recurrence_update_count = drain.update_count;
-                self.drain = None;
+                let drain = *drain;
+                self.finish_drain(drain, delivered_share);
             }
-            Some(drain) if drain.update_count == MAX_DRAIN_UPDATE_COUNT => {
+            Some(drain) if is_drain_overdue => {
                 (self.base_delay_s, self.estimate) = (standing_delay_s, drain.previous_estimate);
                 (self.drain, self.probe_target) = (None, None);
             }
@@ -316,15 +339,73 @@ impl Limit {
         let is_retry = std::mem::take(&mut self.retry_update_count) > 0;
         let is_deep_cut = previous_estimate > PROBE_FACTOR * self.estimate;
         let is_probed = !self.tuning.retries_estimate && is_deep_cut && !is_retry;
-        self.probe_target = is_probed.then_some(previous_estimate);
+        let probe_target = is_probed.then_some(previous_estimate);
         self.drain = Some(Drain {
             share: self.estimate,
             update_count: 0,
             decrease_count: 0,
             previous_estimate,
+            previous_probe_target: std::mem::replace(&mut self.probe_target, probe_target),
             previous_growth_update_count: std::mem::take(&mut self.growth_update_count),
             is_confirmed: !self.tuning.retries_estimate || is_retry || has_recurred,
         });
+    }
+
+    fn is_drain_overdue(&self, standing_delay_s: f64) -> bool {
+        let feedback_update_count =
+            (standing_delay_s / RateController::UPDATE_INTERVAL.as_secs_f64()) as u32;
+        let earlier = (self.history.iter().skip(MEAN_UPDATE_COUNT))
+            .take(self.tuning.filter_update_count)
+            .map(|entry| entry.delay_s);
+        let is_draining = earlier.fold(f64::MAX, f64::min) - standing_delay_s > self.target_s / 2.0;
+        !is_draining
+            && self.drain.is_some_and(|drain| {
+                drain.update_count.saturating_sub(feedback_update_count) >= MAX_DRAIN_UPDATE_COUNT
+            })
+    }
+
+    /// Ends a confirmed `drain`. The total corrects its estimate by the course of the delay.
+    fn finish_drain(&mut self, drain: Drain, delivered_share: f64) {
+        (self.drain, self.recurrence_update_count) = (None, drain.update_count);
+        if self.tuning.retries_estimate {
+            return;
+        }
+        // The updates since the delay exceeded the target, including this one.
+        let update_count = (drain.update_count as usize + self.tuning.filter_update_count + 1)
+            .min(HISTORY_UPDATE_COUNT);
+        let delays_s =
+            Vec::from_iter((self.history.iter()).map(|entry| entry.delay_s - self.base_delay_s));
+        let fall = classify_fall(&delays_s[..update_count]);
+        let has_ramp = has_preceding_ramp(&delays_s[update_count - 1..], self.target_s);
+        if fall == Fall::Abrupt {
+            return self.restore_estimate(drain, has_ramp, delivered_share);
+        }
+        if fall == Fall::Gradual || has_ramp {
+            self.is_link_narrow = self.queue_memory_update_count > 0;
+            self.queue_memory_update_count = NARROW_LINK_UPDATE_COUNT;
+        }
+        if drain.update_count > DEEP_DRAIN_UPDATE_COUNT {
+            let entries = self.history.iter().take(update_count);
+            let used_sum: f64 = entries.map(|entry| entry.used_share).sum();
+            self.estimate = (self.estimate.min(used_sum / update_count as f64)).max(MIN_SHARE);
+            self.probe_target = None;
+        }
+    }
+
+    /// Undoes a `drain` that has not measured the capacity, and probes for the part that no traffic has proven.
+    /// If `has_ramp`, the delay has covered a real queue, so a small decrease remains.
+    fn restore_estimate(&mut self, drain: Drain, has_ramp: bool, delivered_share: f64) {
+        let mut estimate = drain.previous_estimate;
+        if has_ramp {
+            estimate *= self.tuning.decrease_factor;
+        } else {
+            self.growth_update_count = drain.previous_growth_update_count;
+            self.probe_target = drain.previous_probe_target.or(Some(estimate));
+        }
+        self.estimate = (estimate.min(HEADROOM * delivered_share)).max(self.estimate);
+        self.probe_target.take_if(|target| *target <= self.estimate);
+        self.retry_update_count = self.probe_target.map_or(0, |_| RETRY_UPDATE_COUNT);
+        self.recurrence_update_count = 0;
     }
 
     fn advance_probe(&mut self) {

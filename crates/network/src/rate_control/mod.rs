@@ -6,6 +6,7 @@
 //! lower ones. A lower priority has a lower target delay, so it yields first. The total includes the
 //! clients, each of whose classes has a further limit.
 
+mod delay_shape;
 mod limit;
 mod signal;
 #[cfg(test)]

@@ -7,6 +7,8 @@ use proptest::prelude::*;
 
 use super::*;
 
+mod delay_causes;
+
 const DELTA: Duration = Duration::from_millis(100);
 const LINK_MBIT_S: u64 = 2_000;
 const STEP_MS: usize = 10;
@@ -28,6 +30,12 @@ struct Conditions {
     client_demands: [f64; ClientClass::COUNT],
     /// The delay that bulk traffic does not cause.
     external_delay_ms: f64,
+    buffer_ms: f64,
+    /// Whether a probe reports a delay only after it has waited that long, and the queue keeps its bytes when
+    /// the capacity changes.
+    has_fifo_queue: bool,
+    /// Whether the usage is measured behind the queue, as that of a downlink is.
+    is_downlink: bool,
 }
 
 const HEALTHY: Conditions = Conditions {
@@ -36,6 +44,9 @@ const HEALTHY: Conditions = Conditions {
     demands: [LEDGER_SHARE, 0.0, 0.0],
     client_demands: [0.0; ClientClass::COUNT],
     external_delay_ms: 0.0,
+    buffer_ms: BUFFER_MS,
+    has_fifo_queue: false,
+    is_downlink: false,
 };
 
 struct Step {
@@ -91,8 +102,10 @@ fn simulate_distant_link(
     let mut catch_up_percents = VecDeque::from(vec![0; response_ms / STEP_MS]);
     let mut controller = RateController::new(LINK_MBIT_S);
     let (mut shares, mut usage) = (BulkShares::default(), BulkUsage::default());
-    let mut delays_ms = VecDeque::from(vec![0.0; FEEDBACK_LAG_MS / STEP_MS]);
+    // The arrival time and the delay of each probe.
+    let (mut probes, mut delay_ms) = (VecDeque::new(), 0.0);
     let (mut queue_ms, mut live_backlog, mut steps) = (0.0_f64, 0.0, Vec::new());
+    let mut previous_capacity = 1.0;
     for time_ms in (0..duration_s * 1_000).step_by(STEP_MS) {
         let Conditions {
             delta,
@@ -100,7 +113,14 @@ fn simulate_distant_link(
             mut demands,
             client_demands,
             external_delay_ms,
+            buffer_ms,
+            has_fifo_queue,
+            is_downlink,
         } = get_conditions(time_ms);
+        if has_fifo_queue {
+            queue_ms = buffer_ms.min(queue_ms * previous_capacity / capacity);
+        }
+        previous_capacity = capacity;
         let live_demand = demands[0];
         demands[0] += live_backlog;
         let [repair_percent, catch_up_percent] = shares.background_egress_percents;
@@ -110,7 +130,7 @@ fn simulate_distant_link(
         catch_up_percents.pop_front();
         let percents = [shares.egress_percent, repair_percent, catch_up_percent];
         // A full buffer makes TCP slow down to the capacity.
-        let mut available = capacity * (1.0 + (BUFFER_MS - queue_ms) / STEP_MS as f64);
+        let mut available = capacity * (1.0 + (buffer_ms - queue_ms) / STEP_MS as f64);
         let sent_shares: [f64; PRIORITY_COUNT] = std::array::from_fn(|index| {
             available = available.min(percents[index] as f64 / 100.0);
             let sent_share = available.min(demands[index]);
@@ -131,10 +151,18 @@ fn simulate_distant_link(
         let total_share = peer_share + client_share;
         queue_ms = (queue_ms + STEP_MS as f64 * (total_share / capacity - 1.0)).max(0.0);
         for (index, total) in usage.sent_bytes.iter_mut().enumerate() {
-            *total += (sent_shares[index..].iter().sum::<f64>() * step_bytes) as u64;
+            let share = match is_downlink && index == 0 && queue_ms > 0.0 {
+                true => capacity,
+                false => sent_shares[index..].iter().sum(),
+            };
+            *total += (share * step_bytes) as u64;
         }
-        delays_ms.push_back(queue_ms + external_delay_ms);
-        let delay_ms = delays_ms.pop_front().unwrap();
+        let probe_delay_ms = queue_ms + external_delay_ms;
+        let transit_ms = usize::from(has_fifo_queue) * probe_delay_ms as usize;
+        probes.push_back((time_ms + FEEDBACK_LAG_MS + transit_ms, probe_delay_ms));
+        while let Some(probe) = probes.pop_front_if(|probe| probe.0 <= time_ms) {
+            delay_ms = probe.1;
+        }
         if time_ms % RateController::UPDATE_INTERVAL.as_millis() as usize == 0 {
             let sample = create_sample(delay_ms, delay_ms + 5.0);
             let samples = [None, sample, sample, sample];
@@ -290,9 +318,7 @@ fn peer_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byte(
     }
 }
 
-/// A known issue: each spike lowers the estimate of the capacity, although bulk traffic does not cause it.
 #[test]
-#[should_panic(expected = "delay spikes keep the limit below the rate of the ledger")]
 fn ledger_keeps_its_rate_under_periodic_spikes_of_the_control_delay() {
     let [baseline_backlog_ms, backlog_ms] = [20.0, 150.0].map(|spike_ms| {
         let trace = simulate_link(360, |time_ms| Conditions {
