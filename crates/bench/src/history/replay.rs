@@ -107,7 +107,7 @@ impl Replayer {
     /// Applies the next block.
     pub fn apply_block(&mut self, timestamp_ms: u64, entries: impl IntoIterator<Item = LogEntry>) {
         self.height += 1;
-        while let Some(payment) = self.reservations.expire_reservation(timestamp_ms) {
+        for payment in self.reservations.expire_reservations(timestamp_ms) {
             self.accounts[payment.payer as usize].reserved -= payment.amount;
         }
         for entry in entries {
@@ -120,7 +120,7 @@ impl Replayer {
                     signer,
                     key,
                     accepts,
-                } => self.apply_answer(signer, key, accepts),
+                } => self.apply_answer(signer, key, accepts, timestamp_ms),
                 LogEntry::Foreign => self.foreign_count += 1,
             }
         }
@@ -207,13 +207,16 @@ impl Replayer {
         self.feeds.record_outcome(payment, self.height, verdict);
     }
 
-    fn apply_answer(&mut self, signer: u32, key: [u8; 16], accepts: bool) {
+    fn apply_answer(&mut self, signer: u32, key: [u8; 16], accepts: bool, timestamp_ms: u64) {
         let verdict = if accepts {
             Verdict::Settled
         } else {
             Verdict::Declined
         };
-        if let Some(payment) = self.reservations.answer_reservation(signer, key, verdict) {
+        if let Some(payment) =
+            self.reservations
+                .answer_reservation(signer, key, verdict, timestamp_ms)
+        {
             self.accounts[payment.payer as usize].reserved -= payment.amount;
             if accepts {
                 self.move_funds(&payment);
@@ -299,6 +302,44 @@ mod tests {
             (replayer.accounts[0].reserved, replayer.accounts[1].balance),
             (0, INITIAL_BALANCE + 1)
         );
+    }
+
+    #[test]
+    fn block_times_out_the_reservations_in_the_lowest_100_000_slots() {
+        let create_key = |serial: u32| u128::from(serial).to_le_bytes();
+        let create_reserve = |serial, payer| {
+            let tag = PaymentTag {
+                process: 0,
+                class: PaymentClass::Funded,
+                serial,
+            };
+            let payment = PaymentRecord {
+                tag,
+                payer,
+                payee: 3,
+                amount: 1,
+                sequence: 0,
+                fingerprint: 0,
+            };
+            LogEntry::Reserve(payment, create_key(serial))
+        };
+        let create_acceptance = |serial| LogEntry::Answer {
+            signer: 3,
+            key: create_key(serial),
+            accepts: true,
+        };
+        let list_reserved =
+            |replayer: &Replayer| [0, 1, 2].map(|index| replayer.accounts[index].reserved);
+        let mut replayer = Replayer::new(4, 2, 100);
+        let reserves = (0..=100_000).map(|serial| create_reserve(serial, serial % 2));
+        replayer.apply_block(0, reserves);
+        // The newest reservation takes slot 0.
+        replayer.apply_block(1, [create_acceptance(0), create_reserve(100_001, 2)]);
+        replayer.apply_block(200, [create_acceptance(100_000)]);
+        assert_eq!(list_reserved(&replayer), [1, 0, 0]);
+        replayer.apply_block(201, []);
+        assert_eq!(list_reserved(&replayer), [0, 0, 0]);
+        assert_eq!(replayer.accounts[3].balance, INITIAL_BALANCE + 1);
     }
 
     #[test]

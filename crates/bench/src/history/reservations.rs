@@ -1,15 +1,19 @@
 //! The open reservations of the reference ledger.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::{PaymentRecord, Verdict};
 
 const MAX_MEMBER_RESERVATIONS: u32 = 65_536;
+/// The limit of protocol version 3, which every benchmark runs.
+const MAX_BLOCK_TIMEOUTS: usize = 100_000;
 
 struct Reservation {
     payment: PaymentRecord,
     key: [u8; 16],
     deadline_ms: u64,
+    /// The lowest index that no other reservation had at its opening. Timeouts follow this order.
+    slot: usize,
 }
 
 pub(super) struct Reservations {
@@ -18,6 +22,8 @@ pub(super) struct Reservations {
     open: BTreeMap<u64, Reservation>,
     serials: HashMap<[u8; 16], u64>,
     next_serial: u64,
+    /// Those below the highest slot that was ever used.
+    free_slots: BTreeSet<usize>,
     /// By the payer's member.
     counts: Vec<u32>,
     /// Those of the block in progress, by serial number.
@@ -31,6 +37,7 @@ impl Reservations {
             open: BTreeMap::new(),
             serials: HashMap::new(),
             next_serial: 0,
+            free_slots: BTreeSet::new(),
             counts: vec![0; member_count],
             resolutions: BTreeMap::new(),
         }
@@ -50,32 +57,45 @@ impl Reservations {
         self.next_serial += 1;
         self.serials.insert(key, self.next_serial);
         let deadline_ms = timestamp_ms + self.timeout_ms;
+        let slot = self.free_slots.pop_first().unwrap_or(self.open.len());
         self.open.insert(
             self.next_serial,
             Reservation {
                 payment,
                 key,
                 deadline_ms,
+                slot,
             },
         );
         true
     }
 
-    /// Ends one reservation whose deadline is before `timestamp_ms`.
-    pub fn expire_reservation(&mut self, timestamp_ms: u64) -> Option<PaymentRecord> {
-        let (&serial, first) = self.open.first_key_value()?;
-        (first.deadline_ms < timestamp_ms).then(|| self.end_reservation(serial, Verdict::TimedOut))
+    /// Ends the reservations whose deadline is before `timestamp_ms`, up to the limit of a block.
+    pub fn expire_reservations(&mut self, timestamp_ms: u64) -> Vec<PaymentRecord> {
+        let mut expired = Vec::from_iter(
+            (self.open.iter())
+                .take_while(|(_, reservation)| reservation.deadline_ms < timestamp_ms)
+                .map(|(&serial, reservation)| (reservation.slot, serial)),
+        );
+        expired.sort_unstable();
+        (expired.into_iter().take(MAX_BLOCK_TIMEOUTS))
+            .map(|(_, serial)| self.end_reservation(serial, Verdict::TimedOut))
+            .collect()
     }
 
-    /// Ends the reservation with `key`, if it is open and `signer` is its payee.
+    /// Ends the reservation with `key`, if it is open, `signer` is its payee and its deadline is not before
+    /// `timestamp_ms`.
     pub fn answer_reservation(
         &mut self,
         signer: u32,
         key: [u8; 16],
         verdict: Verdict,
+        timestamp_ms: u64,
     ) -> Option<PaymentRecord> {
         let serial = *self.serials.get(&key)?;
-        (self.open[&serial].payment.payee == signer).then(|| self.end_reservation(serial, verdict))
+        let reservation = &self.open[&serial];
+        (reservation.payment.payee == signer && reservation.deadline_ms >= timestamp_ms)
+            .then(|| self.end_reservation(serial, verdict))
     }
 
     /// Returns the resolutions since the last call, in the order of their reservations.
@@ -84,7 +104,10 @@ impl Reservations {
     }
 
     fn end_reservation(&mut self, serial: u64, verdict: Verdict) -> PaymentRecord {
-        let Reservation { payment, key, .. } = self.open.remove(&serial).expect("it is open");
+        let Reservation {
+            payment, key, slot, ..
+        } = self.open.remove(&serial).expect("it is open");
+        self.free_slots.insert(slot);
         self.serials.remove(&key);
         *self.edit_count(&payment) -= 1;
         self.resolutions.insert(serial, (payment, verdict));
