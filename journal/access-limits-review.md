@@ -1,6 +1,6 @@
 # Limits of access control that stay
 
-These were compared with the promises by reasoning. Only the named tests were run; they are expected to fail.
+These were compared with the promises by reasoning. Protocol version 3 has since [narrowed the two with tests](limits-that-others-can-exhaust.md).
 
 | Limit | Why it stays |
 |---|---|

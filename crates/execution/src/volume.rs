@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use vatrena_ledger::{Execution, Ledger};
-use vatrena_types::{AccountId, Genesis, Height, Operation, Outcome, Transaction};
+use vatrena_types::{AccountId, Approval, Genesis, Height, Operation, Outcome, Transaction};
 
 /// The payee must answer a reservation, so the payer's member pays for an answer of this size.
 const ANSWER_BYTES: u64 = 256;
@@ -49,6 +49,9 @@ impl VolumeMeter {
             let Some(index) = consumer.filter(|_| !outcome.is_duplicate()) else {
                 continue;
             };
+            if Approval::is_missing(transaction, outcome) {
+                continue;
+            }
             let signer = &ledger.get_accounts()[index as usize];
             if may_have_frozen_signer(transaction, outcome) && signer.status.is_frozen() {
                 self.frozen_signers.insert(signer.id, height);
@@ -196,6 +199,28 @@ mod tests {
             (vec![Outcome::NotReserved], [0, 0])
         );
         assert_eq!(fixture.execute_block(&[second]).1, [0, expected_bytes]);
+    }
+
+    #[test]
+    fn forged_approvals_are_not_the_volume_of_their_issuer() {
+        let mut fixture = Fixture::new();
+        let operation = Operation::SetSecondKey {
+            key: Some(derive_key("second").get_public_key()),
+        };
+        let sequences = 2..=2 + u64::from(vatrena_ledger::MAX_APPROVALS_PER_BLOCK);
+        let transactions = Vec::from_iter(sequences.map(|sequence| {
+            let unapproved = (fixture.network).sign_operation("issuer-eur", sequence, operation);
+            let body = *unapproved.get_body();
+            let forgery = Approval::sign_body(&body, &derive_key("thief")).unwrap();
+            let key = derive_key("issuer-eur");
+            Transaction::sign_body(body, forgery.to_string().as_bytes(), &key).unwrap()
+        }));
+        let executions = (fixture.ledger).execute_batch(&transactions, 2, &mut UsedIds::default());
+        assert_eq!(executions[0].outcome, Outcome::NotApproved);
+        assert_eq!(executions.last().unwrap().outcome, Outcome::MemberLimit);
+        let state = (&fixture.ledger, &fixture.network.genesis);
+        (fixture.meter).add_batch(state, Height(2), &transactions, &executions);
+        assert_eq!(fixture.meter.total_bytes.iter().sum::<u64>(), 0);
     }
 
     #[test]

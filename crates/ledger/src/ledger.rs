@@ -270,9 +270,9 @@ impl Ledger {
                     used_ids,
                     certified_outcome,
                 ),
-                None => check_approval(self, payer, transaction, timestamp_ms).and_then(|()| {
-                    operations::apply_operation(self, payer, transaction, timestamp_ms)
-                }),
+                None => check_approval(self, payer, transaction, timestamp_ms, used_ids).and_then(
+                    |()| operations::apply_operation(self, payer, transaction, timestamp_ms),
+                ),
             },
             false => Err(Outcome::Duplicate(used_fields)),
         };
@@ -434,7 +434,7 @@ impl Ledger {
         {
             Err(Outcome::DateOutOfRange)
         } else if uses_sequence
-            && !self.members.can_add_range(payer)
+            && !self.members.can_add_range(payer, &self.rules)
             && !sequences.is_adjacent(SequenceRange::from_transaction(transaction))
         {
             Err(Outcome::SequenceLimit)
@@ -446,7 +446,7 @@ impl Ledger {
     /// Returns whether the network lacks a directory, and `transaction` would take its member beyond the
     /// default limits. An old log must replay unchanged, so only admission can apply these.
     pub fn exceeds_default_limits(&self, payer: AccountIndex, transaction: &Transaction) -> bool {
-        (self.members).exceeds_default_limits(self.get_account(payer), transaction)
+        (self.members).exceeds_default_limits(self.get_account(payer), transaction, &self.rules)
     }
 
     fn consume_sequences(&mut self, payer: AccountIndex, range: SequenceRange) {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use vatrena_types::{
     AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, IndexedDirectory,
-    MemberRecord, Operation, Outcome, Role, RoutingId, SequenceRange, Transaction, ValidatorIndex,
-    decode,
+    MemberRecord, Operation, Outcome, Role, RoutingId, Rules, SequenceRange, Transaction,
+    ValidatorIndex, decode,
 };
 
 use crate::operations::{OperationResult, check_condition};
@@ -17,6 +17,9 @@ use crate::{AccountIndex, AccountState, Ledger};
 /// Every account may have this many sequence ranges. Its member has a pool of as many again for each
 /// of its `max_accounts`, from which any of its accounts takes further ones.
 pub const RANGES_PER_ACCOUNT: u32 = 4;
+/// From protocol version 3 on, an account with fewer ranges can also take one from a second pool of that size.
+/// To exhaust it, a third of `max_accounts` must each have this many.
+const MAX_RESERVE_RANGES: u32 = 16;
 pub const MAX_REVOKED_CREDENTIALS: usize = 16_384;
 
 /// The member whose record holds the directory.
@@ -81,7 +84,7 @@ impl Members {
 
     /// The few accounts of members and issuers are exempt, so administration always works.
     #[inline]
-    pub fn can_add_range(&self, account: &AccountState) -> bool {
+    pub fn can_add_range(&self, account: &AccountState, rules: &Rules) -> bool {
         let (Some(directory), Some(member)) = (self.get_directory(), account.get_member()) else {
             return true;
         };
@@ -89,6 +92,7 @@ impl Members {
             account,
             member,
             directory.members[usize::from(member)].max_accounts,
+            rules,
         )
     }
 
@@ -98,14 +102,22 @@ impl Members {
         account: &AccountState,
         member: ValidatorIndex,
         max_accounts: u32,
+        rules: &Rules,
     ) -> bool {
-        account.sequences.get_range_count() < RANGES_PER_ACCOUNT
-            || self.usages[member].pooled_range_count
-                < u64::from(max_accounts) * u64::from(RANGES_PER_ACCOUNT)
+        let range_count = account.sequences.get_range_count();
+        let has_reserve = rules.has_version_3() && range_count < MAX_RESERVE_RANGES;
+        let pool_size = u64::from(max_accounts) * u64::from(RANGES_PER_ACCOUNT);
+        range_count < RANGES_PER_ACCOUNT
+            || self.usages[member].pooled_range_count < pool_size * (1 + u64::from(has_reserve))
     }
 
     /// See [`Ledger::exceeds_default_limits`].
-    pub fn exceeds_default_limits(&self, payer: &AccountState, transaction: &Transaction) -> bool {
+    pub fn exceeds_default_limits(
+        &self,
+        payer: &AccountState,
+        transaction: &Transaction,
+        rules: &Rules,
+    ) -> bool {
         let body = transaction.get_body();
         let count_accounts = |member| self.usages[usize::from(member)].account_count;
         match (payer.role, body.operation) {
@@ -119,6 +131,7 @@ impl Members {
                         payer,
                         member,
                         count_accounts(member).max(DEFAULT_MAX_ACCOUNTS),
+                        rules,
                     )
                     && !payer
                         .sequences

@@ -1,13 +1,14 @@
-//! Verifies the approvals of issuers' second keys, which are the only signatures that execution checks.
+//! Verifies the approvals of issuers' second keys, which are the only signatures that the ledger checks.
 
 use std::collections::BTreeMap;
 
 use vatrena_types::{Approval, Outcome, Role, Transaction};
 
 use crate::operations::{OperationResult, check_condition};
-use crate::{AccountIndex, Ledger};
+use crate::{AccountIndex, Ledger, UsedIds};
 
 /// A verification costs as much as tens of payments, so without a limit one issuer could stall execution.
+/// It does not apply to an approval that names its key, which the ledger's caller verifies.
 pub const MAX_APPROVALS_PER_BLOCK: u32 = 16;
 
 /// By issuer: the timestamp of the last block with one of its approvals, and their count in that block.
@@ -21,6 +22,7 @@ pub(crate) fn check_approval(
     signer: AccountIndex,
     transaction: &Transaction,
     timestamp_ms: u64,
+    used_ids: &UsedIds,
 ) -> OperationResult {
     let (body, account) = (transaction.get_body(), ledger.get_account(signer));
     let Role::Issuer { .. } = account.role else {
@@ -29,6 +31,9 @@ pub(crate) fn check_approval(
     let Some(second_key) = body.operation.find_approver(&account.status) else {
         return Ok(());
     };
+    if ledger.rules.has_version_3() && used_ids.get_approver(transaction) == Some(second_key) {
+        return Ok(());
+    }
     let approval = Approval::read_transaction(transaction).ok_or(Outcome::NotApproved)?;
     let entry = ledger.approval_counts.entry(signer).or_default();
     let count = if entry.0 == timestamp_ms { entry.1 } else { 0 };

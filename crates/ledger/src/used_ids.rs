@@ -1,6 +1,6 @@
 //! The claims on payment ids that execution needs.
 
-use vatrena_types::{Day, IdDigest, IdMask, Operation, Rules, Transaction};
+use vatrena_types::{Day, Digest, IdDigest, IdMask, Operation, PublicKey, Rules, Transaction};
 
 /// What is known about all claims on one id that are in force.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct UsedIds {
     /// Without such a claim, execution skips the legacy digests. Under protocol version 2, that changes the
     /// outcome of a UETR that version 6 claims as text, so every replay must load the same claims together.
     has_legacy_claim: bool,
+    /// By transaction id: the key that has approved it.
+    approvers: foldhash::HashMap<Digest, PublicKey>,
 }
 
 impl UsedIds {
@@ -42,7 +44,17 @@ impl UsedIds {
         );
     }
 
+    /// Records a result of [`Approval::verify_named_key`](vatrena_types::Approval::verify_named_key).
+    pub fn add_approver(&mut self, transaction_id: Digest, key: PublicKey) {
+        self.approvers.insert(transaction_id, key);
+    }
+
+    pub(crate) fn get_approver(&self, transaction: &Transaction) -> Option<PublicKey> {
+        self.approvers.get(&transaction.get_id()).copied()
+    }
+
     pub fn clear_ids(&mut self) {
+        self.approvers.clear();
         self.claims.clear();
         self.has_legacy_claim = false;
     }

@@ -3,8 +3,8 @@
 use std::{fmt, str::FromStr};
 
 use crate::{
-    AccountStatus, DecodeError, MessageSigner, Operation, PaymentDetails, PublicKey, Signature,
-    SigningError, Transaction, TransactionBody, encode,
+    AccountStatus, DecodeError, MessageSigner, Operation, Outcome, PaymentDetails, PublicKey,
+    Signature, SigningError, Transaction, TransactionBody, encode,
 };
 
 const DOMAIN: &str = "vatrena/4/second-key";
@@ -46,11 +46,40 @@ impl Approval {
         Self::parse_remittance(transaction.get_remittance())
     }
 
+    /// Returns the remittance `approval:EXPIRES_AT_MS:SIGNATURE:KEY`, which protocol version 3 accepts. It can be
+    /// verified without the ledger, so a block takes any number of them.
+    pub fn format_with_key(&self, second_key: PublicKey) -> String {
+        format!("{self}:{second_key}")
+    }
+
+    /// Returns the key of a remittance from [`Self::format_with_key`], if that key has approved `transaction`.
+    #[inline]
+    pub fn verify_named_key(transaction: &Transaction) -> Option<PublicKey> {
+        let body = transaction.get_body();
+        if body.operation.get_currency().is_some() {
+            return None;
+        }
+        let (approval, key) = Self::parse_with_key(transaction.get_remittance())?;
+        (approval.verify_with_ids(body, transaction.get_details(), key)).then_some(key)
+    }
+
+    /// Returns whether `outcome` shows that no approval of `transaction` was verified, although it needs one.
+    /// The issuer's first key alone can cause that.
+    #[inline]
+    pub fn is_missing(transaction: &Transaction, outcome: Outcome) -> bool {
+        outcome == Outcome::NotApproved
+            || outcome == Outcome::MemberLimit && Self::read_transaction(transaction).is_some()
+    }
+
     /// Returns `remittance`, or no bytes if it is an approval of `operation`. That authorizes an
     /// instruction and is no part of it, so a repetition may have another.
     pub fn strip_remittance(operation: Operation, remittance: &[u8]) -> &[u8] {
         let is_payment = operation.get_currency().is_some();
-        match !is_payment && Self::parse_remittance(remittance).is_some() {
+        let is_approval = || {
+            Self::parse_remittance(remittance).is_some()
+                || Self::parse_with_key(remittance).is_some()
+        };
+        match !is_payment && is_approval() {
             true => &[],
             false => remittance,
         }
@@ -58,6 +87,13 @@ impl Approval {
 
     fn parse_remittance(remittance: &[u8]) -> Option<Self> {
         str::from_utf8(remittance).ok()?.parse().ok()
+    }
+
+    fn parse_with_key(remittance: &[u8]) -> Option<(Self, PublicKey)> {
+        let text = str::from_utf8(remittance).ok()?;
+        let (approval, key) = text.rsplit_once(':')?;
+        let (approval, key): (Self, _) = (approval.parse().ok()?, key.parse().ok()?);
+        (approval.format_with_key(key) == text).then_some((approval, key))
     }
 
     /// Returns whether `second_key` has approved `body`.

@@ -317,11 +317,15 @@ impl VolumeQuotas {
     ///
     /// A member may have recently added as much as `usable_disk_bytes` still is. So it takes about
     /// half of the free space at most, and the others can go on paying.
+    ///
+    /// A transaction that another bank has prompted may use only half of the burst and of `usable_disk_bytes`,
+    /// so that such transactions never block the member's own.
     pub fn find_exhaustion(
         &self,
         now: Duration,
         payer: Role,
         usable_disk_bytes: u64,
+        is_prompted: bool,
     ) -> Option<VolumeExhaustion> {
         let (quotas, genesis) = (self.quotas.lock(), self.genesis.read());
         // The ledger has a new issuer shortly before `enter_epoch` is called.
@@ -330,10 +334,16 @@ impl VolumeQuotas {
         }
         let quota = &quotas[genesis.get_volume_holder(payer)];
         let used_bytes = quota.recent_bytes + self.estimate_unconsumed_bytes(quota);
-        if used_bytes > (usable_disk_bytes / quota.share_divisor) as f64 {
+        let burst_bytes = quota.limiter.get_limit().get_burst_tokens();
+        let (share_divisor, reserved_bytes) = match is_prompted {
+            true => (2 * quota.share_divisor, burst_bytes / 2),
+            false => (quota.share_divisor, 0),
+        };
+        if used_bytes > (usable_disk_bytes / share_divisor) as f64 {
             Some(VolumeExhaustion::DiskShare)
         } else {
-            (!quota.limiter.has_tokens(now)).then_some(VolumeExhaustion::Rate)
+            (quota.limiter.get_available_tokens(now) <= reserved_bytes)
+                .then_some(VolumeExhaustion::Rate)
         }
     }
 }
@@ -417,7 +427,7 @@ mod tests {
             (11_999, VolumeExhaustion::DiskShare),
         ] {
             let exhaustions =
-                issuers.map(|issuer| quotas.find_exhaustion(SECOND, issuer, usable_bytes));
+                issuers.map(|issuer| quotas.find_exhaustion(SECOND, issuer, usable_bytes, false));
             assert_eq!(exhaustions, [Some(expected), None]);
         }
     }
@@ -458,15 +468,33 @@ mod tests {
             (4, 1_012_000, true, false),
         ] {
             quotas.record_totals(time_s * SECOND, &[total_bytes, 0], is_live);
-            let find_exhaustion = |payer| quotas.find_exhaustion(time_s * SECOND, payer, u64::MAX);
+            let find_exhaustion =
+                |payer| quotas.find_exhaustion(time_s * SECOND, payer, u64::MAX, false);
             assert_eq!(find_exhaustion(member).is_some(), is_exhausted);
             assert_eq!(find_exhaustion(issuer), None);
         }
         quotas.record_totals(4 * SECOND, &list_totals(1_012_000, &[20_000]), true);
         assert_eq!(
-            quotas.find_exhaustion(4 * SECOND, issuer, u64::MAX),
+            quotas.find_exhaustion(4 * SECOND, issuer, u64::MAX, false),
             Some(VolumeExhaustion::Rate)
         );
+    }
+
+    #[test]
+    fn prompted_transactions_leave_a_part_of_each_quota_to_the_members_own() {
+        let quotas = VolumeQuotas::new(create_genesis(1).into(), 1_000);
+        let member = ValidatorIndex(0);
+        let list_exhaustions = |now, usable_bytes| {
+            [true, false].map(|is_prompted| {
+                quotas.find_exhaustion(now, Role::Member { member }, usable_bytes, is_prompted)
+            })
+        };
+        quotas.record_totals(SECOND, &[6_000], true);
+        let expected = [Some(VolumeExhaustion::Rate), None];
+        assert_eq!(list_exhaustions(SECOND, u64::MAX), expected);
+        assert_eq!(list_exhaustions(3 * SECOND, 12_000), [None, None]);
+        let expected = [Some(VolumeExhaustion::DiskShare), None];
+        assert_eq!(list_exhaustions(3 * SECOND, 11_000), expected);
     }
 
     #[test]
@@ -493,7 +521,7 @@ mod tests {
         assert_eq!(usable_bytes, 79_600);
         assert!(!quotas.exceeds_unconsumed_share(heavy, false, usable_bytes));
         let (payer, mut paid_bytes) = (Role::Member { member: heavy }, 0);
-        while (quotas.find_exhaustion(Duration::ZERO, payer, usable_bytes)).is_none() {
+        while (quotas.find_exhaustion(Duration::ZERO, payer, usable_bytes, false)).is_none() {
             (paid_bytes, usable_bytes) = (paid_bytes + 100, usable_bytes - 100);
             quotas.record_totals(Duration::ZERO, &[paid_bytes], true);
         }
@@ -510,7 +538,7 @@ mod tests {
             [0, 1].map(|index| {
                 let member = ValidatorIndex(index);
                 let exhaustion =
-                    quotas.find_exhaustion(SECOND, Role::Member { member }, usable_bytes);
+                    quotas.find_exhaustion(SECOND, Role::Member { member }, usable_bytes, false);
                 exhaustion.is_some()
             })
         };
@@ -531,7 +559,7 @@ mod tests {
         });
         let (mut now, mut used_bytes) = (SECOND, 0);
         while quotas
-            .find_exhaustion(now, heavy, 100_000 - used_bytes)
+            .find_exhaustion(now, heavy, 100_000 - used_bytes, false)
             .is_none()
         {
             (now, used_bytes) = (now + SECOND, used_bytes + 1_000);
@@ -539,12 +567,12 @@ mod tests {
         }
         assert_eq!(used_bytes, 51_000);
         assert_eq!(
-            quotas.find_exhaustion(now, heavy, 49_000),
+            quotas.find_exhaustion(now, heavy, 49_000, false),
             Some(VolumeExhaustion::DiskShare)
         );
-        assert_eq!(quotas.find_exhaustion(now, light, 49_000), None);
+        assert_eq!(quotas.find_exhaustion(now, light, 49_000, false), None);
         now += DISK_USAGE_LIFETIME;
         quotas.record_totals(now, &[used_bytes, 100, 0], true);
-        assert_eq!(quotas.find_exhaustion(now, heavy, 49_000), None);
+        assert_eq!(quotas.find_exhaustion(now, heavy, 49_000, false), None);
     }
 }

@@ -129,7 +129,7 @@ impl Screener {
                         .filter(|_| is_unverified)
                 } else {
                     (disk_shortage.as_ref().map(refuse_over_quota))
-                        .or_else(|| find_exhaustion(api, principal, forecast, now))
+                        .or_else(|| find_exhaustion(api, principal, transaction, forecast, now))
                 };
                 verdicts.push(match refusal {
                     Some(refusal)
@@ -192,6 +192,7 @@ impl Screener {
 fn find_exhaustion(
     api: &ApiState,
     principal: &Principal,
+    transaction: &Transaction,
     forecast: Forecast,
     now: Duration,
 ) -> Option<Refusal> {
@@ -223,10 +224,17 @@ fn find_exhaustion(
         ));
     }
     let usable_bytes = api.disk_shortage.get_usable_bytes();
+    let is_prompted = matches!(
+        transaction.get_body().operation,
+        Operation::Return { .. } | Operation::RefuseRecall { .. }
+    );
     if let Forecast::Authorized { payer, .. } | Forecast::Renewal { payer } = forecast
-        && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
+        && let Some(exhaustion) =
+            api.volume_quotas
+                .find_exhaustion(now, payer, usable_bytes, is_prompted)
     {
         return Some(refuse_over_quota(match exhaustion {
+            _ if is_prompted => "the payer's member exceeds the part of member_quota_mib_s, or of its share of the disk, that returns and refusals of recalls may use".to_owned(),
             VolumeExhaustion::Rate => format!(
                 "the payer's member exceeds member_quota_mib_s, which is {}",
                 match payer {

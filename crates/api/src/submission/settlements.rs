@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::time::Instant;
 use vatrena_proto::{CertificateKind, Settlement, submit_response::Event};
-use vatrena_types::{Height, Outcome, SettlementReceipt, Transaction, encode};
+use vatrena_types::{Approval, Height, Outcome, SettlementReceipt, Transaction, encode};
 
 use crate::{
     access::{principal::Principal, quota::Charge},
@@ -176,6 +176,7 @@ fn charge_outcome(
     let size_bytes = transaction.get_bytes().len();
     let is_volume = outcome.consumes_sequence()
         && !outcome.is_duplicate()
+        && !Approval::is_missing(transaction, outcome)
         && !api
             .settlements
             .has_frozen_signer(transaction, outcome, height);
@@ -192,8 +193,7 @@ fn charge_outcome(
         {
             return;
         }
-        // Without its approval, an issuer's transaction is not authorized.
-        _ if !is_volume || outcome == Outcome::NotApproved => Charge::Failure(size_bytes),
+        _ if !is_volume => Charge::Failure(size_bytes),
         (Outcome::Settled | Outcome::Reserved, false) => Charge::SettledCredit(size_bytes),
         _ => return,
     };

@@ -116,9 +116,13 @@ pub async fn send_or_approve_with_id(
             }
         }
     }
-    let remittance = approval
-        .map(|approval| approval.to_string())
-        .unwrap_or_default();
+    let named_key = (operation.find_approver(&account.status))
+        .filter(|_| session.genesis.get_rules().has_version_3());
+    let remittance = match (approval, named_key) {
+        (Some(approval), Some(key)) => approval.format_with_key(key),
+        (Some(approval), None) => approval.to_string(),
+        (None, _) => String::new(),
+    };
     instruction.remittance = remittance.as_bytes();
     if details.is_none() {
         return send_and_report(session, arguments, instruction, &key).await;

@@ -22,8 +22,12 @@ struct OldNetwork {
 
 impl OldNetwork {
     fn new() -> Self {
+        Self::with_genesis_version(1)
+    }
+
+    fn with_genesis_version(version: u32) -> Self {
         let mut genesis = TestNetwork::new(4).genesis;
-        genesis.version = 1;
+        genesis.version = version;
         for validator in &mut genesis.validators {
             validator.admin_key = derive_public_key(validator.name.as_str());
         }
@@ -370,26 +374,21 @@ fn a_network_without_a_directory_reports_what_exceeds_the_default_limits() {
     assert!(!exceeds_limits(&network, "member-0", 9, opening));
 }
 
-/// Open bug: see `journal/access-limits-review.md`.
 #[test]
-#[should_panic(expected = "another customer has taken all ranges of the pool")]
 fn one_customer_leaves_a_part_of_the_pool_to_the_others() {
-    let mut network = OldNetwork::new();
+    let mut network = OldNetwork::with_genesis_version(vatrena_types::GENESIS_VERSION);
     network.adopt_profiles(vec![MemberProfile {
-        max_accounts: 2,
+        max_accounts: 6,
         ..create_profile("member-0", &[], &[])
     }]);
-    for name in ["alice", "bob"] {
+    let range_counts = ["alice", "bob", "carol", "dave"].map(|name| {
         assert_eq!(network.open_account("member-0", name), Settled);
         for index in 1..100 {
             network.use_sequence(name, 3 * index);
         }
-    }
-    let range_count = get_account(&network.ledger, "bob")
-        .sequences
-        .get_range_count();
-    assert!(
-        range_count > RANGES_PER_ACCOUNT,
-        "another customer has taken all ranges of the pool"
-    );
+        let account = get_account(&network.ledger, name);
+        account.sequences.get_range_count()
+    });
+    // Each pool has 24 ranges, and the second one gives an account at most 12.
+    assert_eq!(range_counts, [4 + 24, 4 + 12, 4 + 12, 4]);
 }

@@ -25,6 +25,12 @@ fn sign_approval(body: &TransactionBody, label: &str) -> String {
         .to_string()
 }
 
+/// Returns an approval by the key `signer` that names the key `named`.
+fn sign_named_approval(body: &TransactionBody, signer: &str, named: &str) -> String {
+    let approval = Approval::sign_body(body, &derive_key(signer)).unwrap();
+    approval.format_with_key(derive_key(named).get_public_key())
+}
+
 fn execute_body(ledger: &mut Ledger, body: TransactionBody, remittance: &str) -> Outcome {
     // One block per sequence.
     execute_in_block(ledger, body, remittance, body.sequence)
@@ -37,8 +43,12 @@ fn execute_in_block(
     timestamp_ms: u64,
 ) -> Outcome {
     let transaction = Transaction::sign_body(body, remittance.as_bytes(), &SIGNING_KEY).unwrap();
+    let mut used_ids = UsedIds::default();
+    if let Some(key) = Approval::verify_named_key(&transaction) {
+        used_ids.add_approver(transaction.get_id(), key);
+    }
     ledger
-        .execute_transaction(&transaction, timestamp_ms, &mut UsedIds::default())
+        .execute_transaction(&transaction, timestamp_ms, &mut used_ids)
         .outcome
 }
 
@@ -231,7 +241,8 @@ fn assert_issue_settles_after(stolen: impl Iterator<Item = TransactionBody>) {
         assert_ne!(outcome, Outcome::Settled);
     }
     let issue = create_body(ISSUER, 1, create_issue(5));
-    let outcome = execute_in_block(&mut ledger, issue, &sign_approval(&issue, "first"), 1);
+    let approval = sign_named_approval(&issue, "first", "first");
+    let outcome = execute_in_block(&mut ledger, issue, &approval, 1);
     assert_eq!(
         outcome,
         Outcome::Settled,
@@ -239,9 +250,27 @@ fn assert_issue_settles_after(stolen: impl Iterator<Item = TransactionBody>) {
     );
 }
 
-/// Open bug: see `journal/access-limits-review.md`.
 #[test]
-#[should_panic(expected = "the first key alone has blocked an approved issue")]
+fn approval_that_names_a_key_needs_that_signature_and_version_3() {
+    for (genesis_version, signer, named, expected) in [
+        (6, "first", "first", Outcome::Settled),
+        (6, "thief", "first", Outcome::NotApproved),
+        (6, "thief", "thief", Outcome::NotApproved),
+        (6, "first", "thief", Outcome::NotApproved),
+        (5, "first", "first", Outcome::NotApproved),
+    ] {
+        let mut genesis = create_genesis();
+        genesis.version = genesis_version;
+        let mut ledger = Ledger::create_genesis(&genesis, None).unwrap();
+        let body = create_body(ISSUER, 0, create_key_change(Some("first")));
+        let approval = sign_named_approval(&body, signer, named);
+        assert_eq!(execute_body(&mut ledger, body, &approval), expected);
+        let stripped = Approval::strip_remittance(body.operation, approval.as_bytes());
+        assert!(stripped.is_empty());
+    }
+}
+
+#[test]
 fn forged_approvals_do_not_exhaust_the_limit_of_a_block() {
     let sequences = 2..2 + u64::from(vatrena_ledger::MAX_APPROVALS_PER_BLOCK);
     assert_issue_settles_after(
@@ -249,7 +278,7 @@ fn forged_approvals_do_not_exhaust_the_limit_of_a_block() {
     );
 }
 
-/// Open bug: see `journal/access-limits-review.md`.
+/// Open bug: see `journal/limits-that-others-can-exhaust.md`.
 #[test]
 #[should_panic(expected = "the first key alone has blocked an approved issue")]
 fn forged_approval_does_not_consume_the_sequence_of_a_valid_one() {
