@@ -13,3 +13,5 @@
 **Tests.** `the_reuse_of_an_added_id_does_not_mark_a_later_use_of_the_original_id` in `crates/cli/tests/payment_cases/reused_ids.rs`, and `test_the_reuse_of_an_added_id_does_not_mark_a_later_transfer` in Python. `the_reuse_of_an_original_and_an_added_id_does_not_hide_their_payment` is expected to fail.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `test_the_reuse_of_an_added_id_does_not_mark_a_later_transfer`, in 5eb76d6a; `the_reuse_of_an_added_id_does_not_mark_a_later_use_of_the_original_id`, `the_reuse_of_an_original_and_an_added_id_does_not_hide_their_payment`, in 8dd6f8ff.

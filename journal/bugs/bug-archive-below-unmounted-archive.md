@@ -11,3 +11,5 @@ Found by a model that wrote none of the code.
 **Test.** `every_directory_that_the_next_mount_would_hide_is_refused` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** If the mount point itself is missing, other directories of its parent's file system are refused too, until it is created again.
+
+**Deleted or renamed since.** `every_directory_that_the_next_mount_would_hide_is_refused`, in 07e753a1.

@@ -11,3 +11,5 @@
 **Tests.** `the_monitor_probes_a_first_archive_above_a_missing_segment` and `the_monitor_probes_the_archives_above_and_below_a_skipped_segment` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** For about 3 s after a segment is created or archived, each check lists the directory, and calls `readlink` for the segments from the oldest local one on.
+
+**Deleted or renamed since.** `the_monitor_probes_a_first_archive_above_a_missing_segment`, `the_monitor_probes_the_archives_above_and_below_a_skipped_segment`, in 07e753a1.

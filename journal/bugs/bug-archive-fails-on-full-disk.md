@@ -11,3 +11,5 @@
 **Tests.** `a_link_on_a_full_disk_takes_the_space_of_the_reserve` in `crates/storage/src/archive.rs`. It simulates the full disk; the fix was also checked on a mounted ext4 image.
 
 **Cost.** 192 KiB per node. A disk that filled under an earlier version has no reserve; deleting `data/scan` frees a few blocks.
+
+**Deleted or renamed since.** `a_link_on_a_full_disk_takes_the_space_of_the_reserve`, in 07e753a1.

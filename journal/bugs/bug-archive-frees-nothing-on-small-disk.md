@@ -11,3 +11,5 @@
 **Tests.** `segments_become_archivable_before_a_small_disk_is_full` in `crates/cli/tests/storage.rs`.
 
 **Cost.** Up to three snapshots per segment on a nearly full disk. Their heights differ from the peers', so a state transfer may have fewer sources.
+
+**Deleted or renamed since.** `segments_become_archivable_before_a_small_disk_is_full`, in 222d7767.

@@ -11,3 +11,5 @@
 **Tests.** `an_archive_that_opens_but_fails_every_read_is_unavailable` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** Up to three more reads per failed read, and one read per segment that the status check samples. An archived file with no readable page is reported as unavailable, and is fetched again only after it is deleted.
+
+**Deleted or renamed since.** `an_archive_that_opens_but_fails_every_read_is_unavailable`, in 07e753a1.

@@ -11,3 +11,5 @@
 **Tests.** `concurrent_copies_of_equal_segments_are_complete` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** One listing of the archive directory per run.
+
+**Deleted or renamed since.** `concurrent_copies_of_equal_segments_are_complete`, in 222d7767.

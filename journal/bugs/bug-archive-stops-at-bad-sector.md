@@ -11,3 +11,5 @@
 **Tests.** `a_segment_with_a_bad_sector_does_not_stop_the_later_ones` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** That segment stays until the operator moves it away.
+
+**Deleted or renamed since.** `a_segment_with_a_bad_sector_does_not_stop_the_later_ones`, in 222d7767.

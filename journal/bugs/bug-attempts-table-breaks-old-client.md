@@ -11,3 +11,5 @@
 **Tests.** `state_file_has_only_the_fields_of_version_0_4_0`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `state_file_has_only_the_fields_of_version_0_4_0`, in 658abfb4.

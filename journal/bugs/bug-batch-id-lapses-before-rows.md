@@ -11,3 +11,5 @@
 **Tests.** `a_batch_id_outlasts_the_rows_that_a_late_rerun_has_paid` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A batch id is free again after twice the retention.
+
+**Deleted or renamed since.** `a_batch_id_outlasts_the_rows_that_a_late_rerun_has_paid`, in 8dd6f8ff.

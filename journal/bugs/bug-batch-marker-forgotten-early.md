@@ -11,3 +11,5 @@
 **Test.** `a_batch_withholds_its_version_with_ids_after_an_earlier_marker_is_forgotten` in `crates/cli/tests/payment_cases`.
 
 **Cost.** With retention, those reads for each payer, and one transaction for each payer and day with a batch. A batch of version 0.4.0 has only the first marker.
+
+**Deleted or renamed since.** `a_batch_withholds_its_version_with_ids_after_an_earlier_marker_is_forgotten`, in 8dd6f8ff.

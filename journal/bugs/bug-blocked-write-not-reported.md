@@ -11,3 +11,5 @@
 **Test.** `a_write_that_blocks_is_listed_as_open` in `crates/storage/src/segment.rs`.
 
 **Cost.** One allocation and two short locks per append.
+
+**Deleted or renamed since.** `a_write_that_blocks_is_listed_as_open`, in 4b3f2d8e.

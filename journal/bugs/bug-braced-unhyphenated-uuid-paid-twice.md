@@ -11,3 +11,5 @@
 **Tests.** `a_uuid_of_32_digits_in_braces_is_not_paid_again_as_a_uetr` in `crates/cli/tests/payment_cases`, and the Python test of that name.
 
 **Cost.** The reads and the reservation of any other UUID.
+
+**Deleted or renamed since.** `a_uuid_of_32_digits_in_braces_is_not_paid_again_as_a_uetr`, in 8dd6f8ff.

@@ -11,3 +11,5 @@ The simulator's bound follows, and its progress check again allows nothing extra
 **Tests.** `f_silent_leaders_in_a_row_each_stay_within_the_bound_of_a_term`, `allowance_exceeds_delta_only_after_f_further_replacements`.
 
 **Cost.** If a needed validator's disk is too slow for h = Δ, and Byzantine validators blame every leader, commits resume up to f terms later than before: about a minute for n = 64.
+
+**Deleted or renamed since.** `allowance_exceeds_delta_only_after_f_further_replacements`, in b954763e.

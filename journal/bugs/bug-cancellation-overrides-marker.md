@@ -13,3 +13,5 @@
 **Tests.** `the_cancellation_of_another_payment_does_not_reject_a_marked_transfer` in `crates/cli/tests/payment_cases/reused_ids.rs`. `the_cancellation_of_another_payment_does_not_expire_a_transfer_with_a_lapsed_marker` is expected to fail.
 
 **Cost.** With retention, one more read for each id of a cancelled row.
+
+**Deleted or renamed since.** `the_cancellation_of_another_payment_does_not_expire_a_transfer_with_a_lapsed_marker`, `the_cancellation_of_another_payment_does_not_reject_a_marked_transfer`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `cancellation_of_an_added_id_does_not_hide_the_settled_payment` in `crates/cli/tests/attempts.rs` and in Python's `test_cancellation.py`.
 
 **Cost.** One more lookup in that case. A repetition with only the cancelled id is unknown.
+
+**Deleted or renamed since.** `cancellation_of_an_added_id_does_not_hide_the_settled_payment`, in 658abfb4.

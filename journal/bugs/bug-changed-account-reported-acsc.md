@@ -11,3 +11,5 @@
 **Test.** `a_resending_with_another_account_is_not_settled` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A paid row whose account name has become invalid is withheld in a rerun.
+
+**Deleted or renamed since.** `a_resending_with_another_account_is_not_settled`, in 8dd6f8ff.

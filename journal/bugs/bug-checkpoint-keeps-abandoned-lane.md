@@ -11,3 +11,5 @@
 **Test.** `recovery_discards_the_lane_of_an_abandoned_member`, in `crates/cli/tests/epoch_recovery/forks.rs`, fails with the former step.
 
 **Cost.** One rebuild of the batch index on each node, with its archive mounted.
+
+**Deleted or renamed since.** `recovery_discards_the_lane_of_an_abandoned_member`, in 5ee3083d.

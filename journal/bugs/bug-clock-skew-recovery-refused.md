@@ -14,3 +14,5 @@
 The former expected failure demanded that the node serves reads, which would break S5. `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads` asserts the opposite.
 
 **Cost.** Until the change, a node or a client whose clock is ahead of the leader's by more than the age limit still refuses reads, so the commands run on the host with the slowest clock.
+
+**Deleted or renamed since.** `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads`, in 990426f5.

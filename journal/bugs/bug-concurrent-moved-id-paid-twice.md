@@ -16,3 +16,5 @@ Reading the markers of attempts was rejected: they name no transfer, CSV files h
 Each records what a real run writes before its payment, and replays that on a second network.
 
 **Cost.** One transaction for each `TxId` and `payment_id`.
+
+**Deleted or renamed since.** `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_payment_id`, `an_instruction_id_is_not_paid_while_an_attempt_has_it_as_its_transaction_id`, in 8dd6f8ff.

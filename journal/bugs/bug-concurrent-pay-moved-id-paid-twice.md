@@ -38,3 +38,5 @@ A client could resolve the first two. The third follows from consuming the UETR,
 **Possible fix.** Every payment with a UUID in any field would reserve a claim that is derived from the UUID, the payee and the amount. That adds a transaction to each row with a UETR, and a commit to `pay --uetr`. Unlike in the second attempt, all spellings must share the claim, and a rejection must release it, in both commands and in Python. That was not attempted.
 
 **Test.** `a_uetr_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference` in `crates/cli/tests/payment_cases` is expected to fail.
+
+**Deleted or renamed since.** `a_uetr_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference`, `an_instruction_id_is_not_paid_while_an_attempt_of_pay_has_it_as_its_reference`, in 8dd6f8ff; `test_a_file_that_runs_before_a_submission_of_send_payment_is_not_paid_too`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Test.** `a_row_that_a_concurrent_run_pays_and_marks_is_settled` in `crates/cli/tests/payment_cases`.
 
 **Cost.** One more lookup of the ids of a row that a marker withholds.
+
+**Deleted or renamed since.** `a_row_that_a_concurrent_run_pays_and_marks_is_settled`, in 8dd6f8ff.

@@ -14,3 +14,5 @@ That left a version with the UUID as its `TxId`, which took the UETR while anoth
 `a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_holder` covers the second case.
 
 **Cost.** One more read for each UUID that a row reserves.
+
+**Deleted or renamed since.** `a_version_with_the_instruction_id_as_its_transaction_id_does_not_block_the_holder`, `a_withheld_version_leaves_the_uetr_to_the_unsent_holder_of_its_instruction_id`, `one_of_two_versions_with_a_uuid_as_instruction_id_is_paid`, in 8dd6f8ff.

@@ -11,3 +11,5 @@ Found by a model that wrote none of the code, in the unreleased 0.5.0.
 **Test.** `confirmed_log_belongs_to_the_user_of_the_node` in `crates/cli/tests/epoch_recovery`. It shows the bug only when root runs it.
 
 **Cost.** Any user but root and the node's is refused.
+
+**Deleted or renamed since.** `confirmed_log_belongs_to_the_user_of_the_node`, in 5ee3083d.

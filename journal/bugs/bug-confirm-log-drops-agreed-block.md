@@ -11,3 +11,5 @@ Found by a model that wrote none of the code, in the unreleased 0.5.0.
 **Test.** `nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block` in `crates/cli/tests/epoch_recovery`.
 
 **Cost.** One option, and a second stop of lagging nodes. The command cannot know the agreed block: it trusts the hash that it is given.
+
+**Deleted or renamed since.** `nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block`, in 5ee3083d.

@@ -21,3 +21,5 @@ Two others cover a node that has rejoined, and a repeated confirmation. They com
 **Cost.** The agreed value is longer. If a node with such a lock is started or copied between steps 3 and 4, step 3 must be repeated.
 
 **Limits.** The command trusts the time as it trusts the hash: it cannot check that every node was stopped then. It compares two hosts' clocks, so a node's clock must not be behind the other by more than the time from step 3 to its vote.
+
+**Deleted or renamed since.** `confirmation_is_refused_after_a_node_has_run_with_an_old_lock`, `confirmation_is_refused_after_an_unconfirmed_node_has_voted`, `evidence_of_a_fork_does_not_permit_dropping_a_new_lock`, in 5ee3083d.

@@ -13,3 +13,5 @@
 As an expected failure it ran step 3 before the node voted, and so asked for the confirmation that forks. It now requires a refusal of that one, and runs step 3 again.
 
 **Cost.** That of the other fix.
+
+**Deleted or renamed since.** `first_confirmation_is_accepted_after_a_node_has_lost_only_its_headers`, in 5ee3083d.

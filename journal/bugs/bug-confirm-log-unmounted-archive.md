@@ -11,3 +11,5 @@
 **Test.** `boundary_in_an_unmounted_archive_is_not_taken_for_unreached` in `crates/cli/tests/epoch_recovery/forks.rs`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `boundary_in_an_unmounted_archive_is_not_taken_for_unreached`, in 5ee3083d.

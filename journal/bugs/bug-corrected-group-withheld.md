@@ -13,3 +13,5 @@
 **Fix.** None was attempted. 30a563e stays, since it ends five double payments. A row with new ids is paid.
 
 **Test.** The expected failure `a_corrected_group_is_paid_although_it_keeps_its_repetition` in `crates/cli/tests/payment_cases/row_groups.rs` covers the first.
+
+**Deleted or renamed since.** `a_corrected_group_is_paid_although_it_keeps_its_repetition`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `an_id_that_starts_with_a_currency_code_is_no_amount` in `crates/payment-file/tests/csv.rs`.
 
 **Cost.** In a row that omits its id, an unquoted `EUR12345678,50` is read as an id and 50, as in 0.4.0.
+
+**Deleted or renamed since.** `an_id_that_starts_with_a_currency_code_is_no_amount`, in 835bdc38.

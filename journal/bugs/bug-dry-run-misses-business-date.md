@@ -11,3 +11,5 @@
 **Test.** `a_dry_run_requires_the_business_date_of_a_batch_id_with_unsent_rows` in `crates/cli/tests/payment_cases/retention.rs`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `a_dry_run_requires_the_business_date_of_a_batch_id_with_unsent_rows`, in 8dd6f8ff.

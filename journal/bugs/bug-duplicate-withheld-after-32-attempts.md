@@ -11,3 +11,5 @@
 **Tests.** `a_duplicate_is_rejected_after_any_number_of_attempts` in `crates/cli/tests/payment_cases`.
 
 **Cost.** That of the linked fix.
+
+**Deleted or renamed since.** `a_duplicate_is_rejected_after_any_number_of_attempts`, in 8dd6f8ff.

@@ -9,3 +9,5 @@
 **Fix.** [The rule for groups](bug-repetition-links-two-first-rows.md) also links rows by their `InstrId`.
 
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `a_row_before_a_settled_one_with_its_instruction_id_is_withheld`.
+
+**Deleted or renamed since.** `a_row_before_a_settled_one_with_its_instruction_id_is_withheld`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `recovery_keeps_the_batches_of_a_node_with_an_evidence_file` and `recovery_keeps_the_batches_of_a_node_with_an_evidence_file_whose_confirmation_fails`, in `crates/cli/tests/epoch_recovery/forks.rs`, fail with the former step. They create an empty evidence file instead of a fork.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `recovery_keeps_the_batches_of_a_node_with_an_evidence_file`, `recovery_keeps_the_batches_of_a_node_with_an_evidence_file_whose_confirmation_fails`, in 5ee3083d.

@@ -11,3 +11,5 @@
 **Test.** `client_with_a_fast_clock_does_not_end_the_run_of_sequences_of_another`, seen to fail without the fix.
 
 **Cost.** A command that cannot create its token deletes no stale ones.
+
+**Deleted or renamed since.** `client_with_a_fast_clock_does_not_end_the_run_of_sequences_of_another`, in 658abfb4.

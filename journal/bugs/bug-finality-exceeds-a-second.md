@@ -14,3 +14,5 @@ The defects among these delays are fixed: [doubled timeouts](bug-byzantine-leade
 Three have no deterministic test. With exactly q validators up, [every hop waits for the slowest](../bare-quorum.md); the simulator's noisy hosts stay below a second at n = 32.
 The rest of the pause at a change is the restart of the node's machines and their replay, which neither harness runs.
 `tight-links` has [exceeded its longest wait](../earlier-figures.md#the-figures-in-the-manual-of-050) of 1.5 s under `false_ack`, `free_ride`, `silent` and `withhold_body`. The simulator has no `free_ride`; under the others, 16 validators stayed below 1.1 s in three seeds each.
+
+**Deleted or renamed since.** `first_block_of_an_epoch_takes_under_a_second_while_one_validator_is_down`, in f6406047.

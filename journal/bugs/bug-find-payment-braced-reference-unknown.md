@@ -11,3 +11,5 @@
 **Tests.** `test_the_reservation_of_its_uetr_does_not_hide_a_settled_reference` in `clients/python/tests/test_instruction_ids.py`.
 
 **Cost.** One more read in that case.
+
+**Deleted or renamed since.** `test_the_reservation_of_its_uetr_does_not_hide_a_settled_reference`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_uetr_that_is_reserved_for_an_instruction_id_is_not_unused` in `clients/python/tests/test_instruction_ids.py`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `test_a_uetr_that_is_reserved_for_an_instruction_id_is_not_unused`, in 5eb76d6a.

@@ -15,3 +15,5 @@
 **Cost.** If a shared archive loses every file of one node, with their [markers](bug-shared-archive-only-file-unrepaired.md), that node fetches them only after its operator deletes the links, as with an archive of its own. A failed read takes three `readlink` calls per foreign file that it lists.
 
 **Limits.** The first run of a node still writes below the mount point: nothing distinguishes that from a new, empty directory. A node copied with `cp -RL` has segments equal to its origin's, whose copies have the same names, so its first run can still mislead the origin. That case is open: `the_files_of_a_copied_node_do_not_show_that_an_archive_is_mounted` is expected to fail.
+
+**Deleted or renamed since.** `nothing_is_written_below_a_mount_point`, in 222d7767; `only_a_file_of_the_same_node_shows_that_an_archive_is_mounted`, `the_files_of_a_copied_node_do_not_show_that_an_archive_is_mounted`, in 07e753a1.

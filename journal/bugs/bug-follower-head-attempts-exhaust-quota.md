@@ -14,3 +14,5 @@ The test shows the exhaustion in one collector; the finder's network was not ins
 **Tests.** `head_attempts_of_a_follower_leave_capacity_for_its_absences` and `attempts_with_one_nonce_are_bounded_and_release_their_slots` in `crates/replica/src/assertions/tests.rs`.
 
 **Cost.** A follower can keep 10,240 rounds open at its upstream instead of 1,024, and so take half of that node's capacity at a witness instead of a quarter.
+
+**Deleted or renamed since.** `attempts_with_one_nonce_are_bounded_and_release_their_slots`, `head_attempts_of_a_follower_leave_capacity_for_its_absences`, in 990426f5.

@@ -24,3 +24,5 @@ A validator that is not current also refuses payments, so the same rule would st
 The expected failure is `validator_is_not_current_behind_a_detached_peer_while_the_log_is_dated_ahead`.
 
 **Closed** in 0.6.0 by [the head proof](../freshness-lease.md).
+
+**Deleted or renamed since.** `block_that_arrives_at_its_timestamp_is_as_old_as_the_last_proven_head`, in 990426f5.

@@ -11,3 +11,5 @@
 **Tests.** `an_id_that_a_frozen_payer_added_is_not_rejected` in `crates/cli/tests/payment_cases`, and the enumeration with frozen payers.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `an_id_that_a_frozen_payer_added_is_not_rejected`, in 8dd6f8ff.

@@ -20,3 +20,5 @@ Python's `test_new_client_refuses_a_superseded_balance` and `test_replayed_head_
 
 **Cost.** A call and a bulk round trip more per read, and under load the wait for a checkpoint. Each validator signs once per attempt. Those reads fail as soon as the node reaches no quorum, instead of 5 to 7 s later,
 and are as slow as the q-th fastest bulk link and execution. `pay` reads its payer without the proof, and heads have their own permits, so a payment waits for neither. Clients of 0.5.0 need nodes of 0.5.0; earlier clients keep working, without the guarantee.
+
+**Deleted or renamed since.** `head_is_signed_only_from_the_height_at_which_its_nonce_arrived`, in 990426f5.

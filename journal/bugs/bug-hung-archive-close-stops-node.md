@@ -11,3 +11,5 @@
 **Test.** `closes_only_an_archived_file_on_another_thread` in `crates/storage/src/cached_file.rs`. It checks which thread closes the file, and mounts no file system.
 
 **Cost.** One short-lived thread per closed archived file. If that thread cannot be spawned, the descriptor leaks.
+
+**Deleted or renamed since.** `closes_only_an_archived_file_on_another_thread`, in 07e753a1.

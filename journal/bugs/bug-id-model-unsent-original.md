@@ -11,3 +11,5 @@
 **Tests.** `no_rejected_row_is_paid_after_a_withheld_version` in `crates/cli/tests/payment_cases`.
 
 **Cost.** That of the linked fix.
+
+**Deleted or renamed since.** `no_rejected_row_is_paid_after_a_withheld_version`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_batch_with_an_ignored_title_stays_settled_when_its_empty_column_is_ignored` in `crates/cli/tests/payment_cases/titles.rs`.
 
 **Cost.** With that option, more headings count toward the limit of eight.
+
+**Deleted or renamed since.** `a_batch_with_an_ignored_title_stays_settled_when_its_empty_column_is_ignored`, in 4c2a55dd.

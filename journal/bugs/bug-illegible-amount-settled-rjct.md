@@ -9,3 +9,5 @@
 **Fix.** The reader keeps the other fields, and [the rule for all rejections](bug-marked-attempt-reported-rjct.md) applies, with the cost that is stated there.
 
 **Test.** `an_illegible_field_does_not_reject_a_settled_transaction` in `crates/cli/tests/payment_cases`.
+
+**Deleted or renamed since.** `an_illegible_field_does_not_reject_a_settled_transaction`, in 8dd6f8ff.

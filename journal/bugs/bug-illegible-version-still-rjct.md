@@ -11,3 +11,5 @@
 **Tests.** `an_illegible_transaction_is_not_rejected_if_its_transaction_id_was_an_instruction_id` and `a_second_amount_account_or_agent_does_not_reject_a_settled_transaction` in `crates/cli/tests/payment_cases`.
 
 **Cost.** An illegible row takes one more read for each `TxId`, and four for each UUID.
+
+**Deleted or renamed since.** `a_second_amount_account_or_agent_does_not_reject_a_settled_transaction`, `an_illegible_transaction_is_not_rejected_if_its_transaction_id_was_an_instruction_id`, in 8dd6f8ff.

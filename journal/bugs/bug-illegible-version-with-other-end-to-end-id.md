@@ -7,3 +7,5 @@
 **Cause.** An `InstrId` is reserved only within its `EndToEndId`, and within its payee and amount. Neither reference can be derived from such a row. A fix needs a marker for the `InstrId` alone.
 
 **Test.** The expected failure `an_illegible_version_with_another_end_to_end_id_is_not_rejected` in `crates/cli/tests/payment_cases`.
+
+**Deleted or renamed since.** `an_illegible_version_with_another_end_to_end_id_is_not_rejected`, in 8dd6f8ff.

@@ -18,3 +18,5 @@ The walk first ended at a damaged header. It now passes absent headers if it fin
 **A wrong guess.** The old rebuild seemed to drop the batches of a retired key too. A test of that passed on 0.4.0: a batch is verified with the keys of its own epoch.
 
 **Cost.** 80 bytes of temporary disk space per batch. The rebuild still reads the whole log.
+
+**Deleted or renamed since.** `a_rebuild_continues_after_a_damaged_header`, `a_rebuild_passes_absent_headers_only_if_it_has_their_batches`, in 07e753a1.

@@ -15,3 +15,5 @@
 **Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again`, `an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id` and `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again` in `crates/cli/tests/payment_cases`, and `clients/python/tests/test_instruction_ids.py`.
 
 **Cost.** One read for each row with a reference. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.
+
+**Deleted or renamed since.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again`, `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again`, `an_instruction_id_that_version_0_4_0_sent_is_not_paid_again_as_a_payment_id`, in 8dd6f8ff.

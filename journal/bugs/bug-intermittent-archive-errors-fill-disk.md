@@ -13,3 +13,5 @@ Repairs use only the space above twice `min_free_disk_mib`, as the backfill does
 **Tests.** `one_failed_read_of_an_intact_archive_is_not_damage`, `random_timeouts_of_an_archive_cost_no_record` and `lost_archive_is_fetched_only_into_spare_disk_space`.
 
 **Cost.** A real bad sector is read nine times. On a nearly full disk, damage stays unrepaired until the log is archived.
+
+**Deleted or renamed since.** `one_failed_read_of_an_intact_archive_is_not_damage`, in 07e753a1.

@@ -11,3 +11,5 @@
 **Tests.** `an_invalid_row_does_not_take_the_instruction_id_of_its_correction` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `an_invalid_row_does_not_take_the_instruction_id_of_its_correction`, in 8dd6f8ff.

@@ -12,3 +12,5 @@ A row that is withheld because of a transaction on the ledger stays `unknown` un
 **Tests.** `a_repeated_row_of_a_payer_without_a_key_is_not_unknown` and `an_added_id_of_a_payer_without_a_key_leaves_other_payers_rows_settled` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A run without a key looks up the added ids of all that payer's rows, instead of stopping at the first unused one.
+
+**Deleted or renamed since.** `a_repeated_row_of_a_payer_without_a_key_is_not_unknown`, `an_added_id_of_a_payer_without_a_key_leaves_other_payers_rows_settled`, in 8dd6f8ff.

@@ -9,3 +9,5 @@
 **Fix.** None. Exiting with 3 would report the row as withheld while `U1` is unreserved, so that a later row with only `U1` would pay again. A run with the key finishes.
 
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `a_group_of_a_payer_without_a_key_is_not_unknown`, an expected failure.
+
+**Deleted or renamed since.** `a_group_of_a_payer_without_a_key_is_not_unknown`, in 8dd6f8ff.

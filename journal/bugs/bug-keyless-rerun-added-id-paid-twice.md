@@ -11,3 +11,5 @@
 **Tests.** `a_run_without_the_payers_key_reports_no_outcome_for_a_row_with_an_added_id` and `a_batch_id_is_not_left_unreserved_because_of_an_unreadable_key` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `a_batch_id_is_not_left_unreserved_because_of_an_unreadable_key`, in 8dd6f8ff; `a_run_without_the_payers_key_reports_no_outcome_for_a_row_with_an_added_id`, in 4c2a55dd.

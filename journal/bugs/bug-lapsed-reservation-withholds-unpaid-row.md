@@ -12,3 +12,5 @@ An unused id that the row lacks still withholds it, since an attempt under a lat
 **Tests.** `the_lapsed_reservation_of_a_rejected_row_does_not_withhold_it` and `the_lapsed_reservation_of_an_unsent_row_does_not_withhold_it` in `crates/cli/tests/payment_cases`. `the_lapsed_reservation_of_a_paid_reference_withholds_it_after_its_reuse` checks the limit of the proof.
 
 **Cost.** Up to four reads for each holder of a lapsed reservation.
+
+**Deleted or renamed since.** `the_lapsed_reservation_of_a_paid_reference_withholds_it_after_its_reuse`, `the_lapsed_reservation_of_a_rejected_row_does_not_withhold_it`, `the_lapsed_reservation_of_an_unsent_row_does_not_withhold_it`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `two_versions_with_a_uuid_whose_other_use_has_lapsed_are_paid_once` in `crates/cli/tests/payment_cases`.
 
 **Cost.** One more transaction for such a row. Like any reuse of a lapsed id, it hides the earlier use from lookups, so that one [gets a marker](bug-reserved-lapsed-uetr-hides-payment.md).
+
+**Deleted or renamed since.** `two_versions_with_a_uuid_whose_other_use_has_lapsed_are_paid_once`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_row_that_is_withheld_after_the_submissions_reserves_its_instruction_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A read and the reservations for each such row, and another check of the `InstrId` of each refused row. None without refused rows.
+
+**Deleted or renamed since.** `a_row_that_is_withheld_after_the_submissions_reserves_its_instruction_id`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `repair_is_durable_before_the_link_is_removed` in `crates/cli/tests/scan.rs`. The syncs of headers and results matter only after a power failure, and have no test.
 
 **Cost.** The link remains until the next checkpoint of the batch store.
+
+**Deleted or renamed since.** `repair_is_durable_before_the_link_is_removed`, in 07e753a1.

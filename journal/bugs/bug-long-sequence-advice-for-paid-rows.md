@@ -11,3 +11,5 @@
 **Test.** `the_refusal_of_a_file_omits_the_rows_whose_long_sequences_are_used` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `the_refusal_of_a_file_omits_the_rows_whose_long_sequences_are_used`, in 4c2a55dd.

@@ -11,3 +11,5 @@
 **Tests.** `lookup_returns_only_the_newest_remembered_use_of_an_id`, and `test_lookups_after_the_retention` in Python.
 
 **Cost.** None beyond that proof.
+
+**Deleted or renamed since.** `lookup_returns_only_the_newest_remembered_use_of_an_id`, in 526c6147.

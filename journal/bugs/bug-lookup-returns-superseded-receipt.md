@@ -11,3 +11,5 @@
 **Tests.** `lookup_returns_only_the_newest_remembered_use_of_an_id`, and `test_lookups_after_the_retention` in Python.
 
 **Cost.** One signed absence per lookup of an id that is older than about R days, so that needs a quorum.
+
+**Deleted or renamed since.** `lookup_returns_only_the_newest_remembered_use_of_an_id`, in 526c6147.

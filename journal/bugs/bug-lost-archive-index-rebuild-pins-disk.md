@@ -11,3 +11,5 @@
 **Test.** `gap_in_the_sequence_index_keeps_no_segment_once_one_is_lost` in `crates/cli/tests/storage.rs`.
 
 **Cost.** On a node that has ever lost a segment, an unfinished rebuild may need the archive or its peers.
+
+**Deleted or renamed since.** `gap_in_the_sequence_index_keeps_no_segment_once_one_is_lost`, in 222d7767.

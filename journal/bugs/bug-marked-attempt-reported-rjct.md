@@ -17,3 +17,5 @@ With `100,00`, a second `UETR` element, or only its `InstrId` and an invalid acc
 **Tests.** In `crates/cli/tests/payment_cases`: `no_refusal_rejects_a_transaction_with_an_id_of_a_valid_attempt`, `an_attempt_with_other_ids_takes_the_next_marker`, `a_rejection_of_one_id_is_not_final_while_an_attempt_with_the_other_is_valid` and `an_illegible_field_does_not_reject_a_settled_transaction`.
 
 **Cost.** A rejected row takes a read for each id, three more for each marked attempt, and five more for each UUID if it is of the second kind. Such a row is `PDNG` even if the use of its id is another payment. A row that is sent takes one more transaction for each earlier attempt with one of its ids and other ids or another date.
+
+**Deleted or renamed since.** `a_rejection_of_one_id_is_not_final_while_an_attempt_with_the_other_is_valid`, `an_attempt_with_other_ids_takes_the_next_marker`, `an_illegible_field_does_not_reject_a_settled_transaction`, `no_refusal_rejects_a_transaction_with_an_id_of_a_valid_attempt`, in 8dd6f8ff.

@@ -9,3 +9,5 @@
 **Open.** No fix was attempted. Every client of the member must derive the same marker, and they share no secret for a salt. Without the marker, a payment can be made twice.
 
 **Test.** `test_a_marker_does_not_confirm_the_transfer_of_another_payer` in `clients/python/tests/test_reused_ids.py` is expected to fail.
+
+**Deleted or renamed since.** `test_a_marker_does_not_confirm_the_transfer_of_another_payer`, in 5eb76d6a.

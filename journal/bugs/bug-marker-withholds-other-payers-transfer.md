@@ -12,3 +12,5 @@
 **Tests.** `the_marker_of_a_reused_id_does_not_withhold_another_payer`, and the expected failure `the_reservation_of_a_lapsed_uetr_does_not_withhold_another_payer`, in `crates/cli/tests/payment_cases`.
 
 **Cost.** None for a file. A single payment makes one more read for each id on a network that forgets ids.
+
+**Deleted or renamed since.** `no_move_of_an_id_pays_a_transfer_whose_reservations_outlast_its_markers`, `the_marker_of_a_reused_id_does_not_withhold_another_payer`, `the_reservation_of_a_lapsed_uetr_does_not_withhold_another_payer`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_dry_run_reports_an_instruction_id_that_moves_within_its_file`, and `swapped_ids.rs`, in `crates/cli/tests/payment_cases`.
 
 **Cost.** One hash and about 100 bytes of memory for each `InstrId` that is not its row's `TxId`, and the lookups of linked rows.
+
+**Deleted or renamed since.** `a_dry_run_reports_an_instruction_id_that_moves_within_its_file`, in 8dd6f8ff.

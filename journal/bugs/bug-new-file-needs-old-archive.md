@@ -13,3 +13,5 @@ The marker of a payer of `InstrId`s was [removed later](bug-old-client-instrid-a
 **Test.** `a_new_transaction_settles_although_the_marker_of_its_payer_is_archived` in `crates/cli/tests/payment_cases`. The second marker was checked by hand, on a network that 0.3.0 launched.
 
 **Cost.** Without the archive, 3 s for every 128 payers.
+
+**Deleted or renamed since.** `a_new_transaction_settles_although_the_marker_of_its_payer_is_archived`, in 8dd6f8ff.

@@ -9,3 +9,5 @@
 **Open.** No fix was attempted. The marker would have to state the date of its payment, and every reader compare it. The row can be paid under a new id.
 
 **Test.** `the_reuse_of_a_reference_does_not_extend_the_withholding_of_a_recurring_row` in `crates/cli/tests/payment_cases/reused_ids.rs` is expected to fail.
+
+**Deleted or renamed since.** `the_reuse_of_a_reference_does_not_extend_the_withholding_of_a_recurring_row`, in 8dd6f8ff.

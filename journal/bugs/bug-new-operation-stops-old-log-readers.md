@@ -11,3 +11,5 @@
 **Test.** `extended_approval_needs_the_account_and_the_key_of_a_member` in `crates/api/src/screening.rs` checks the predicate.
 
 **Cost.** A refused transaction gets no outcome from the ledger. A member or a Byzantine validator can still put the operation into the log.
+
+**Deleted or renamed since.** `extended_approval_needs_the_account_and_the_key_of_a_member`, in 526c6147.

@@ -13,3 +13,5 @@
 **Test.** `a_file_that_version_0_2_0_paid_without_ids_is_not_paid_again_with_ids_and_without_its_batch_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** On those networks, one read of each payer's feed and one transaction, once or once for each retention period, and one more read for each payer in every such run. The feed needs the archive. A batch id avoids all of it.
+
+**Deleted or renamed since.** `a_file_that_version_0_2_0_paid_without_ids_is_not_paid_again_with_ids_and_without_its_batch_id`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `an_instruction_id_that_version_0_4_0_sends_after_a_large_file_is_not_paid_again` in `crates/cli/tests/payment_cases`.
 
 **Cost.** One read for each row with a `TxId` or a `payment_id`.
+
+**Deleted or renamed since.** `an_instruction_id_that_version_0_4_0_sends_after_a_large_file_is_not_paid_again`, in 8dd6f8ff.

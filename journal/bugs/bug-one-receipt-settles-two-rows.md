@@ -11,3 +11,5 @@
 **Tests.** `a_receipt_that_is_found_by_an_instruction_id_settles_one_row` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A digest in each status, and one sort of the settled rows.
+
+**Deleted or renamed since.** `a_receipt_that_is_found_by_an_instruction_id_settles_one_row`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `the_marker_of_a_reused_id_does_not_withhold_the_row_that_reserved_it` in `crates/cli/tests/payment_cases`. A rejection for funds replaces the signal, whose timing is not deterministic.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `the_marker_of_a_reused_id_does_not_withhold_the_row_that_reserved_it`, in 8dd6f8ff.

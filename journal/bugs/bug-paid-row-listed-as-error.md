@@ -11,3 +11,5 @@
 **Test.** `a_settled_row_whose_id_is_refused_today_is_no_error_of_its_file` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A true duplicate of another file is listed only once the other rows are corrected.
+
+**Deleted or renamed since.** `a_settled_row_whose_id_is_refused_today_is_no_error_of_its_file`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_marked_row_with_one_cancelled_id_reserves_its_other_id` in `crates/cli/tests/payment_cases/reused_ids.rs`.
 
 **Cost.** One more read for each id of such a row.
+
+**Deleted or renamed since.** `a_marked_row_with_one_cancelled_id_reserves_its_other_id`, in 8dd6f8ff.

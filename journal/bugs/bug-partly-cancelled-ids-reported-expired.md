@@ -13,3 +13,5 @@
 **Test.** `row_with_one_cancelled_id_of_two_is_withheld` in `crates/cli/tests/attempts.rs`.
 
 **Cost.** The row stays withheld under both ids, even if each has its own cancellation. A repetition with only the other id gets a final outcome.
+
+**Deleted or renamed since.** `row_with_one_cancelled_id_of_two_is_withheld`, in 658abfb4.

@@ -11,3 +11,5 @@
 **Tests.** `sigint_ends_the_lookups_after_the_send_phase` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `sigint_ends_the_lookups_after_the_send_phase`, in 4c2a55dd.

@@ -15,3 +15,5 @@
 `a_refused_transaction_is_not_rejected_while_an_unmarked_attempt_is_valid` is expected to fail.
 
 **Cost.** One `ReserveId` per `UETR` and `TxId`, so up to two further transactions and index entries per payment, and one further settlement before it is sent.
+
+**Deleted or renamed since.** `a_refused_transaction_is_not_rejected_while_an_earlier_attempt_is_valid`, `a_refused_transaction_is_not_rejected_while_an_unmarked_attempt_is_valid`, `a_transaction_is_sent_after_the_markers_of_its_ids`, in 8dd6f8ff.

@@ -18,3 +18,5 @@ It broke A6. It is **open** for a round trip of 10 s or more.
 The expected failure is `follower_is_current_while_a_round_trip_exceeds_the_request_timeout`.
 
 **Closed** in 0.6.0 by [the head proof](../freshness-lease.md).
+
+**Deleted or renamed since.** `follower_is_current_while_a_proof_exceeds_the_request_timeout`, in 990426f5.

@@ -12,3 +12,5 @@
 **Tests.** In `test_cancellation.py`: `test_cancellation_returns_the_receipt_of_an_attempt_with_the_other_id`, `test_cancellation_reserves_the_id_that_a_settled_attempt_lacks` and `test_cancellation_is_unknown_after_an_equal_transfer_with_other_details`.
 
 **Cost.** The cancellation of a payment with ids makes the lookups of `send_payment`, and is unknown if they fail.
+
+**Deleted or renamed since.** `test_cancellation_reserves_the_id_that_a_settled_attempt_lacks`, `test_cancellation_returns_the_receipt_of_an_attempt_with_the_other_id`, in 5eb76d6a.

@@ -12,3 +12,5 @@ One step still uses each language's Unicode tables: the NFC of a reference, whic
 **Tests.** `transfer_markers_match_the_test_vectors` in Rust and `test_transfer_markers` in Python share their vectors. `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed[non-ascii]` runs the reported case.
 
 **Cost.** None. No release has written these markers, and those of ASCII ids are unchanged.
+
+**Deleted or renamed since.** `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed`, in 5eb76d6a; `transfer_markers_match_the_test_vectors`, in 8dd6f8ff.

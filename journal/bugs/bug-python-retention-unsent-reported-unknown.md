@@ -11,3 +11,5 @@
 **Test.** `test_a_failed_read_of_the_markers_is_no_unknown_outcome` in `clients/python/tests/test_retention.py`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `test_a_failed_read_of_the_markers_is_no_unknown_outcome`, in 5eb76d6a.

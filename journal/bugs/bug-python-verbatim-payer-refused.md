@@ -11,3 +11,5 @@
 **Test.** `test_a_payer_whose_name_is_verbatim_pays_with_an_id`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `test_a_payer_whose_name_is_verbatim_pays_with_an_id`, in 5eb76d6a.

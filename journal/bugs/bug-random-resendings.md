@@ -23,3 +23,5 @@
 If that row was a version of a settled payment, its ids could pay again. That is [fixed](bug-repeated-row-instrid-released.md).
 
 The fuzzers still flag 13 of 3,500 groups, in which a later row with one of those ids is `ACSC` or `RJCT`. In none had a version settled before. A withheld row does not block an unsent one, so that a corrected file is paid: `a_rejected_row_with_a_repetition_is_paid_once_corrected`. If the correction has settled, such a row is [a second payment](bug-withheld-repetition-instrid-paid-after-correction.md).
+
+**Deleted or renamed since.** `a_rejected_row_with_a_repetition_is_paid_once_corrected`, `one_of_two_concurrent_versions_with_swapped_ids_is_paid`, `pay_does_not_repeat_a_row_that_was_withheld_just_before_its_markers_lapsed`, in 8dd6f8ff.

@@ -14,3 +14,5 @@ That adds Δ and a commit to every balance and absence, and so to every payment 
 **Test.** `head_is_not_signed_while_the_finality_of_a_later_block_is_in_flight` in `crates/replica/src/assertions/tests.rs` is expected to fail.
 
 **Closed** in 0.6.0 by [the head proof](../freshness-lease.md).
+
+**Deleted or renamed since.** `head_is_not_signed_while_the_finality_of_a_later_block_is_in_flight`, in 990426f5.

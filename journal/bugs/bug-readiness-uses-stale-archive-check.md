@@ -11,3 +11,5 @@
 **Test.** `lost_archive_is_reported_soon_after_a_slow_check` in `crates/node/src/operator/archive_check.rs`.
 
 **Cost.** One thread, and one read a second per store and archive. An archive that was lost in the last second, or has hung for less than 10 s, still counts.
+
+**Deleted or renamed since.** `lost_archive_is_reported_soon_after_a_slow_check`, in 07e753a1.

@@ -15,3 +15,5 @@
 **Test.** `a_copy_is_indexed_at_each_stage_of_its_restore` in `crates/storage/tests/storage/restored_segments.rs`. `batches_of_a_copy_that_is_completed_after_a_rebuild_are_indexed` in `rebuild.rs` beside it is expected to fail.
 
 **Cost.** A rebuild reads each archived file of headers or results a second time, normally from the page cache.
+
+**Deleted or renamed since.** `batches_of_a_copy_that_is_completed_after_a_rebuild_are_indexed`, in 07e753a1.

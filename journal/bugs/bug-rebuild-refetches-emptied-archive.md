@@ -11,3 +11,5 @@
 **Test.** `an_index_rebuild_waits_for_an_archive_that_has_only_markers` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** [A node that peers could repair waits too](bug-rebuild-waits-for-emptied-archive.md).
+
+**Deleted or renamed since.** `an_index_rebuild_waits_for_an_archive_that_has_only_markers`, in 07e753a1.

@@ -11,3 +11,5 @@
 **Tests.** `link_to_lost_headers_outlasts_an_index_rebuild` and `link_to_lost_results_outlasts_an_index_rebuild` in `crates/cli/tests/scan.rs`.
 
 **Cost.** After such a loss, a node that is still fetching its log reports `archive_unavailable` until it has all of it.
+
+**Deleted or renamed since.** `link_to_lost_headers_outlasts_an_index_rebuild`, `link_to_lost_results_outlasts_an_index_rebuild`, in 07e753a1.

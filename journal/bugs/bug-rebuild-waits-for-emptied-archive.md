@@ -9,3 +9,5 @@
 **Cause.** `check_segment_skippable` takes an archive with markers and no copies for one that is being restored. The wait stays, because a node that skips the archive [can fill its disk](bug-rebuild-refetch-fills-disk.md). That must be fixed first.
 
 **Test.** `an_archive_that_has_only_markers_neither_stops_a_rebuild_nor_is_forgotten` in `crates/storage/tests/storage/archive.rs` is expected to fail.
+
+**Deleted or renamed since.** `an_archive_that_has_only_markers_neither_stops_a_rebuild_nor_is_forgotten`, in 07e753a1.

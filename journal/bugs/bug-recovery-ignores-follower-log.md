@@ -11,3 +11,5 @@
 **Test.** `log_that_only_a_follower_has_continues_after_a_majority_has_lost_its_disks` in `crates/cli/tests/epoch_recovery/forks.rs` follows the steps.
 
 **Cost.** A copy of the log by hand.
+
+**Deleted or renamed since.** `log_that_only_a_follower_has_continues_after_a_majority_has_lost_its_disks`, in 5ee3083d.

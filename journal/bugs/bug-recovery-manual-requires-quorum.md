@@ -11,3 +11,5 @@
 **Test.** `half_of_an_even_committee_continues_from_the_agreed_block` in `crates/cli/tests/epoch_recovery/forks.rs` follows the corrected steps. No code changed.
 
 **Cost.** None. [A later fix](bug-confirm-log-drops-new-lock.md) makes the command refuse a further node that has voted.
+
+**Deleted or renamed since.** `half_of_an_even_committee_continues_from_the_agreed_block`, in 5ee3083d.

@@ -9,3 +9,5 @@
 **Why it is open.** Without that reservation, a concurrent version of the other transfer with the UUID as its UETR would be paid too. A fix needs every UETR to be reserved within its transfer.
 
 **Test.** `a_shared_instruction_id_does_not_take_the_uetr_of_a_refused_row` in `crates/cli/tests/payment_cases` is expected to fail.
+
+**Deleted or renamed since.** `a_shared_instruction_id_does_not_take_the_uetr_of_a_refused_row`, in 8dd6f8ff.

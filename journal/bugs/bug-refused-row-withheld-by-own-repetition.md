@@ -9,3 +9,5 @@
 **Fix.** [`link_repetitions`](bug-withheld-repetition-instrid-paid-after-correction.md) reserves it for the claim that the rows share.
 
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `a_repetition_with_another_uetr_does_not_block_a_correction`.
+
+**Deleted or renamed since.** `a_repetition_with_another_uetr_does_not_block_a_correction`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `rejections_under_an_original_and_an_added_id_do_not_hide_their_payment` in `crates/cli/tests/payment_cases/reused_ids.rs`, and `test_a_rejection_under_the_original_id_does_not_unmark_an_added_id` in Python.
 
 **Cost.** One commit for the marker.
+
+**Deleted or renamed since.** `rejections_under_an_original_and_an_added_id_do_not_hide_their_payment`, in 8dd6f8ff; `test_a_rejection_under_the_original_id_does_not_unmark_an_added_id`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Tests.** `a_rejected_reference_does_not_hide_a_payment_of_version_0_4_0` in `crates/cli/tests/payment_cases`. With the program of 0.4.0 and a frozen payer, the resending was paid before the fix and withheld after it.
 
 **Cost.** That of the linked fix.
+
+**Deleted or renamed since.** `a_rejected_reference_does_not_hide_a_payment_of_version_0_4_0`, in 8dd6f8ff.

@@ -13,3 +13,5 @@
 **Tests.** `a_rejected_repetition_under_a_lapsed_uetr_does_not_hide_the_payment` in `crates/cli/tests/payment_cases/reused_ids.rs`, and `test_a_rejected_repetition_does_not_hide_the_payment` in Python. `a_cancelled_repetition_under_a_lapsed_uetr_does_not_hide_the_payment` is expected to fail.
 
 **Cost.** One read for each lapsed id of an equal transfer, and one transaction after a rejection. The marker is [dated at the reuse](bug-new-marker-withholds-recurring-row.md) and [can be guessed](bug-marker-confirms-other-payers-transfer.md), like the others.
+
+**Deleted or renamed since.** `a_cancelled_repetition_under_a_lapsed_uetr_does_not_hide_the_payment`, `a_rejected_repetition_under_a_lapsed_uetr_does_not_hide_the_payment`, in 8dd6f8ff; `test_a_rejected_repetition_does_not_hide_the_payment`, in 5eb76d6a.

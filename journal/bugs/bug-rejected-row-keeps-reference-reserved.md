@@ -13,3 +13,5 @@
 **Tests.** `a_payment_that_is_rejected_for_its_uetr_does_not_reserve_its_reference` in `crates/cli/tests/payment_cases`. `a_row_that_loses_its_uetr_after_its_reservation_does_not_withhold_its_correction` is expected to fail.
 
 **Cost.** Up to two reads for each new row with several ids, or with a UUID in another field than the UETR.
+
+**Deleted or renamed since.** `a_payment_that_is_rejected_for_its_uetr_does_not_reserve_its_reference`, `a_row_that_loses_its_uetr_after_its_reservation_does_not_withhold_its_correction`, in 8dd6f8ff.

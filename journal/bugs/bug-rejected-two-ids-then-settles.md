@@ -16,3 +16,5 @@ That cancellation has its own remittance. With that of a deadline, `pay-file` re
 They replace the assertions of `cancellation_of_one_of_two_ids_yields_unknown` on `pay` and Python, which required the unknown outcome.
 
 **Cost.** One more transaction and a second round of lookups for such a rejection. A new attempt must replace both ids; keeping the unused one used to work.
+
+**Deleted or renamed since.** `cancellation_of_one_of_two_ids_yields_unknown`, in ad8ae7f2; `no_attempt_with_one_id_settles_after_a_rejection_under_the_other`, `payment_with_separately_cancelled_ids_has_expired`, in 658abfb4.

@@ -9,3 +9,5 @@
 **Open.** No fix was attempted. As for [the reuse by another transfer](bug-new-marker-withholds-recurring-row.md), the marker would have to state the date of its payment. The row can be paid under a new id.
 
 **Test.** `a_rejected_attempt_does_not_extend_the_withholding_of_a_recurring_row` in `crates/cli/tests/payment_cases/reused_ids.rs` is expected to fail.
+
+**Deleted or renamed since.** `a_rejected_attempt_does_not_extend_the_withholding_of_a_recurring_row`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_withheld_resending_does_not_hide_the_payment_from_lookups` in `crates/cli/tests/payment_cases`.
 
 **Cost.** With retention, up to two more reads for each id of a withheld row.
+
+**Deleted or renamed since.** `a_withheld_resending_does_not_hide_the_payment_from_lookups`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_late_rerun_that_renews_a_batch_id_also_renews_its_rows` in `crates/cli/tests/payment_cases`.
 
 **Cost.** With retention, a read and a transaction for each row without ids.
+
+**Deleted or renamed since.** `a_late_rerun_that_renews_a_batch_id_also_renews_its_rows`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_renewal_by_another_payer_does_not_hide_a_paid_instruction_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** That of the linked fix.
+
+**Deleted or renamed since.** `a_renewal_by_another_payer_does_not_hide_a_paid_instruction_id`, in 8dd6f8ff.

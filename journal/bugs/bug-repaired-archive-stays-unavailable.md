@@ -13,3 +13,5 @@ The check that runs every second also assumed that no link is ever deleted, alth
 **Tests.** `loss_of_the_newest_archived_segment_is_reported_only_until_its_repair` in `crates/cli/tests/scan.rs`, and `the_monitor_probes_every_archive_after_the_deletion_of_a_link` in `crates/storage/tests/storage/archive.rs`.
 
 **Cost.** One thread, one `stat` a second per store and archive, and one pass over the store's index after such a loss.
+
+**Deleted or renamed since.** `the_monitor_probes_every_archive_after_the_deletion_of_a_link`, in 07e753a1.

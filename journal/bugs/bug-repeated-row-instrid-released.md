@@ -13,3 +13,5 @@ A withheld row whose own id would release its `InstrId` names the settled origin
 **Tests.** In `crates/cli/tests/payment_cases`: `a_paid_row_that_repeats_a_refused_one_keeps_its_instruction_id`, `a_row_is_withheld_if_any_id_of_its_repetition_has_settled` and `the_instruction_id_of_a_row_with_a_settled_transaction_id_is_not_paid_in_the_same_file`.
 
 **Cost.** More lookups for equal rows with one id, and for withheld rows. The first of two such rows is `PDNG` instead of `ACSC` or `RJCT` if the second is a version of a settled payment.
+
+**Deleted or renamed since.** `a_paid_row_that_repeats_a_refused_one_keeps_its_instruction_id`, `a_row_is_withheld_if_any_id_of_its_repetition_has_settled`, `the_instruction_id_of_a_row_with_a_settled_transaction_id_is_not_paid_in_the_same_file`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_repeated_row_with_the_transaction_id_as_its_instruction_id_does_not_block_its_original` in `crates/cli/tests/payment_cases`.
 
 **Cost.** No read or transaction.
+
+**Deleted or renamed since.** `a_repeated_row_with_the_transaction_id_as_its_instruction_id_does_not_block_its_original`, in 8dd6f8ff.

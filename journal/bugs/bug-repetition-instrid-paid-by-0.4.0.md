@@ -11,3 +11,5 @@
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `a_row_is_withheld_if_version_0_4_0_sent_the_instruction_id_of_its_repetition`, `a_row_is_withheld_if_an_unfinished_run_has_the_instruction_id_of_its_repetition`.
 
 **Cost.** A correction that replaces an unused id, for which a repetition's ids are reserved, looks like an unfinished run. It is withheld until the repetition is removed from the file.
+
+**Deleted or renamed since.** `a_row_is_withheld_if_an_unfinished_run_has_the_instruction_id_of_its_repetition`, `a_row_is_withheld_if_version_0_4_0_sent_the_instruction_id_of_its_repetition`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `a_row_that_a_repetition_links_to_a_settled_one_is_withheld`, `one_of_two_new_rows_that_a_repetition_links_is_paid`.
 
 **Cost.** Every file hashes and sorts its ids, which temporarily takes 24 bytes for each. Only rows in a group make further lookups.
+
+**Deleted or renamed since.** `a_row_that_a_repetition_links_to_a_settled_one_is_withheld`, `one_of_two_new_rows_that_a_repetition_links_is_paid`, in 8dd6f8ff.

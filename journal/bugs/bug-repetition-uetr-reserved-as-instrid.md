@@ -9,3 +9,5 @@
 **Fix.** [The rule for groups](bug-repetition-links-two-first-rows.md) follows reservations transitively.
 
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `a_row_is_withheld_if_the_uetr_of_its_repetition_is_a_settled_instruction_id`.
+
+**Deleted or renamed since.** `a_row_is_withheld_if_the_uetr_of_its_repetition_is_a_settled_instruction_id`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `repeated_confirmation_with_a_later_time_is_refused_after_a_node_has_voted` in `crates/cli/tests/epoch_recovery/forks.rs`.
 
 **Cost.** A second recovery from the same block needs that file deleted.
+
+**Deleted or renamed since.** `repeated_confirmation_with_a_later_time_is_refused_after_a_node_has_voted`, in 5ee3083d.

@@ -11,3 +11,5 @@
 **Test.** `the_repetition_of_a_cancelled_row_does_not_withhold_it_or_its_correction` in `crates/cli/tests/payment_cases/reused_ids.rs`.
 
 **Cost.** No further read or commit.
+
+**Deleted or renamed since.** `the_repetition_of_a_cancelled_row_does_not_withhold_it_or_its_correction`, in 8dd6f8ff.

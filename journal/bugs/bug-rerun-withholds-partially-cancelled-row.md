@@ -9,3 +9,5 @@
 **Fix.** None was attempted. `has_cancelled_id` in place of `is_cancelled` may be enough.
 
 **Test.** The expected failure `the_repetition_of_a_row_with_one_cancelled_id_does_not_withhold_its_correction` in `crates/cli/tests/payment_cases/reused_ids.rs`.
+
+**Deleted or renamed since.** `the_repetition_of_a_row_with_one_cancelled_id_does_not_withhold_its_correction`, in 8dd6f8ff.

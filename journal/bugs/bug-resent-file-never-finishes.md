@@ -11,3 +11,5 @@
 **Tests.** `a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows`, in 4c2a55dd.

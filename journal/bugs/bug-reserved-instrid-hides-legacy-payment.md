@@ -17,3 +17,5 @@ So leaving it unreserved would exchange one double payment for another. Version 
 No remittance of the reservation stops both kinds of transaction: 0.4.0 reads any unknown one as that of a transaction with a UETR or a `TxId`.
 
 **Tests.** `a_reserved_instruction_id_does_not_hide_a_payment_of_version_0_4_0` in `crates/cli/tests/payment_cases` is expected to fail.
+
+**Deleted or renamed since.** `a_paid_row_that_repeats_a_refused_one_keeps_its_instruction_id`, `a_reserved_instruction_id_does_not_hide_a_payment_of_version_0_4_0`, `each_id_of_a_withheld_version_withholds_a_later_one`, in 8dd6f8ff.

@@ -12,3 +12,5 @@ A payment that itself reuses a lapsed id still hides an earlier one without mark
 **Tests.** `the_reservation_of_a_lapsed_uetr_does_not_hide_its_payment` in `crates/cli/tests/payment_cases`.
 
 **Cost.** One more transaction for such a row. The earlier transfer stays withheld for as long as the new reservation lasts, also in `vatrena pay`.
+
+**Deleted or renamed since.** `the_reservation_of_a_lapsed_uetr_does_not_hide_its_payment`, in 8dd6f8ff.

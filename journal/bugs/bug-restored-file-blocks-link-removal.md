@@ -11,3 +11,5 @@
 **Test.** `restored_file_does_not_block_the_removal_of_another_link` in `crates/cli/tests/scan.rs`.
 
 **Cost.** One listing per second during a repair.
+
+**Deleted or renamed since.** `restored_file_does_not_block_the_removal_of_another_link`, in 07e753a1.

@@ -20,3 +20,5 @@
 **Test.** In `crates/storage/tests/storage`, `a_copy_that_is_restored_after_an_index_rebuild_is_read` and `restored_segments.rs` cover the fix, and `deleting_the_checkpoint_indexes_restored_batches` the workaround. `batches_that_are_restored_after_a_rebuild_are_indexed` is expected to fail.
 
 **Cost.** The operator must restart the node after the restore. An index that an earlier release rebuilt has no list, so its operator must still delete the checkpoint.
+
+**Deleted or renamed since.** `a_copy_that_is_restored_after_an_index_rebuild_is_read`, `batches_that_are_restored_after_a_rebuild_are_indexed`, `deleting_the_checkpoint_indexes_restored_batches`, in 07e753a1.

@@ -18,3 +18,5 @@ A token that expires by the ledger's clock would need that reservation only afte
 
 **Cost.** A new range per payer after each reboot or copy, in each container with its own `/dev/shm`, and after a command of 0.4.0 has drawn a sequence.
 The token of an abandoned run once stayed until a reboot. A new run now deletes those that have been idle for a week (`only_stale_tokens_are_removed`).
+
+**Deleted or renamed since.** `copied_state_files_never_repeat_an_unconsumed_sequence`, `disk_snapshot_never_repeats_an_unconsumed_sequence`, `memory_snapshot_never_repeats_an_unconsumed_sequence`, `only_stale_tokens_are_removed`, in 658abfb4.

@@ -15,3 +15,5 @@ A validator before 0.5.0 refuses the challenge as an unknown key, which shows it
 `network_that_a_resumed_member_has_stopped_recovers_when_its_link_is_repaired`. Also the two tests of challenges in `crates/network/tests/mesh/handshakes.rs`, `idle_connections_do_not_make_a_probe_fail` and `unproven_listener_counts_only_for_a_validator_that_cannot_prove_its_key`.
 
 **Cost.** One signature and one verification a second per pair with a suspended member, and one field of `GetStatus`. A validator before 0.5.0 logs the refusals, at up to one warning a second.
+
+**Deleted or renamed since.** `unproven_listener_counts_only_for_a_validator_that_cannot_prove_its_key`, in 299586ac.

@@ -11,3 +11,5 @@
 **Tests.** `pay_withholds_an_added_id_after_its_use_by_another_transfer_has_lapsed` in `crates/cli/tests/payment_cases`, and `test_an_added_id_is_withheld_after_its_use_by_another_transfer_has_lapsed` in Python.
 
 **Cost.** On such a network, one read for each id before each payment. If it fails, the payment is not sent.
+
+**Deleted or renamed since.** `pay_withholds_an_added_id_after_its_use_by_another_transfer_has_lapsed`, in 8dd6f8ff; `test_an_added_id_is_withheld_after_its_use_by_another_transfer_has_lapsed`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Tests.** `a_withheld_version_with_a_past_date_renews_its_ids` in `crates/cli/tests/payment_cases`.
 
 **Cost.** Two more reads for each id of such a row. A file with one reserves its `InstrId`s a second time.
+
+**Deleted or renamed since.** `a_withheld_version_with_a_past_date_renews_its_ids`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `deadline_outlasts_the_timeout_on_a_network_that_forgets_ids` in `crates/cli/tests/attempts.rs`, and `test_a_deadline_outlasts_a_stall_before_the_submission`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `test_a_deadline_outlasts_a_stall_before_the_submission`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Tests.** `a_lapsed_instruction_id_does_not_withhold_another_payer` and `another_payer_does_not_hide_a_lapsed_instruction_id_from_a_resending` in `crates/cli/tests/payment_cases`.
 
 **Cost.** With retention, one more transaction and one more read for each `InstrId`, and one more read for each other reference.
+
+**Deleted or renamed since.** `a_lapsed_instruction_id_does_not_withhold_another_payer`, `another_payer_does_not_hide_a_lapsed_instruction_id_from_a_resending`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_lapsed_instruction_id_of_a_second_payer_is_not_paid_again_as_a_transaction_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** With retention, one more read for each successor that exists.
+
+**Deleted or renamed since.** `a_lapsed_instruction_id_of_a_second_payer_is_not_paid_again_as_a_transaction_id`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_malformed_or_old_date_concerns_only_its_transaction` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `a_malformed_or_old_date_concerns_only_its_transaction`, in 8dd6f8ff.

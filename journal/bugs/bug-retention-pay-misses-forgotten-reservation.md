@@ -16,3 +16,5 @@ So a fix must write before the payment. The existing marker cannot be moved ther
 **Cost.** With retention, one more read for each id of a single payment.
 
 **Expected failure.** `a_command_does_not_repeat_a_row_whose_run_was_killed_before_its_markers` replays a run up to its payment, after which `vatrena pay` pays again.
+
+**Deleted or renamed since.** `a_command_does_not_repeat_a_row_whose_run_was_killed_before_its_markers`, `a_command_finds_a_paid_instruction_id_whose_first_reservation_is_forgotten`, in 8dd6f8ff; `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed`, in 5eb76d6a.

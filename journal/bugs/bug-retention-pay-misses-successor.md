@@ -11,3 +11,5 @@
 **Tests.** `a_command_finds_a_paid_instruction_id_whose_first_reservation_has_lapsed` in `crates/cli/tests/payment_cases`, and `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed` in `clients/python/tests/test_instruction_ids.py`.
 
 **Cost.** With retention, one more read for a payment with a reference, and up to three for each earlier holder.
+
+**Deleted or renamed since.** `a_command_finds_a_paid_instruction_id_whose_first_reservation_has_lapsed`, in 8dd6f8ff; `test_a_paid_instruction_id_is_found_after_its_first_reservation_has_lapsed`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `an_identical_repetition_does_not_block_a_correction`.
 
 **Open.** If the refused row has no unused claim and its repetition has further ids, the markers still name `U0`: after two runs of `Y,,U0 Z,,U0`, `Y,,U1` is withheld. Expected failure: `a_repetition_with_another_instruction_id_does_not_block_a_correction_of_all_claims`.
+
+**Deleted or renamed since.** `a_repetition_with_another_instruction_id_does_not_block_a_correction_of_all_claims`, `an_identical_repetition_does_not_block_a_correction`, in 8dd6f8ff.

@@ -16,3 +16,5 @@
 **Tests.** `a_transaction_is_not_paid_again_while_its_last_version_is_within_the_retention` and `transactions_are_told_apart_by_their_ids` in `crates/cli/tests/payment_cases`, and the [enumeration](../payment-enumeration.md#without-exceptions).
 
 **Cost.** A bank must make its `TxId`s unique, and its `InstrId`s among equal transfers. An `InstrId` costs one more transaction or read. With retention each id costs a read: 20,000 transactions with a UETR and a `TxId` took 8.4 s, against 1.0 s without retention, and with `InstrId`s 19.7 s against 5.3 s (one run each, development build, four validators on a busy machine).
+
+**Deleted or renamed since.** `a_transaction_is_not_paid_again_while_its_last_version_is_within_the_retention`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_row_with_a_used_id_has_its_uuid_checked_and_reserved` and `no_move_of_an_id_pays_or_rejects_a_paid_transfer_within_the_retention` in `crates/cli/tests/payment_cases`.
 
 **Cost.** Up to four reads for each UUID of a rejected row.
+
+**Deleted or renamed since.** `a_row_with_a_used_id_has_its_uuid_checked_and_reserved`, `no_move_of_an_id_pays_or_rejects_a_paid_transfer_within_the_retention`, in 8dd6f8ff.

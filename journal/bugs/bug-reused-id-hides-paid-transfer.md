@@ -15,3 +15,5 @@ A fuzzer found the same for a resending under a current date, which files withho
 **Tests.** `a_later_use_of_an_id_makes_no_backdated_resending_new_or_rejected` and `the_reuse_of_a_lapsed_id_makes_no_current_resending_new_or_rejected` in `crates/cli/tests/payment_cases`, and `test_a_use_with_a_later_date_proves_no_rejection`.
 
 **Cost.** With retention, a payment whose id another transfer has used under a later date is unknown or withheld, even if it is new. A file costs one more read and one more transaction for each id.
+
+**Deleted or renamed since.** `a_later_use_of_an_id_makes_no_backdated_resending_new_or_rejected`, `the_reuse_of_a_lapsed_id_makes_no_current_resending_new_or_rejected`, in 8dd6f8ff; `test_a_use_with_a_later_date_proves_no_rejection`, in 5eb76d6a.

@@ -11,3 +11,5 @@
 **Tests.** `uncertified_reuse_of_an_id_does_not_hide_its_first_payment`.
 
 **Cost.** While certification stalls, such a lookup fails instead of answering for an earlier height.
+
+**Deleted or renamed since.** `uncertified_reuse_of_an_id_does_not_hide_its_first_payment`, in 526c6147.

@@ -15,3 +15,5 @@
 **Tests.** `a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment` and `a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment` in `crates/cli/tests/payment_cases`, and `test_the_reuse_of_a_lapsed_id_with_the_scope_submit_does_not_hide_its_payment` in Python.
 
 **Cost.** With retention, one more read for each UETR and reference of a single payment or a row that is sent, and more reads and at most one transaction for a lapsed one. The earlier transfer stays withheld for as long as the new marker lasts.
+
+**Deleted or renamed since.** `a_command_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment`, `a_row_that_reuses_a_lapsed_uetr_does_not_hide_an_unmarked_payment`, `another_payer_with_only_the_scope_submit_does_not_hide_an_unmarked_payment`, `another_payer_with_the_scope_read_own_does_not_hide_an_unmarked_payment`, in 8dd6f8ff; `test_the_reuse_of_a_lapsed_id_with_the_scope_submit_does_not_hide_its_payment`, in 5eb76d6a.

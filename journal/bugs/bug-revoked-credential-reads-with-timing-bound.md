@@ -11,3 +11,5 @@
 **Test.** No test revokes a credential under the setting. `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads` fails if the limit follows the setting.
 
 **Cost.** During [the recovery with `min_clock_skew_ms`](bug-clock-skew-recovery-refused.md), a node with a fast clock refuses reads.
+
+**Deleted or renamed since.** `lower_bound_on_the_skew_does_not_extend_the_age_limit_of_reads`, in 990426f5.

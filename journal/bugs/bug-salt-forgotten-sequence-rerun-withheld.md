@@ -11,3 +11,5 @@
 **Test.** `a_file_with_sequences_stays_settled_after_the_id_of_its_salt_is_forgotten` in `crates/cli/tests/payment_cases/source_digests.rs`.
 
 **Cost.** Such a run reads the payer's whole feed. If that fails, as without an archive, it warns and the rows stay withheld.
+
+**Deleted or renamed since.** `a_file_with_sequences_stays_settled_after_the_id_of_its_salt_is_forgotten`, in 8dd6f8ff.

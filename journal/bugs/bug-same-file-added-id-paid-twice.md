@@ -11,3 +11,5 @@
 **Tests.** `repeat_ids_within_a_message` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `repeat_ids_within_a_message`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_withheld_row_binds_its_instruction_id_although_another_row_has_its_uetr` in `crates/cli/tests/payment_cases`.
 
 **Cost.** If the run does not send that other transfer, the reservation takes its id, and it needs a new one.
+
+**Deleted or renamed since.** `a_withheld_row_binds_its_instruction_id_although_another_row_has_its_uetr`, in 8dd6f8ff.

@@ -21,3 +21,5 @@ No node can reserve U instead, since it lacks the payer's key. Nor can it refuse
 A program should keep every id of a payment in all its repetitions, or pay through `send_payment`.
 
 **Test.** `an_id_that_a_program_adds_in_its_own_transaction_is_not_paid_again` in `crates/cli/tests/payment_cases` is expected to fail.
+
+**Deleted or renamed since.** `an_id_that_a_program_adds_in_its_own_transaction_is_not_paid_again`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_row_with_a_cancelled_id_has_the_outcome_of_its_other_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** The reads of its other id and of its markers.
+
+**Deleted or renamed since.** `a_row_with_a_cancelled_id_has_the_outcome_of_its_other_id`, in 8dd6f8ff.

@@ -13,3 +13,5 @@
 **Cost.** One more inode per copy. An operator who moves copies from below a mount point must move the markers too, or that directory counts as the mounted archive.
 
 **Limits.** If the markers are lost as well, or an earlier release wrote the copies, the directory has nothing of this node, like a mount point. The operator then deletes the links.
+
+**Deleted or renamed since.** `the_loss_of_the_only_archived_file_differs_from_an_unmounted_archive`, in 07e753a1.

@@ -13,3 +13,5 @@
 **Test.** `a_shared_instruction_id_does_not_take_the_uetr_of_a_row_of_its_file` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A second round of settlements for such a file.
+
+**Deleted or renamed since.** `a_shared_instruction_id_does_not_take_the_uetr_of_a_row_of_its_file`, in 8dd6f8ff.

@@ -26,3 +26,5 @@ its silent peers are then the correct ones, which refuse the block. Following th
 A first version excused every blame for 1/100 of the step, even with an even n; a model that did not write it judged it too wide. Now the allowance ends as soon as that validator finalizes a recent block.
 Blames among the others are excused, and the end of the faults is postponed, only while at most f of them are correct. The payments' time bound is suspended meanwhile, as for any faulty honest validator.
 `corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past`, [since replaced](../fixed-deadlines.md#tests-that-changed), ran the seed without the allowance, and is expected to fail.
+
+**Deleted or renamed since.** `corrected_clock_is_no_fault_although_the_last_block_is_dated_in_the_past`, in 437d755d.

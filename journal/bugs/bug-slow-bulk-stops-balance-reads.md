@@ -13,3 +13,5 @@
 **Cost.** None in format or protocol. A node that is behind refuses at once, even if it would have caught up during the round; the client retries.
 
 **Limits.** In one run at that delay, `balance` took 8 s, `statement` 22 s and `pay-file` 30 s, against 0.3, 6 and 8 s with the client of 0.4.0. A round still times out after 10 s. The finder also reported that Python's `get_balance` is slow on such links, since its attempts end after 3 s; this fix does not change that timeout.
+
+**Deleted or renamed since.** `head_that_exceeds_the_age_limit_during_its_round_is_served`, in 990426f5.

@@ -11,3 +11,5 @@
 **Tests.** `a_payment_under_a_reused_transaction_id_has_that_id` in `crates/payment-file/tests`, and `what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again`, in 8dd6f8ff.

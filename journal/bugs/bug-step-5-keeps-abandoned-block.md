@@ -16,3 +16,5 @@ Always moving `data/` away would be simpler, but could lose payments: a node of 
 **Cost.** One more command on each lagging node, which may copy its headers.
 
 **Limits.** Nothing records that a block was abandoned, so a node that skips the step still reports a fork.
+
+**Deleted or renamed since.** `recovery_discards_a_block_above_a_gap_in_the_log_of_a_lagging_node`, in 5ee3083d.

@@ -18,3 +18,5 @@ Only the epoch of the agreed block is reopened, which is what abandoning the cha
 **Cost.** A member sends one file to the others. Keys that the abandoned change retired vote again until the members repeat it.
 
 **Limits.** Nothing records that a change was abandoned, so a node that skips the step can still halt the others.
+
+**Deleted or renamed since.** `nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block`, `recovery_discards_a_change_above_the_agreed_block`, in 5ee3083d.

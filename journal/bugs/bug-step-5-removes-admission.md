@@ -11,3 +11,5 @@
 **Test.** `recovery_keeps_the_admission_of_a_member_in_its_genesis_file`, in `crates/cli/tests/epoch_recovery/forks.rs`, fails with the former step.
 
 **Cost.** The operator truncates the file instead of replacing it.
+
+**Deleted or renamed since.** `recovery_keeps_the_admission_of_a_member_in_its_genesis_file`, in 5ee3083d.

@@ -11,3 +11,5 @@
 **Test.** `recovery_keeps_the_batches_of_a_node_whose_confirmation_fails`, in `crates/cli/tests/epoch_recovery/forks.rs`, fails with the former step.
 
 **Cost.** The node fetches its headers again.
+
+**Deleted or renamed since.** `recovery_keeps_the_batches_of_a_node_whose_confirmation_fails`, in 5ee3083d.

@@ -11,3 +11,5 @@
 **Tests.** `submit_scope_resolves_an_added_id` in `crates/cli/tests/attempts.rs` and in Python's `test_cancellation.py`.
 
 **Cost.** One more lookup in that case.
+
+**Deleted or renamed since.** `submit_scope_resolves_an_added_id`, in 658abfb4.

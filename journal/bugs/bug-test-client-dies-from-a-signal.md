@@ -15,3 +15,5 @@
 | A signal from another process | Possible. The machine was shared, and its 32,768 process ids wrapped about every 20 s, so a stale id could name the client |
 
 **Change.** The harness now prints the signal and the command line of a process that ends without an exit code, which tells the last two candidates apart. No test fails every time.
+
+**Deleted or renamed since.** `a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows`, in 4c2a55dd.

@@ -11,3 +11,5 @@
 **Tests.** `a_transaction_without_accounts_stays_settled_when_its_bics_move_to_other_members` in `crates/cli/tests/payment_cases`.
 
 **Cost.** Reads, for a client with several members' keys.
+
+**Deleted or renamed since.** `a_transaction_without_accounts_stays_settled_when_its_bics_move_to_other_members`, in 4c2a55dd.

@@ -15,3 +15,5 @@
 **Test.** `a_uuid_is_paid_once_under_either_heading` in `crates/cli/tests/payment_cases`.
 
 **Cost.** One more transaction for each such row, and with retention one more read.
+
+**Deleted or renamed since.** `a_uuid_is_paid_once_under_either_heading`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_repetition_with_a_used_reference_does_not_hide_the_payment` in `crates/cli/tests/payment_cases/reused_ids.rs`, and the same in Python.
 
 **Cost.** One commit for the marker, which is [dated at the repetition](bug-rejection-withholds-recurring-row.md).
+
+**Deleted or renamed since.** `a_repetition_with_a_used_reference_does_not_hide_the_payment`, in 8dd6f8ff.

@@ -22,3 +22,5 @@ A pacs.008 file of 10,000 transactions with a UETR and a `TxId` took 12.9 s, and
 These are single runs against four validators on loopback, on 32 cores with a load average above 150. They include the read of each `TxId` and the markers of attempts.
 On an idle machine at 3d12c84, one run each against three validators, 20,000 CSV rows took 4.5 s with a `payment_id`, 14.0 s with a UETR and 16.2 s with both. One thread of the client verifies all proofs, so a larger quorum takes longer.
 The reads stay, since earlier versions, `vatrena pay` and Python can pay a UUID as a reference without reserving its UETR.
+
+**Deleted or renamed since.** `a_uuid_is_paid_once_in_any_spelling`, `a_uuid_that_an_earlier_version_paid_as_a_reference_is_not_paid_again_as_a_uetr`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `expired_repetition_with_an_added_id_finds_the_first_payment` in Rust and Python.
 
 **Cost.** One more absence for an expired payment with two ids.
+
+**Deleted or renamed since.** `expired_repetition_with_an_added_id_finds_the_first_payment`, in 526c6147.

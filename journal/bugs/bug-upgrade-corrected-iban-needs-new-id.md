@@ -11,3 +11,5 @@
 **Tests.** `a_row_that_corrects_an_invalid_iban_of_its_payment_is_withheld` in `crates/cli/src/payment_file/payment.rs`. It is a unit test, since today's nodes open no such account.
 
 **Cost.** A new payment with that id and that amount is withheld instead of rejected.
+
+**Deleted or renamed since.** `a_row_that_corrects_an_invalid_iban_of_its_payment_is_withheld`, in 8dd6f8ff.

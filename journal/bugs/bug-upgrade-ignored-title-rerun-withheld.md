@@ -13,3 +13,5 @@
 **Test.** `a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it` in `crates/cli/tests/payment_cases`. There, `a_file_that_version_0_4_0_paid_with_an_ignored_title_is_settled_in_a_rerun` is expected to fail. The two have the same input, and stand for the two histories.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `a_file_that_version_0_4_0_paid_with_an_ignored_title_is_settled_in_a_rerun`, `a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it`, in 4c2a55dd.

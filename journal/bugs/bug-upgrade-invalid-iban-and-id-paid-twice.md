@@ -11,3 +11,5 @@
 **Test.** `a_paid_csv_row_with_an_invalid_account_is_not_told_to_change_its_id` in `crates/cli/tests/payment_cases/legacy_rows.rs`.
 
 **Cost.** A new row with both kinds of error takes two corrections.
+
+**Deleted or renamed since.** `a_paid_csv_row_with_an_invalid_account_is_not_told_to_change_its_id`, in 8dd6f8ff.

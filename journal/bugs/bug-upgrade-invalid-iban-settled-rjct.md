@@ -11,3 +11,5 @@
 **Tests.** `an_invalid_iban_is_not_rejected_if_version_0_2_0_paid_its_end_to_end_id` and `an_invalid_debtor_is_not_rejected_if_version_0_1_0_may_have_paid_it` in `crates/cli/tests/payment_cases`.
 
 **Cost.** On a network that version 0.1.0 launched, an invalid debtor is `RJCT` only with `--unpaid-before-upgrade`.
+
+**Deleted or renamed since.** `an_invalid_debtor_is_not_rejected_if_version_0_1_0_may_have_paid_it`, `an_invalid_iban_is_not_rejected_if_version_0_2_0_paid_its_end_to_end_id`, in 8dd6f8ff.

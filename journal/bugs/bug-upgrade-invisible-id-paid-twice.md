@@ -11,3 +11,5 @@
 **Tests.** `a_csv_id_that_only_version_0_2_0_accepted_is_no_error_once_paid` in `crates/cli/tests/payment_cases`.
 
 **Cost.** The lookups of such an id.
+
+**Deleted or renamed since.** `a_csv_id_that_only_version_0_2_0_accepted_is_no_error_once_paid`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_settled_row_whose_id_is_refused_today_is_no_error_of_its_file` in `crates/cli/tests/payment_cases`.
 
 **Cost.** A refused file costs a read for each id of an invalid row, until 10,000 rows have no outcome.
+
+**Deleted or renamed since.** `a_settled_row_whose_id_is_refused_today_is_no_error_of_its_file`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `the_instruction_id_of_what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again` in `crates/cli/tests/payment_cases`.
 
 **Cost.** One more read for an `InstrId` that is used as a reference, and for each one on a network that forgets ids.
+
+**Deleted or renamed since.** `the_instruction_id_of_what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `what_version_0_2_0_paid_under_an_id_that_is_not_read_today_is_not_paid_again` in `crates/cli/tests/payment_cases`.
 
 **Cost.** None.
+
+**Deleted or renamed since.** `what_version_0_2_0_paid_under_an_id_that_is_not_read_today_is_not_paid_again`, in 8dd6f8ff.

@@ -13,3 +13,5 @@ That stays open. The ledger and the file are the same whichever row was paid, so
 **Tests.** `a_receipt_of_version_0_2_0_settles_one_row_with_its_end_to_end_id` in `crates/cli/tests/payment_cases`, and the expected failure `a_receipt_of_version_0_2_0_does_not_settle_an_unpaid_row_that_is_rerun_alone`.
 
 **Cost.** One read for each id of a row whose `EndToEndId` that version used. If an edited version of a paid row is withheld first, the original is then `PDNG` instead of `ACSC`.
+
+**Deleted or renamed since.** `a_receipt_of_version_0_2_0_does_not_settle_an_unpaid_row_that_is_rerun_alone`, `a_receipt_of_version_0_2_0_settles_one_row_with_its_end_to_end_id`, in 8dd6f8ff.

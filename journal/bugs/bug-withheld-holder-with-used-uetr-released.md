@@ -11,3 +11,5 @@
 **Tests.** `the_marker_of_a_withheld_holder_does_not_release_its_instruction_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** No reads. Such a row also stays withheld if its original is unpaid and has lost its id to a cancellation or to another transfer.
+
+**Deleted or renamed since.** `the_marker_of_a_withheld_holder_does_not_release_its_instruction_id`, in 8dd6f8ff.

@@ -20,3 +20,5 @@ No client rule ends these:
 **Tests.** The [enumeration](../payment-enumeration.md#without-exceptions), `repeat_ids_within_a_message` in `crates/cli/tests/payment_cases`, and `test_no_id_of_a_withheld_payment_is_paid_later` in Python. `legacy_claims.rs` there has expected failures for the last two cases.
 
 **Cost.** A withheld row that is in fact new needs all its ids replaced.
+
+**Deleted or renamed since.** `repeat_ids_within_a_message`, in 8dd6f8ff.

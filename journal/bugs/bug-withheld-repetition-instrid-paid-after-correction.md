@@ -11,3 +11,5 @@
 **Tests,** in `crates/cli/tests/payment_cases/row_groups.rs`: `the_instruction_id_of_a_repetition_is_not_paid_after_a_correction`.
 
 **Cost.** A later row with the repetition's `InstrId` is withheld even before the correction is paid. In 1 of 1,800 random groups, such a row also had the correction's `InstrId` as its UETR, and both were withheld, although the correction was paid before this change.
+
+**Deleted or renamed since.** `the_instruction_id_of_a_repetition_is_not_paid_after_a_correction`, in 8dd6f8ff.

@@ -13,3 +13,5 @@
 **Tests.** `a_late_rerun_that_renews_a_batch_id_also_renews_its_rows`, `a_version_that_outlasts_its_markers_does_not_release_the_forgotten_payment` and the last two tests of `id_model.rs`, in `crates/cli/tests/payment_cases`. The model had never run beyond day 2R + 2, so no payment was forgotten in it.
 
 **Cost.** Up to three reads for a withheld row whose original id is unused.
+
+**Deleted or renamed since.** `a_late_rerun_that_renews_a_batch_id_also_renews_its_rows`, `a_version_that_outlasts_its_markers_does_not_release_the_forgotten_payment`, in 8dd6f8ff.

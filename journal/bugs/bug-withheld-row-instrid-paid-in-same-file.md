@@ -11,3 +11,5 @@
 **Tests.** `the_instruction_id_of_a_withheld_row_is_not_paid_in_the_same_file` in `crates/cli/tests/payment_cases`.
 
 **Cost.** The reference of a refused row is checked three times instead of once.
+
+**Deleted or renamed since.** `the_instruction_id_of_a_withheld_row_is_not_paid_in_the_same_file`, in 8dd6f8ff.

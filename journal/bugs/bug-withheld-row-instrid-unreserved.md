@@ -11,3 +11,5 @@
 **Tests.** `each_id_of_a_withheld_version_withholds_a_later_one` in `crates/cli/tests/payment_cases`. The model's random versions missed this history, so it now also enumerates the combinations of ids, and resends each id alone.
 
 **Cost.** A file with such a row submits the reservations within the payee and the amount twice.
+
+**Deleted or renamed since.** `each_id_of_a_withheld_version_withholds_a_later_one`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Tests.** `a_version_of_a_withheld_row_is_not_rejected_for_the_uetr_that_its_reservation_names` in `crates/cli/tests/payment_cases`, and the Python test of that name.
 
 **Cost.** One more read for such a payment.
+
+**Deleted or renamed since.** `a_version_of_a_withheld_row_is_not_rejected_for_the_uetr_that_its_reservation_names`, in 8dd6f8ff.

@@ -11,3 +11,5 @@
 **Test.** `a_wrong_currency_is_rejected_unless_an_equal_transfer_has_its_instruction_id` in `crates/cli/tests/payment_cases`.
 
 **Cost.** Such a row takes a read for each id and currency, and for each member too if it has no `CdtrAcct`.
+
+**Deleted or renamed since.** `a_wrong_currency_is_rejected_unless_an_equal_transfer_has_its_instruction_id`, in 8dd6f8ff.
