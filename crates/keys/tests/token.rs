@@ -56,6 +56,21 @@ fn key_signs_again_after_its_login_its_session_or_its_module_has_ended() {
     key.try_sign_message("test", b"in a new session").unwrap();
     drop(session);
 
+    // A refused PIN is never tried again, since that could lock the token.
+    create_token("other");
+    let other_pin_path = directory.path().join("other-pin");
+    let other_token = Token {
+        label: "other".into(),
+        pin_file: Some(other_pin_path.clone()),
+        ..token.clone()
+    };
+    for pin in ["654321", "123456"] {
+        write_private_file(&other_pin_path, pin).unwrap();
+        let error = other_token.check_login().unwrap_err();
+        assert!(format!("{error:#}").contains("the PIN is incorrect"));
+        std::fs::remove_file(&other_pin_path).unwrap();
+    }
+
     // SoftHSM lists its slots only when it is initialized.
     create_token("later");
     let later_token = Token {
