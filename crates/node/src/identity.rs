@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::WalRecord;
 use vatrena_replica::{Membership, Peer, Role};
-use vatrena_storage::HeightStore;
+use vatrena_storage::{HeightStore, has_segments};
 use vatrena_types::{
     Genesis, MemberStatus, PublicKey, SecretKey, Signer, Validator, ValidatorIndex,
 };
@@ -104,9 +104,9 @@ fn lacks_previous_results(directory: &NodeDirectory, genesis: &Genesis) -> Resul
     let Some(change) = genesis.get_last_change() else {
         return Ok(false);
     };
-    // Only the writable store recovers from every state, but it must not create the directory.
+    // Only the writable store recovers from every state, but it must not create the first segment.
     let path = directory.get_results_directory();
-    Ok(!contains_path(&path, "segments")?
+    Ok(!has_segments(&path)?
         || !HeightStore::open(&path)?.contains_prefix(change.boundary.height - 1))
 }
 

@@ -217,3 +217,37 @@ fn restart_follower_without_changes(names: &[&str], other_lost_file: Option<&str
     });
     wait_for_follower(&cluster);
 }
+
+#[test]
+fn node_with_empty_store_directories_starts_from_a_snapshot_after_a_change() {
+    const WIPED: &str = "validator-2";
+    let mut cluster = Cluster::create_stopped(3);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 2);
+    }
+    cluster.start_validators();
+    apply_change(&cluster, "--quota member-0=32");
+    for name in cluster.list_validators() {
+        wait_for_voter(&cluster, &name, 1);
+        let height = cluster.read_status(&name).unwrap().finalized.height;
+        cluster.wait_for_report(&name, "a snapshot", |report| {
+            report.snapshot_height > height
+        });
+    }
+    cluster.stop_node(WIPED, Signal::KILL);
+    let data_directory = cluster.get_path(WIPED).join("data");
+    fs::remove_dir_all(&data_directory).unwrap();
+    // `recovery apply` leaves this on an empty node.
+    fs::create_dir_all(data_directory.join("results/segments")).unwrap();
+    cluster.start_node(WIPED);
+    let read_output =
+        |cluster: &mut Cluster| cluster.processes.get_mut(WIPED).unwrap().read_output();
+    wait_until("execution resumes", || {
+        read_output(&mut cluster).contains("execution resumes")
+    });
+    let output = read_output(&mut cluster);
+    assert!(
+        output.contains("stored the transferred snapshot"),
+        "{output}"
+    );
+}
