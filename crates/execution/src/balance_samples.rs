@@ -2,17 +2,18 @@
 //!
 //! A missing sample only makes a statement read further. So the file is never synced or repaired, and no error
 //! of it stops the node. Each record is authenticated by its block's hash, so neither damage nor a replaced log
-//! yields a wrong balance.
+//! yields a wrong balance. A full file replaces the previous one, so the oldest samples are dropped.
 
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use crossbeam_channel::Sender;
+use parking_lot::RwLock;
 use vatrena_ledger::Ledger;
 use vatrena_types::{AccountId, BlockHeader, Digest, Height, Outcome, Transaction, decode, encode};
 
@@ -24,9 +25,57 @@ const RECORD_BYTES: u64 = 24;
 const MAX_QUEUED_BLOCKS: usize = 256;
 /// Bounds a lookup in a block whose senders have chosen sampled ids.
 const MAX_RECORDS_PER_BLOCK: usize = 1_024;
+/// Each of the two files takes up to this fraction of the disk.
+const DISK_SHARE_DIVISOR: u64 = 128;
+
+/// The newest samples, and the file that they have superseded.
+pub(crate) struct SampleStore {
+    path: PathBuf,
+    max_file_bytes: u64,
+    /// The current file, and the previous one.
+    files: RwLock<(Arc<SampleFile>, Option<Arc<SampleFile>>)>,
+}
+
+impl SampleStore {
+    /// Drops the records above `resumed_height`. `disk_bytes` is the size of the node's disk budget.
+    pub fn open_files(path: PathBuf, resumed_height: Height, disk_bytes: u64) -> io::Result<Self> {
+        let open_file = |path: &Path| SampleFile::open_file(path, resumed_height).map(Arc::new);
+        let previous_path = get_previous_path(&path);
+        let previous = (previous_path.exists()).then(|| open_file(&previous_path));
+        Ok(Self {
+            files: RwLock::new((open_file(&path)?, previous.transpose()?)),
+            max_file_bytes: disk_bytes / DISK_SHARE_DIVISOR,
+            path,
+        })
+    }
+
+    /// Only one thread may call it.
+    fn append_records(&self, records: &[Record]) -> io::Result<()> {
+        let mut current = self.files.read().0.clone();
+        if current.record_count.load(Ordering::Acquire) * RECORD_BYTES >= self.max_file_bytes {
+            std::fs::rename(&self.path, get_previous_path(&self.path))?;
+            let next = Arc::new(SampleFile::open_file(&self.path, Height(0))?);
+            let previous = std::mem::replace(&mut current, next);
+            // The replaced file is closed, and so freed, after the lock is released.
+            let _replaced =
+                std::mem::replace(&mut *self.files.write(), (current.clone(), Some(previous)));
+        }
+        current.append_records(records)
+    }
+
+    fn find_balance(&self, height: Height, block_hash: Digest, account: AccountId) -> Option<i64> {
+        let (current, previous) = self.files.read().clone();
+        (std::iter::once(current).chain(previous))
+            .find_map(|file| file.find_balance(height, block_hash, account))
+    }
+}
+
+fn get_previous_path(path: &Path) -> PathBuf {
+    path.with_extension("previous")
+}
 
 /// Records in the order of their heights.
-pub(crate) struct SampleFile {
+struct SampleFile {
     file: File,
     record_count: AtomicU64,
 }
@@ -38,7 +87,7 @@ fn compute_tag(block_hash: Digest, account: AccountId, balance: i64) -> [u8; 8] 
 
 impl SampleFile {
     /// Drops the records above `resumed_height`, which execution writes again.
-    pub fn open_file(path: &Path, resumed_height: Height) -> io::Result<Self> {
+    fn open_file(path: &Path, resumed_height: Height) -> io::Result<Self> {
         let file = OpenOptions::new()
             .read(true)
             .write(true)
@@ -180,6 +229,34 @@ mod tests {
     use vatrena_types::testing::parse_account;
 
     use super::*;
+
+    #[test]
+    fn the_oldest_samples_are_dropped_beyond_their_share_of_the_disk() {
+        const DISK_BYTES: u64 = 2 * RECORD_BYTES * DISK_SHARE_DIVISOR;
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = |height| {
+            SampleStore::open_files(directory.path().join("samples"), Height(height), DISK_BYTES)
+                .unwrap()
+        };
+        let (account, block_hash) = (parse_account("alice"), Digest::ZERO);
+        let list_balances = |store: &SampleStore| {
+            Vec::from_iter(
+                (1..=7).flat_map(|height| store.find_balance(Height(height), block_hash, account)),
+            )
+        };
+        let store = open_store(0);
+        for height in 1..=7 {
+            let record = (
+                Height(height as u64),
+                height,
+                compute_tag(block_hash, account, height),
+            );
+            store.append_records(&[record]).unwrap();
+        }
+        assert_eq!(list_balances(&store), [5, 6, 7]);
+        assert_eq!(list_balances(&open_store(7)), [5, 6, 7]);
+        assert_eq!(list_balances(&open_store(5)), [5]);
+    }
 
     #[test]
     fn a_sample_is_found_only_while_it_is_intact_and_of_the_executed_log() {

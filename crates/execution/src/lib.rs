@@ -94,7 +94,7 @@ struct Shared {
     executed_height: AtomicU64,
     index: SequenceIndex,
     feed_index: FeedIndex,
-    balance_samples: Option<balance_samples::SampleFile>,
+    balance_samples: Option<balance_samples::SampleStore>,
     assertions: QueueSender<AssertionInput>,
     results: ResultStore,
     verified_blocks: VerifiedBlocks,
@@ -192,12 +192,13 @@ fn start_with_increments(
             height + 1,
             context.log.get_sealed_log(),
         )?,
-        balance_samples: balance_samples::SampleFile::open_file(
-            &context
+        balance_samples: balance_samples::SampleStore::open_files(
+            context
                 .directory
                 .get_data_directory()
                 .join("balance-samples"),
             height,
+            (disk_budget.measure_space()).map_or(u64::MAX, |space| space.total_bytes),
         )
         .inspect_err(|error| tracing::warn!("cannot use the balance samples: {error}"))
         .ok(),
