@@ -94,7 +94,8 @@ fn start_search_threads(
     let (sender, requests) = crossbeam_channel::bounded::<SearchRequest>(MAX_QUEUED_CHUNKS);
     for _ in 0..SEARCH_THREAD_COUNT {
         let (shared, requests) = (shared.clone(), requests.clone());
-        context.spawn_responsive_thread("id-search", move |_| {
+        context.spawn_responsive_thread("id-search", move |context| {
+            shared.index.load_first_layers(|| context.is_stopping())?;
             for (mut search, reply) in requests {
                 shared.index.start_search(&mut search)?;
                 _ = reply.send(search);

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use super::filter::{LAYER_COUNT, LAYER_SELECTIVITY, SEGMENT_PAGE_COUNT};
+use super::filter::{LAYER_COUNT, LAYER_SELECTIVITY, SEGMENT_PAGE_COUNT, estimate_pass_rate};
 use super::paged_file::PAGE_BYTES;
 use super::run::Run;
 use super::{IndexError, SequenceIndex};
+
+/// Searches may begin once a new id costs at most this many reads more than with all filters that fit in memory.
+const MAX_EXCESS_READS_PER_ID: f64 = 0.05;
 
 /// Returns the number of filter pages to keep of each run, whose layers have `layer_page_counts`.
 ///
@@ -38,6 +41,27 @@ fn compute_priority(layer_page_count: u64, layer_index: u64) -> u64 {
 }
 
 impl SequenceIndex {
+    /// Loads the first layers of the filters. Call it before the first search, which would otherwise cost a read per
+    /// id and run, and delay the loading itself.
+    pub fn load_first_layers(&self, is_cancelled: impl Fn() -> bool) -> Result<(), IndexError> {
+        while !is_cancelled() && self.estimate_excess_reads() > MAX_EXCESS_READS_PER_ID {
+            let _merges = self.merges.lock();
+            self.discard_if_corrupt(self.balance_filters(None))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the reads per new id that the filters still to be loaded will save.
+    fn estimate_excess_reads(&self) -> f64 {
+        let (runs, allocations) = self.allocate_filters(None);
+        let estimate_excess = |(run, page_count): (&Arc<Run>, u64)| {
+            let estimate_reads =
+                |count| estimate_pass_rate(run.get_metadata().layer_page_count, count);
+            estimate_reads(run.count_loaded_pages()) - estimate_reads(page_count)
+        };
+        runs.iter().zip(allocations).map(estimate_excess).sum()
+    }
+
     /// Drops the filter segments that exceed the budget, loads the most useful one that is missing, and
     /// tells whether any was. `pending` is about to be inserted, and shares the budget.
     pub(super) fn balance_filters(&self, pending: Option<&Arc<Run>>) -> Result<bool, IndexError> {

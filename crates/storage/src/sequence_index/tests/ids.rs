@@ -298,3 +298,25 @@ fn a_merge_that_exceeds_the_free_space_gives_way_to_a_smaller_one() {
         [Some(0..9), Some(1..9), None]
     );
 }
+
+#[test]
+fn a_reopened_index_loads_enough_of_its_filters_for_the_first_search() {
+    let directory = tempfile::tempdir().unwrap();
+    add_id_runs(&open_index(directory.path(), Height(7)), 1..=6, u16::MAX);
+    let absent_keys = Vec::from_iter(
+        (1 << 30..(1 << 30) + 1_000)
+            .map(create_digest)
+            .map(Key::from_id),
+    );
+    let count_reads = |budget_bytes| {
+        let index =
+            SequenceIndex::open(directory.path(), (Height(7), Day::MIN), budget_bytes).unwrap();
+        index.load_first_layers(|| false).unwrap();
+        let runs = index.contents.lock().runs.clone();
+        runs.iter()
+            .map(|run| run.select_candidates(&absent_keys).len())
+            .sum::<usize>()
+    };
+    assert_eq!(count_reads(0), 6_000);
+    assert!(count_reads(1 << 20) < 100);
+}
