@@ -2,6 +2,7 @@
 //!
 //! `docs/cli.md` is the manual.
 
+mod allocator;
 mod client_config;
 mod client_state;
 mod commands;
@@ -30,9 +31,6 @@ use vatrena_node::fork::ChainForked;
 use vatrena_runtime::spawn_thread;
 
 use crate::output::{ClosedOutput, Exit, UsageError, print_diagnostic};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The threads of a client command, which sign and verify the payments of a file in parallel.
 const MAX_WORKER_THREADS: usize = 4;
@@ -120,6 +118,7 @@ enum Command {
 }
 
 fn main() {
+    allocator::configure_allocator();
     let command = Command::parse();
     let is_node = matches!(command, Command::Node(_) | Command::Gateway(_));
     let exit = run_command(command).unwrap_or_else(|error| {
